@@ -28,7 +28,7 @@ from rollcall.model import requests
 from rollcall.model.errors import RollcallError
 from tests.api.scripted import eventually
 from tests.cli.test_changing_members import Cluster
-from tests.cli.test_snapshots import roles, start, stop
+from tests.cli.test_snapshots import roles, start
 
 SETTLE_S, VMS, SUBNETS, READERS = 5, 200, 8, 2
 SLICE_S, NORMAL = 0.25, 3  # Latency is normal again once no slice's median is above so many times the usual.
@@ -95,7 +95,7 @@ class Story:
             return client.status(allow_stale=False).replica.leader
 
     def restart(self, *numbers):
-        stop(self.cluster, *numbers)
+        self.cluster.stop(*numbers)
         start(self.cluster, *numbers)
 
     def pause(self, numbers, seconds):
@@ -106,7 +106,7 @@ class Story:
 
     def move(self, number):
         self.cluster.change(f"replace {number} --host {self.cluster.host}")
-        stop(self.cluster, number)
+        self.cluster.stop(number)
 
     def play(self):
         cluster, host = self.cluster, self.cluster.host
@@ -119,7 +119,7 @@ class Story:
         with self.row("The leader moves", "0.5"):
             self.move(self.leader())
         with self.row("Leader killed", "0.5"):
-            stop(cluster, killed := self.leader())
+            cluster.stop(killed := self.leader())
         start(cluster, killed)
         with self.row("Leader paused for 6 s", "2"):
             self.pause([self.leader()], 6)
@@ -138,7 +138,7 @@ class Story:
             cluster.run(f"replicas zone {zone} {' '.join(map(str, numbers))}")
         cluster.change(f"add --spare --zone c --host {cluster.host} --host {cluster.host}")
         with self.row("A site lost, and its spares promoted", working=7):
-            stop(cluster, *voters[:2])
+            cluster.stop(*voters[:2])
             eventually(lambda: time.sleep(0.5) or roles(cluster).count("silent spare") == 2, 120)
         with self.row("Then the leader restarts", "5"):
             self.restart(self.leader())

@@ -14,6 +14,7 @@ import pytest
 import uvloop
 
 from rollcall.model.protocol.agent import Blinded, Order, Report
+from tests import live
 from tests.agent.fakes import vm
 from tests.agent.test_drivers import running, until
 
@@ -133,7 +134,7 @@ def test_an_action_ends_when_every_process_of_rollcall_is_killed(play):
     async def script(host):
         await host.create()
         step = await host.wrote("step.pid")
-        (keeper,) = psutil.Process(host.agent.pid).children()
+        (keeper,) = live.below(host.agent.pid, lambda each: "keeper.py" in " ".join(each.cmdline()))
         host.end()
         keeper.kill()
         await until(lambda: has_ended(step))

@@ -17,6 +17,7 @@ import pytest
 from rollcall.agent.bundle import build, install
 from rollcall.client import Client
 from rollcall.model.errors import BadInput, Unavailable
+from tests import live
 from tests.api.scripted import eventually, make_site
 
 ROLLCALL = [sys.executable, "-m", "rollcall"]
@@ -52,7 +53,9 @@ class Cloud:
         def is_ours(arguments):
             return len(arguments) == 4 and arguments[2].startswith(str(self.folder / under))
 
-        return [each for each in psutil.process_iter(["cmdline"]) if is_ours(each.info["cmdline"] or [])]
+        found = live.those(psutil.process_iter(), lambda each: is_ours(each.cmdline()))
+        pids = {each.pid for each in found}  # A fork looks like its agent until it runs the scan's program.
+        return live.those(found, lambda each: each.ppid() not in pids)
 
     def sees(self, kind, name):
         def found():
@@ -89,8 +92,7 @@ def with_bundle(folder):
     try:
         yield cloud
     finally:
-        for agent in cloud.agents():
-            agent.terminate()
+        live.send(cloud.agents(), signal.SIGTERM)
 
 
 @pytest.fixture(scope="module")

@@ -57,12 +57,8 @@ class Cluster(test_real_cluster.Cluster):
 
     def start_gateway(self):
         with (self.folder / "gateway.log").open("a") as log:
-            self.servers["gateway"] = psutil.Popen([*ROLLCALL, "gateway", "--config", self.gateway], stderr=log)
-
-    def stop(self, *names):
-        for server in map(self.servers.pop, names):
-            server.kill()
-            server.wait()
+            command = [*ROLLCALL, "gateway", "--config", self.gateway]
+            self.servers["gateway"] = psutil.Popen(command, stderr=log, start_new_session=True)
 
     def restart_agents(self):
         self._stopping.set()

@@ -18,6 +18,7 @@ from rollcall.client import Client
 from rollcall.common import config
 from rollcall.model import requests
 from rollcall.model.errors import Forbidden, Unavailable
+from tests import live
 from tests.agent.fakes import Machine, row
 from tests.api.scripted import eventually, make_site
 
@@ -64,9 +65,14 @@ class Cluster:
     def __exit__(self, *_):
         self._stopping.set()
         self._agents.join()
-        for server in self.servers.values():
-            server.kill()
-            server.wait()
+        self.stop(*self.servers)
+
+    def stop(self, *names):
+        """Returns once all their processes have let go of the disks and the ports."""
+        servers = [self.servers.pop(name) for name in names]
+        live.send(servers)
+        for server in servers:
+            live.end(server)
 
     def start(self, number):
         with (self.folder / f"replica-{number}.log").open("a") as log:
@@ -234,9 +240,7 @@ def test_a_client_carries_on_when_its_replica_the_leader_stops(cluster, number):
 
 
 def test_without_a_quorum_status_is_stale_and_reads_are_unavailable(cluster):
-    for number in (1, 2):
-        cluster.servers[number].kill()
-        cluster.servers[number].wait()
+    cluster.stop(1, 2)
     assert cluster.run("status", code=5).startswith("STALE")
     with Client.from_file(cluster.site.client_config(), timeout_s=2) as client, pytest.raises(Unavailable):
         client.read(requests.Ref(kind="vm", id="web"))

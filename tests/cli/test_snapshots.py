@@ -2,7 +2,6 @@
 
 import shutil
 
-import psutil
 import pytest
 
 from rollcall.replica.server import layout
@@ -17,20 +16,6 @@ def cluster(tmp_path):
     with Cluster(tmp_path) as running:
         running.rebuild()
         yield running
-
-
-def stop(cluster, *numbers):
-    """Until all their processes have let go of the disks."""
-    children = [child for number in numbers for child in cluster.servers[number].children(recursive=True)]
-    cluster.stop(*numbers)
-
-    def has_ended(process):
-        try:
-            return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-        except psutil.NoSuchProcess:
-            return True
-
-    eventually(lambda: all(map(has_ended, children)), 60)
 
 
 def start(cluster, *numbers):
@@ -54,9 +39,9 @@ def test_a_dead_machine_and_then_a_power_cut_need_no_operator(cluster):
         cluster.change(f"add --spare --zone b --host {cluster.host}")
         cluster.run("replicas zone a 0")
         eventually(lambda: roles(cluster)[3].startswith("working"), 60)
-        stop(cluster, 0)
+        cluster.stop(0)
         eventually(lambda: cluster.voters() == [1, 2, 3], 120)
-        stop(cluster, 1, 2, 3)
+        cluster.stop(1, 2, 3)
         start(cluster, 1, 2, 3)
         load.goes_on()
         shutil.rmtree(cluster.folder / "site/replica-0/data")
@@ -86,7 +71,7 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
 
     assert "is using" in cluster.json(restore(0), code=2)["message"]
     cluster.stop("gateway")
-    stop(cluster, 4, 0, 1, 2, 3)
+    cluster.stop(4, 0, 1, 2, 3)
     cluster.run(restore(0).removesuffix(" --accept-data-loss"), code=3)
     shutil.rmtree(cluster.folder / "site/replica-0/data")
     given_up = [cluster.json(restore(number))["given_up"] for number in (0, 2, 3)]

@@ -25,6 +25,7 @@ from rollcall.model.machine import Change
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
+from tests import live
 from tests.faults.rig import until
 
 # By listener: a role that belongs there, what it would say first, and a role that does not belong.
@@ -147,7 +148,7 @@ def test_a_replica_that_lags_takes_no_write_from_a_client_just_revoked(rig, tmp_
     path = rig.cluster.write_client(tmp_path / "leaver", "operate", "leaver")
     who = pki.identity(pki.load_certificate(tmp_path / "leaver/credentials/cert.pem"))
     leader, lagging, _ = rig.roles()
-    log = next(process for process in rig.processes(lagging) if process.name() == "rollcall-log")
+    log = live.those(rig.processes(lagging), lambda process: process.name() == "rollcall-log")[0]
     wanted = requests.Provision(request="late", vm="late", vcpus=1, ram_mb=512, subnet="front")
 
     async def write():

@@ -7,26 +7,19 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
-import psutil
 import pytest
 import zstandard
 
 from rollcall.client.aio import AsyncClient
 from rollcall.model import requests
 from rollcall.model.errors import Unavailable
+from tests import live
 from tests.faults.rig import until
 
 
 def parts(rig, replica, name):
     supervisor, *below = rig.processes(replica)
-    found = []
-    for process in below:
-        try:
-            if process.ppid() == supervisor.pid and process.name() == f"rollcall-{name}":
-                found.append(process)
-        except psutil.Error:
-            continue
-    return found
+    return live.those(below, lambda process: process.ppid() == supervisor.pid and process.name() == f"rollcall-{name}")
 
 
 def subnet(number):
@@ -60,8 +53,7 @@ def test_every_call_gets_its_own_right_answer_while_processes_are_killed(rig, vi
                 tasks.create_task(work(client, done))
             for name in victims * (6 // len(victims)):
                 await asyncio.sleep(0.7)
-                for process in parts(rig, client.config.servers.index(client.preferred), name):
-                    process.kill()
+                live.send(parts(rig, client.config.servers.index(client.preferred), name))
             done.set()
 
     before = len(rig.client.audit("decision", 10_000))
@@ -75,8 +67,7 @@ def test_every_call_gets_its_own_right_answer_while_processes_are_killed(rig, vi
 def test_the_store_and_its_leases_outlast_its_api_processes(rig):
     leader = rig.roles()[0]
     before, store = rig.client.status(), parts(rig, leader, "store")
-    for process in parts(rig, leader, "api"):
-        process.kill()
+    live.send(parts(rig, leader, "api"))
     with rig.at(leader, 60) as client:
         after = client.status(allow_stale=False)
     assert (after.replica.term, after.hosts, parts(rig, leader, "store")) == (before.replica.term, before.hosts, store)
@@ -117,8 +108,7 @@ def test_an_export_is_whole_or_an_error_whenever_a_process_dies(rig, name):
             assert names_in(until(export, "an export"))[-1] == "manifest.json"
             under_way = pool.submit(export)
             time.sleep(delay_s)
-            for process in parts(rig, 0, name):
-                process.kill()
+            live.send(parts(rig, 0, name))
             assert (got := under_way.result()) is None or names_in(got)[-1] == "manifest.json"
 
 

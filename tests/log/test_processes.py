@@ -18,6 +18,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import MAX_ENTRY_BYTES, AskIndex, Compact, Join, Propose, Subscribe
 from rollcall.replica.log import admin
 from rollcall.replica.log.core.waiting import OVERRIDE
+from tests import live
 from tests.log.processes import Cluster, Store, until
 
 KEYS = (b"%24d" % number for number in itertools.count())
@@ -45,7 +46,7 @@ async def is_held_up(request, seconds=3):
 def copy_disk(cluster, number, to):
     cluster.processes[number].send_signal(signal.SIGSTOP)
     shutil.rmtree(to, ignore_errors=True)
-    shutil.copytree(cluster.data(number) / "log", to / "log")
+    live.copy_folder(cluster.data(number) / "log", to / "log")
     cluster.processes[number].send_signal(signal.SIGCONT)
 
 

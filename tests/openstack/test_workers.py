@@ -31,7 +31,7 @@ def test_processes_change_nothing(tmp_path, monkeypatch, damage):
     monkeypatch.setattr(workers, "ALONE", 0)
     assert converted(tmp_path / "shared", text) == alone
     assert isinstance(alone, tuple) == bool(damage)
-    assert psutil.Process().children() == before
+    assert set(psutil.Process().children()) <= set(before)  # An earlier test's may have been reaped meanwhile.
 
 
 def test_results_keep_their_order():

@@ -17,12 +17,12 @@ import uuid
 from pathlib import Path
 from urllib.parse import urlencode
 
-import psutil
 import pytest
 
 from rollcall.drill.replicas import free_addresses
+from tests import live
 from tests.outsider import machine
-from tests.outsider.estate import KEYS, read_lines, read_table, row, write_tables
+from tests.outsider.estate import KEYS, read_table, row, write_tables
 
 ORDER = ("--backup", "backup", "--roster", "roster/hosts.csv")  # No switch lists the cables here.
 PORTS_OF_A_REPLICA = 6
@@ -93,14 +93,16 @@ class Cloud:
             os.killpg(self.running[name].pid, number)
 
     def kill(self, name):
-        children = psutil.Process(self.running[name].pid).children(recursive=True)
-        self.signal(name, signal.SIGKILL)
-        self.running.pop(name).wait()
-        until(lambda: all(map(_has_ended, children)))
+        live.end(self.running[name], lambda: self.signal(name, signal.SIGKILL))
+        del self.running[name]
 
     def parts(self, replica, name):
         """Parents come before their children."""
-        return [p for p in psutil.Process(self.running[replica].pid).children(recursive=True) if p.name() == name]
+        return live.below(self.running[replica].pid, lambda process: process.name() == name)
+
+    def kill_parts(self, name):
+        for number in self.replicas:
+            live.send(self.parts(number, name))
 
     def start(self, *replicas, source=None):
         for number in replicas:
@@ -111,8 +113,13 @@ class Cloud:
             until(lambda number=number: self.get(number, "status")[1].get("stale") is False, self._ready_s)
 
     def leader(self):
-        views = (self.get(number, "replica")[1] for number in self.replicas if number in self.running)
-        return next((view["replica"] for view in views if view.get("role") == "leader"), None)
+        """Waits out an election."""
+
+        def leading():
+            views = (self.get(number, "replica")[1] for number in self.replicas if number in self.running)
+            return next((view for view in views if view.get("role") == "leader"), None)
+
+        return until(leading)["replica"]
 
     def add_agents(self, machines, source=None, act_s=0, racks=()):
         """`machines` has each host's kind and tables. A host is in r1 unless `racks` has it."""
@@ -162,8 +169,13 @@ class Cloud:
     def editing(self, host):
         return machine.editing(self.folder / f"{host}.json")
 
+    def acting(self, host):
+        return live.below(self.running[host].pid, lambda process: machine.__file__ in process.cmdline())
+
     def acts(self):
-        return [act for cells in self.hosts for act in read_lines(self.folder / f"{cells['host']}.json.acts")]
+        """A last line with no end is still being written."""
+        notes = ((self.folder / f"{cells['host']}.json.acts").read_text() for cells in self.hosts)
+        return [json.loads(line) for text in notes for line in text.split("\n")[:-1]]
 
     def end_provisions(self, disks, unrecorded=()):
         """Waits until none is open. `disks` pairs each agent that was killed with what then became of its disk.
@@ -229,12 +241,6 @@ def _unknowable(line):
     lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
     begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)
     return (found := lost or begun) and (*found.groups(), ("old", "empty") if lost else ("old", "keep"))
-
-
-def _has_ended(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() == psutil.STATUS_ZOMBIE
-    return True
 
 
 def ask(connection, path, body=None, headers=()):

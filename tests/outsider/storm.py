@@ -16,6 +16,7 @@ from urllib.parse import urlencode
 
 import psutil
 
+from tests import live
 from tests.outsider.cloud import ORDER, ask, until
 from tests.outsider.estate import row, write_tables
 
@@ -105,7 +106,7 @@ class Storm:
         cloud.ready()
         until(lambda: cloud.hosts_are("connected"))
         for folder in [*cloud.site.glob("replica-*/data"), *cloud.folder.glob("agents/*/state")]:
-            shutil.copytree(folder, folder.with_name("old"), ignore=shutil.ignore_patterns("*.sock"))
+            live.copy_folder(folder, folder.with_name("old"))
 
     @contextlib.contextmanager
     def watching(self):
@@ -143,7 +144,7 @@ class Storm:
         until(lambda: self.cloud.log("rebuild").count("Read the backup") == self._orders)
         if "--backup" not in self.flags:  # Nothing else shows that it has got under way.
             command = psutil.Process(self.cloud.running["rebuild"].pid)
-            until(lambda: command.status() == psutil.STATUS_ZOMBIE or command.net_connections())
+            until(lambda: live.has_ended(command) or live.those([command], psutil.Process.net_connections))
         until(self._ordered)
 
     def signal_agents(self, number, hosts=(*RACKS, "sw")):
@@ -230,7 +231,7 @@ class Storm:
         end = time.monotonic() + SECONDS
         while time.monotonic() < end:
             time.sleep(dice.choice([0, 0.1, 0.3, 1]))
-            leader = until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
+            leader = cloud.leader()
             victims = [(leader + step) % len(cloud.replicas) for step in cloud.replicas]
             victims = victims[dice.random() < 0.3 :][: dice.randint(1, len(cloud.replicas) // 2)]
             fault = dice.choice(["kill", "kill", "pause", "all", "hang", "hang", "part"])
@@ -254,8 +255,7 @@ class Storm:
                     dice.shuffle(victims)
                     disk = "keep" if disk == "empty" else disk
                 for victim in victims:
-                    with contextlib.suppress(psutil.NoSuchProcess):
-                        cloud.kill(victim)
+                    cloud.kill(victim)
                 time.sleep(seconds / 3)
                 self._swap_disk(cloud.site / f"replica-{victims[0]}/data", disk)
                 cloud.start(*victims)
@@ -271,7 +271,7 @@ class Storm:
         time.sleep(dice.uniform(0, 1))
         if host == CLONED:
             self._note("cloned", host)
-            shutil.copytree(folder, folder.with_name("clone"))
+            live.copy_folder(folder, folder.with_name("clone"))
             cloud.spawn("clone", "agent", "--config", "agents/clone/agent.toml")
             self._cloned = True
             return
@@ -349,7 +349,7 @@ class PiecemealStorm(Storm):
         cloud = self.cloud
         until(self._ordered)
         for part in dice.sample(PARTS, len(PARTS)):
-            leader = until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
+            leader = cloud.leader()
             victim = dice.choice([leader, dice.choice(cloud.replicas)])
             processes = until(lambda part=part, victim=victim: cloud.parts(victim, part))
             self._note(fault := dice.choice(["kill", "suspend"]), part, victim, f"{leader=}")

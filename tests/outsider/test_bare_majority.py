@@ -49,7 +49,7 @@ def rebuilt(cloud):
 
 def cast(cloud):
     """The leader and the proposer, which are one replica if there are three; the last holder; and the others."""
-    leader, size = until(lambda: [found] if (found := cloud.leader()) is not None else [])[0], len(cloud.replicas)
+    leader, size = cloud.leader(), len(cloud.replicas)
     order = [(leader + step) % size for step in cloud.replicas]
     return order[: size // 2], order[size // 2], order[size // 2 + 1 :]
 

@@ -14,6 +14,7 @@ from random import Random
 
 import pytest
 
+from tests import live
 from tests.outsider.cloud import ORDER, Cloud, Load, slow, until
 from tests.outsider.estate import COLUMNS, key_of, row, write_tables
 
@@ -190,6 +191,13 @@ def test_a_backup_arrives_whole_although_a_replica_fails_during_its_upload(tmp_p
         assert not cloud.tracebacks()
 
 
+def reader_that_has_sent(cloud, size):
+    def has_sent(fork):
+        return fork.io_counters().write_chars >= size
+
+    return until(lambda: live.those(cloud.parts(0, "rollcall-store")[1:], has_sent))[0]
+
+
 def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
     vms = heavy_backup()
     with Cloud(tmp_path) as cloud:
@@ -210,8 +218,7 @@ def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
             for victim, received in (("reader", 0), ("reader", 1), ("replica", 1)):
                 until(lambda: len(cloud.parts(0, "rollcall-store")) == 1)
                 cloud.spawn("export", "export", "--format", "csv", "--out", "export", "--config", cloud.only(0))
-                reader = until(lambda: cloud.parts(0, "rollcall-store")[1:])[0]
-                until(lambda reader=reader, received=received: reader.io_counters().write_chars >= received << 23)
+                reader = reader_that_has_sent(cloud, received << 23)
                 reader.kill() if victim == "reader" else cloud.kill(0)
                 cloud.finish("export", codes=(0, 5) if not received else (5,))
                 export = cloud.exported()

@@ -18,6 +18,7 @@ import msgspec
 from rollcall.client import Client
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.requests import Provision
+from tests import live
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import random_id, row
 from tests.outsider.storm import Call
@@ -96,12 +97,11 @@ class Contest:
 
 
 def strike(cloud, wires, dice, fault):
-    leader = until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
+    leader = cloud.leader()
     victims = [(leader + step) % len(cloud.replicas) for step in range(len(cloud.replicas) // 2)]
     seconds = dice.uniform(1, 5)
     if fault == "api":
-        for process in (process for number in cloud.replicas for process in cloud.parts(number, "rollcall-api")):
-            process.kill()
+        cloud.kill_parts("rollcall-api")
     elif fault == "pause":
         for number, wait in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
             for victim in victims:
@@ -176,7 +176,7 @@ def test_each_request_has_one_outcome_and_each_thing_one_owner(tmp_path):
         cloud.add_agents(MACHINES)
         cloud.rebuild({"subnets": SUBNETS})
         for data in cloud.site.glob("replica-*/data"):
-            shutil.copytree(data, data.with_name("old"), ignore=shutil.ignore_patterns("*.sock"))
+            live.copy_folder(data, data.with_name("old"))
         with (contest := Contest(cloud)).running():
             for fault in dice.sample(FAULTS, len(FAULTS)):
                 contest.goes_on()

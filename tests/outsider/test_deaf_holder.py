@@ -39,15 +39,11 @@ def provisions(cloud, replicas):
     return any(post(cloud, number, "provision", wish, 3) == 200 for number in replicas)
 
 
-def leader_of(cloud):
-    return until(lambda: [found] if (found := cloud.leader()) is not None else [])[0]
-
-
 def test_four_of_five_go_on_when_followers_cannot_dial_the_replica_that_proposes_a_report(tmp_path):
     with Cloud(tmp_path, 5) as cloud, wired(cloud) as wires:
         with setting_up():
             rebuilt(cloud)
-            leader = leader_of(cloud)
+            leader = cloud.leader()
             deaf, *followers = [(leader + step) % 5 for step in range(1, 5)]
             report_through(cloud, deaf)
             until(lambda: cloud.hosts_are("covered"))
@@ -64,7 +60,7 @@ def test_two_of_three_go_on_when_a_large_decision_is_sent_again_after_its_replic
     with Cloud(tmp_path, 3) as cloud, wired(cloud) as wires:
         with setting_up():
             rebuilt(cloud)
-            leader = leader_of(cloud)
+            leader = cloud.leader()
             deaf, follower = (leader + 1) % 3, (leader + 2) % 3
             hosts = [cells | {"note": "x" * 8000} for cells in cloud.hosts]  # As large as a roster of 250 hosts.
             decision = {"id": "roster", "what": {"act": "roster", "hosts": hosts}}

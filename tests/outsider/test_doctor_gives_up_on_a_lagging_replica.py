@@ -36,7 +36,7 @@ def test_doctor_says_what_a_follower_waits_for_whose_link_passes_no_entries(tmp_
         with setting_up():
             cloud.start(*cloud.replicas)
             cloud.ready()
-            leader = until(lambda: [number for number in [cloud.leader()] if number is not None])[0]
+            leader = cloud.leader()
             sick = (leader + 1) % 3
             port, cause = cloud.port + 10 * sick, "a working disk" if CONTROL else "MTU"
             if CONTROL:

@@ -103,9 +103,7 @@ def with_every_replica_and_agent(cloud, _):
 
 
 def every_api_process_while_it_waits(cloud, _):
-    for number in cloud.replicas:
-        for process in cloud.parts(number, "rollcall-api"):
-            process.kill()
+    cloud.kill_parts("rollcall-api")
 
 
 def a_bad_last_row(cloud, _):

@@ -126,7 +126,7 @@ def test_an_expired_gateway_is_dropped_with_the_cause(tmp_path):
 
 def test_a_leader_with_a_wild_clock_costs_only_itself(tmp_path):
     with clocked(tmp_path) as cloud, Load(cloud, [("s", "10.1")]) as load:
-        wild = until(lambda: [number for number in [cloud.leader()] if number is not None])[0]
+        wild = cloud.leader()
         read = calls.read(requests.Ref(kind="vm", id="vm"))
         with Client.from_file(cloud.site / "clients/operate/client.toml", 60) as client:
             client.preferred = client.config.servers[wild]

@@ -1,7 +1,10 @@
 """A replica whose disk was full during a change of members tells of the newcomers once it has room."""
 
+import contextlib
 import resource
 import time
+
+import psutil
 
 from rollcall.client import Client
 from rollcall.common.config import split_address
@@ -12,7 +15,8 @@ from tests.outsider.small_cloud import CONTROL, setting_up
 
 def limit_files(server, size):
     for process in (server, *server.children(recursive=True)):
-        process.rlimit(resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+        with contextlib.suppress(psutil.NoSuchProcess):  # The store forks for some answers.
+            process.rlimit(resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
 
 def test_a_client_hears_of_a_newcomer_from_a_replica_that_has_room_again(tmp_path):

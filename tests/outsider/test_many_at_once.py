@@ -14,22 +14,16 @@ SWITCH = {"sw": ("switch", {"subnets": [SUBNET]})}
 TWINS = 24
 
 
-def kill_all(cloud, part):
-    for number in cloud.replicas:
-        for process in cloud.parts(number, part):
-            process.kill()
-
-
 def kill_every_api_process(cloud):
-    kill_all(cloud, "rollcall-api")
+    cloud.kill_parts("rollcall-api")
 
 
 def kill_every_front(cloud):
-    kill_all(cloud, "rollcall-front")
+    cloud.kill_parts("rollcall-front")
 
 
 def kill_every_store(cloud):
-    kill_all(cloud, "rollcall-store")
+    cloud.kill_parts("rollcall-store")
 
 
 def restart_the_agent(cloud):

@@ -48,7 +48,7 @@ def test_an_answer_given_during_an_upgrade_stands(tmp_path, earlier):
         cloud.add_agents({"a": ("hypervisor", WEB)}, source=earlier)
         cloud.rebuild({"subnets": [SUBNET, row("subnets", "t", "m", "10.1.0.0/24", "", "")]}, source=earlier)
         cloud.cli("roster", "confirm", source=earlier)
-        (leader,) = until(lambda: [] if (found := cloud.leader()) is None else [found])
+        leader = cloud.leader()
         config, gateway = tmp_path / "agents/a/agent.toml", f'gateways = ["127.0.0.1:{cloud.port + 10 * leader + 1}"]'
         cloud.kill("a")
         config.write_text(re.sub(r"gateways = \[[^]]*]", gateway, config.read_text()))

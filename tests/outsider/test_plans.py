@@ -31,9 +31,7 @@ def kill_every_replica(cloud):
 
 
 def kill_every_gateway(cloud):
-    for number in cloud.replicas:
-        for gateway in cloud.parts(number, "rollcall-gate"):
-            gateway.kill()
+    cloud.kill_parts("rollcall-gate")
 
 
 def pause(cloud, name):

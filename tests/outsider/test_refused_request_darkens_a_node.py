@@ -1,19 +1,8 @@
 """See journal/bugs/refused-request-darkens-a-node.md. In the control, the refused request names no such volume."""
 
-import contextlib
-
-import psutil
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, VOLUME, provision, rebuilt, setting_up
-
-
-def is_acting(cloud, host):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        programs = psutil.Process(cloud.running[host].pid).children(recursive=True)
-        return any("machine.py" in " ".join(each.cmdline()) for each in programs)
-    return False
 
 
 def test_a_refused_request_does_not_make_a_storage_node_unreachable_while_it_removes_a_leftover(tmp_path):
@@ -24,7 +13,7 @@ def test_a_refused_request_does_not_make_a_storage_node_unreachable_while_it_rem
             cloud.cli("approve", "plan.json", "--count", 1)
             with cloud.editing("st"):  # The action waits for this lock.
                 cloud.spawn("apply", "apply", "plan.json")
-                until(lambda: is_acting(cloud, "st"))
+                until(lambda: cloud.acting("st"))
                 assert provision(cloud, volume="none" if CONTROL else "v")["outcome"] == "refused"
                 reading = cloud.get(0, "read", kind="volume", id="other")[1]
             cloud.finish("apply")

@@ -6,23 +6,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
-import psutil
 import pytest
 
-from tests.outsider import machine
 from tests.outsider.cloud import Cloud, ask, slow, until
 from tests.outsider.estate import row
 
 pytestmark = slow
 WISH = {"vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": "10.1.0.9"}
-
-
-def acting(cloud, host):
-    found = []
-    for process in psutil.Process(cloud.running[host].pid).children(recursive=True):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            found += [process] * (machine.__file__ in process.cmdline())
-    return found
 
 
 @pytest.mark.parametrize("seconds", [8, 40])
@@ -42,7 +32,7 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
             return answers[-1] in ("created", "refused")
 
         asking = pool.submit(until, insist, 3 * seconds + 30)
-        until(lambda: acting(cloud, a))
+        until(lambda: cloud.acting(a))
         if fault == "agent":
             cloud.running[a].kill()  # Only its own process, as its unit does.
             cloud.running[a].wait()
@@ -63,7 +53,7 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
             time.sleep(0.2)
         asking.result()
         assert answers[-1] == "created"
-        assert not acting(cloud, a) + acting(cloud, b)
+        assert not cloud.acting(a) + cloud.acting(b)
         assert [(act["action"], act["host"]) for act in cloud.acts()] == [("create", a)]
         until(lambda: cloud.get(1, "read", kind="vm", id="slow")[1].get("state") == "live", 10)
         assert not cloud.tracebacks()

@@ -2,10 +2,11 @@
 
 import signal
 
+from tests import live
 from tests.outsider.cloud import slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, setting_up
-from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restore
+from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restore
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_is_no_cold_start import released, start
 
@@ -36,7 +37,7 @@ def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_
                 until(lambda: progress().get("state") == "running")
                 for number in cloud.replicas:
                     cloud.signal(number, signal.SIGSTOP)
-                each_folder(copy)
+                each_folder(live.copy_folder)
                 for number in cloud.replicas:
                     cloud.signal(number, signal.SIGCONT)
             cloud.finish("apply")

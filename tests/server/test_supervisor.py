@@ -11,6 +11,7 @@ import pytest
 from rollcall.common import config
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.server import run
+from tests import live
 from tests.api.scripted import eventually, make_site
 
 PROGRAM = """
@@ -29,19 +30,8 @@ supervisor.supervise([Child("calm", lambda: time.sleep(120)), Child("deaf", stub
 """
 
 
-def alive(process):
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
-
-
 def child(parent, name):
-    found = []
-    for each in parent.children():
-        with contextlib.suppress(psutil.NoSuchProcess):
-            found += [each] if each.name() == f"rollcall-{name}" and alive(each) else []
-    return found[0] if found else None
+    return next(iter(live.below(parent.pid, lambda each: each.name() == f"rollcall-{name}")), None)
 
 
 @pytest.fixture
@@ -60,7 +50,7 @@ def test_a_killed_child_is_restarted_alone_and_in_the_same_group(supervisor):
     calm, deaf = (eventually(lambda name=name: child(supervisor, name)) for name in ("calm", "deaf"))
     calm.kill()
     eventually(lambda: child(supervisor, "calm") not in (None, calm))
-    assert alive(deaf) and os.getpgid(child(supervisor, "calm").pid) == supervisor.pid
+    assert not live.has_ended(deaf) and os.getpgid(child(supervisor, "calm").pid) == supervisor.pid
 
 
 def test_it_survives_a_pause(supervisor):
@@ -75,7 +65,7 @@ def test_no_child_outlives_the_supervisor(supervisor, number):
     children = [eventually(lambda name=name: child(supervisor, name)) for name in ("calm", "deaf")]
     supervisor.send_signal(number)
     assert supervisor.wait(30) == (0 if number == signal.SIGTERM else -number)
-    eventually(lambda: not any(map(alive, children)))
+    eventually(lambda: not live.those(children))
 
 
 @pytest.fixture

@@ -7,6 +7,7 @@ import csv
 import psutil
 import pytest
 
+from tests import live
 from tests.openstack.test_policy import untreated
 from tests.real.cloud import checks
 from tests.real.cloud.scene import Scene, addresses, processes
@@ -80,7 +81,7 @@ def family(node, *programs):
     """Every process that these services have now, by descent and not by name."""
     services = [node.services[program] for program in programs]
     found = [process for service in services for process in (service, *service.children(recursive=True))]
-    return [process for process in found if process.status() != psutil.STATUS_ZOMBIE]
+    return live.those(found)
 
 
 def is_stopped(process):
@@ -156,7 +157,9 @@ def test_the_rebuilt_map_is_what_openstack_knew(scene, truth, dhcp_ports, operat
 
 def test_the_hold_stops_each_daemon_and_no_guest(cloud, guests, held):
     for node, program in cloud.daemons:
-        workers = [each for each in family(node, program) if "python" in each.exe() and "privsep" not in each.name()]
+        workers = live.those(
+            family(node, program), lambda each: "python" in each.exe() and "privsep" not in each.name()
+        )
         assert workers and all(map(is_stopped, workers)), [each.cmdline() for each in workers]
     assert running(cloud) == guests
     for node in cloud.hypervisors.values():
@@ -167,7 +170,7 @@ def test_the_hold_stops_each_daemon_and_no_guest(cloud, guests, held):
 def test_the_hold_stops_all_of_neutron_and_no_other_api(under_ovn, cloud, held):
     neutron = family(cloud.controller, *cloud.neutron_servers)
     assert [each.cmdline() for each in neutron if not is_stopped(each)] == []
-    assert not any(map(is_stopped, family(cloud.controller, *OTHER_APIS, "keystone", "glance-api")))
+    assert not live.those(family(cloud.controller, *OTHER_APIS, "keystone", "glance-api"), is_stopped)
 
 
 def test_no_host_is_fenced_while_any_one_process_of_neutron_runs(under_ovn, cloud, scene, operator, held):

@@ -1,12 +1,13 @@
 """Machines inside the lab that enter.sh makes. Each is a set of namespaces, joined to the lab's bridge."""
 
-import contextlib
 import os
 import subprocess
 import time
 from pathlib import Path
 
 import psutil
+
+from tests import live
 
 DEADLINE_S = 300  # Far above what anything takes, so that a busy machine makes a test slow and not wrong.
 PRIVATE_FOLDERS = ("/run", "/etc/libvirt", "/var/lib/libvirt", "/var/cache/libvirt", "/var/log/libvirt")
@@ -53,7 +54,7 @@ class Node:
         flags = ["--fork", "--pid", "--mount", "--net", "--uts", "--mount-proc", "--kill-child"]
         # The shell is the node's process 1, and collects the daemons that their parents leave.
         holder = self._spawn("init", ["unshare", *flags, "bash", "-c", "while :; do sleep 3600; done"])
-        self._init = wait_for(f"{self.name} to boot", lambda: [c for c in holder.children() if c.children()])[0]
+        self._init = wait_for(f"{self.name} to boot", lambda: live.those(holder.children(), psutil.Process.children))[0]
         for folder in PRIVATE_FOLDERS + STATE_FOLDERS:
             if Path(folder).exists():  # The benchmarks need neither libvirt nor OpenStack.
                 self.run("mount", "-t", "tmpfs", "-o", "mode=755", "lab", folder)
@@ -99,11 +100,9 @@ class Node:
         """Kill a service and its workers. Daemons that it left, such as guests, run on."""
         service = self.services.pop(name)
         processes = [*service.children(recursive=True), service]
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.kill()
+        live.send(processes)
         service.wait()
-        wait_for(f"{name} to end", lambda: not any(map(_alive, processes)))
+        wait_for(f"{name} to end", lambda: not live.those(processes))
 
     def log(self, name):
         return lab_folder() / "logs" / f"{self.name}-{name}.log"
@@ -121,13 +120,6 @@ class Node:
                 command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=os.environ | (env or {}), cwd="/"
             )
         return self.services[name]
-
-
-def _alive(process):
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def _run(command, input=None, env=None):

@@ -6,6 +6,7 @@ import sys
 
 import psutil
 
+from tests import live
 from tests.machines.samples import NETWORK
 from tests.real.lab.nodes import wait_for
 
@@ -59,13 +60,13 @@ def start_daemon(node, name, folder, *namespaces):
     service = node.start(folder, "unshare", *namespaces, sys.executable, script)
 
     def found():
-        return [each for each in service.children(recursive=True) if each.cmdline() == [sys.executable, script]]
+        return live.below(service.pid, lambda each: each.cmdline() == [sys.executable, script])
 
     return wait_for(name, found)[0]
 
 
 def daemon(node, name):
-    return next(each for each in node.services[name].children(recursive=True) if each.name() == name)
+    return live.below(node.services[name].pid, lambda each: each.name() == name)[0]
 
 
 def wait_until_ended(node, name):
