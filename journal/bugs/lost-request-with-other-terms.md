@@ -1,6 +1,6 @@
 # A lost request id, sent again with other terms, makes a second VM
 
-**Found by** an independent tester (a model), on libvirt. Fixed, except for a named VM whose port has been replaced.
+**Found by** an independent tester (a model), on libvirt. Fixed.
 
 **How it shows.** Save a snapshot, provision `order-94`, restore, and let every host answer. Then send `order-94` with another size, name or random `vm`.
 It makes a second VM beside the first, and the first terms now get `request-reused`. An id with an era gets `lapsed`, "It has no VM", while its VM runs,
@@ -17,8 +17,7 @@ While one from other terms may live, the request is not granted, refused or laps
 The mark is in the middle of the id. At the start it would give two ports one tap name, and at the end one MAC. Deriving the whole port from the id
 would need no index, but would tell other terms `created` of a VM that is not as they asked.
 
-**What no report shows.** A VM that the caller named, and whose port has been replaced, has no mark left. Under another `vm` its id still passes for new,
-and that test is expected to fail. To end it, the VM's own row would have to carry the mark.
+That left a VM that the caller named, and whose port had been replaced. Now [the VM's own row carries the mark](../marked-vms.md).
 The index catches up in one step at the first chosen or earlier id after a start or a compaction. That was not timed on a large fleet.
 
 **Tests.** tests/ledger/test_after_a_snapshot.py.

@@ -18,8 +18,5 @@ None has a test or a known cause. All were noted by models, in the project's own
 
 | Kind | What | How it is known |
 | --- | --- | --- |
-| Wrong answer | A replaced store made a chosen id's VM, whose port was then replaced. The new store refuses a repeat with `vm-exists` | A second reader's script |
 | Harm | An agent extension of neutron that no source reads was first switched on after the dump. The repair does not notice | By reading |
 | Harm, perhaps | A q35 VM gained a `pcie-root-port` | [Seed 11 of OpenStack's oracle](../openstack-oracle.md) |
-| Needless doubt | While a roster is suspended, even a rack whose cables are whole is blocked | A script |
-| Stall | A new revocation while the `credentials` folder hangs would block the store and its gateways | By reading |

@@ -8,6 +8,7 @@ from rollcall.agent.core.effects import Act, Look, Save, Send
 from rollcall.model.actions import subject
 from rollcall.model.machine import AGAIN, UNCERTAIN, UNSTARTED, ActionFailed
 from rollcall.model.protocol.agent import Declined, Order, Ping, Position, Report
+from rollcall.model.request_ids import MADE_WITH
 from rollcall.model.signed import Approval, sign
 from rollcall.model.tables import make_row, row_fields
 from tests.agent.fakes import OPERATOR, TODAY, Machine, Store, flat, guest, row, vm
@@ -143,6 +144,15 @@ def test_a_create_starts_only_the_vm_that_it_left_unstarted(mark, again):
     world.run()
     asked = [row_fields("vms", given["vms"][0])[AGAIN] for _, given in agent.machine.acts]
     assert (asked, agent.verdict("make")) == ((["start"], "") if mark and again else ([], "vm-exists"))
+
+
+@pytest.mark.parametrize("is_there", [False, True])
+def test_a_machine_need_not_keep_what_a_vm_was_made_with(is_there):
+    world, agent = started(Scripted([], None, NEW) if is_there else Scripted([({}, NEW)], BROKE))
+    marked = make_row("vms", row_fields("vms", NEW["vms"][0]) | {MADE_WITH: "port 10.0.0.9"})
+    world.store.order(replace(MAKE, rows=NEW | {"vms": [marked]}))
+    world.run()
+    assert agent.verdict("make") == ""
 
 
 def test_of_several_creates_that_wait_a_crash_leaves_only_the_first_in_doubt():

@@ -6,6 +6,7 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from tests.ledger.desk import new_id
 from tests.ledger.test_eras import HOSTS, answer, cloud, ending, entry_for, made, returns, through, wish
+from tests.ledger.test_marked_vms import marked
 
 
 def restored(id, **terms):
@@ -62,13 +63,12 @@ def test_other_terms_do_nothing_until_the_first_vm_is_shown_to_be_gone(id, at_la
     assert ending(desk, again) == at_last
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lost-request-with-other-terms.md")
-def test_a_named_vm_with_another_port_is_not_doubled_under_another_vm_id():
-    first = wish(desk := cloud(), "order-77")
-    returns(through(desk, "cold objection advance"), made(first, port="plugged-in-since"))
-    desk.commit(entry_for(desk, wish(desk, "order-77", vm=new_id("again"))))
-    desk.run(5)
-    assert desk.world.claims.count("vms") == 1
+@pytest.mark.parametrize("id", ["ERA-1", "order-77"])
+@pytest.mark.parametrize("again", [{"vm": new_id("again")}, {"vm": ""}, {"ram_mb": 1}], ids=str)
+def test_a_named_vm_with_another_port_is_not_doubled_under_other_terms(id, again):
+    first = wish(desk := cloud(), id)
+    returns(through(desk, "cold objection advance"), marked(first, port="plugged-in-since"))
+    assert_reused(desk, wish(desk, first.request, **again))
 
 
 def test_a_new_store_sees_other_terms_in_a_binding():

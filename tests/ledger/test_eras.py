@@ -136,8 +136,9 @@ def test_with_no_vm_only_a_chosen_id_goes_on(events, until, id, at_last):
 @each_cold_start
 def test_a_request_of_the_new_era_waits_for_no_silent_host(events):
     desk = through(cloud(), events)
-    assert ending(desk, wish(desk, **TOO_LARGE)) == "refused no-room"
-    assert ending(desk, wish(desk, "ERA-2")) == "created"
+    terms = {"vm": ""} if "objection" in events else {}  # After a known loss, a named VM may exist.
+    assert ending(desk, wish(desk, **terms | TOO_LARGE)) == "refused no-room"
+    assert ending(desk, wish(desk, "ERA-2", **terms)) == "created"
 
 
 @each_cold_start

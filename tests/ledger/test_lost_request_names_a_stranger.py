@@ -7,7 +7,7 @@ from tests.ledger.test_eras import cloud, ending, made, returns, through, wish
 
 @pytest.mark.parametrize("events", ["cold", "cold cold"])
 @pytest.mark.parametrize(
-    ("id", "at_last"), [("ERA-1", "lapsed"), ("era0123456789abcdef-1", "uncertain"), ("chosen", "uncertain")]
+    ("id", "at_last"), [("ERA-1", "lapsed"), ("era0123456789abcdef-1", "uncertain"), ("chosen", "refused vm-exists")]
 )
 @pytest.mark.parametrize("seen_before", [True, False])
 def test_only_a_vm_from_before_the_cold_start_is_surely_anothers(events, id, at_last, seen_before):
@@ -25,3 +25,13 @@ def test_a_namesake_that_was_deleted_says_nothing_of_the_vm_that_lives():
     desk.report("a", removed=namesake)
     returns(through(desk, "cold"), made(request, port="eth1"))
     assert ending(desk, request) == "uncertain"
+
+
+def test_a_strangers_vm_stays_anothers_when_it_moves():
+    request = wish(desk := cloud())
+    desk.report("a", made(request, port="eth0"))
+    through(desk, "cold").report("b", made(request, host="b", port="eth0"))
+    desk.connect("a")
+    desk.report("a", removed=made(request, port="eth0"), why="migrated")
+    desk.run(3)
+    assert ending(desk, request) == "lapsed"

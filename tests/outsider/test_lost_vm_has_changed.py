@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, VOLUME, guest, rebuilt, request_id, roll_call, setting_up
@@ -15,10 +13,6 @@ NEAR, WIDE = (
 )
 MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [NEAR, WIDE]})}
 MACHINES["st"] = ("storage", {"volumes": [VOLUME], "exports": []})
-
-
-def bug(name):
-    return pytest.mark.xfail(not CONTROL, strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
 
 
 def answer_to(cloud, wish, statuses=(200, 409, 410)):
@@ -100,12 +94,11 @@ def test_a_derived_vm_id_is_not_made_again_under_a_second_request_id(tmp_path):
         assert hosts_of(cloud, first["vm"]) == ["b"], second
 
 
-@bug("lost-vm-without-its-volume")
 def test_a_request_is_created_although_its_volume_was_detached_since(tmp_path):
     with made_after_the_copy(tmp_path, volume="v") as (cloud, wish, _):
         if not CONTROL:
             with cloud.editing("a") as tables:
-                tables["attachments"] = []
+                tables["attachments"], tables["hosts"] = [], [{"starts": "last"}]
         lose_the_request(cloud)
         with setting_up():
             second = answer_to(cloud, wish, [200, 202, 409, 410])

@@ -72,4 +72,4 @@ def test_but_not_if_a_lost_history_gave_that_host_an_address(word, agents):
         sim.promises.owed.false_word("hv1")
         sim.decide(word(hosts=["hv1"]) if word is requests.Attest else requests.Roster())
         sim.clock.run(12)
-        assert sim.provision(ip="10.0.0.6").outcome == "created"
+        assert sim.provision("", ip="10.0.0.6").outcome == "created"

@@ -33,9 +33,9 @@ class Gateway:
             split_address(address)
         self._config = config
         self._server_context = tls.context(config.credentials, server=True)
-        self._revocations, self._directory = Revocations(config.credentials), Directory(config.credentials)
-        self._keeper = ThreadPoolExecutor(1)
         self._operator = tls.operator_public_key(config.credentials)
+        self._revocations = Revocations(config.credentials, self._operator)
+        self._directory, self._keeper = Directory(config.credentials), ThreadPoolExecutor(1)
         events = Events(
             connected=lambda: self._input(self.core.store_connected, now()),
             lost=lambda: self._input(self.core.store_lost, now()),
@@ -86,8 +86,8 @@ class Gateway:
         return self._revocations.documents + self._directory.documents
 
     def _learn(self, documents: list[Signed]) -> None:
-        """A revocation counts before the next message. The directory goes to a thread, in case its folder hangs."""
-        self._pass_on(self._revocations.learn(documents))
+        """A revocation counts before the next message. Work on files goes to a thread, in case their folder hangs."""
+        self._pass_on(self._revocations.learn(documents, saver=self._keeper))
         learning = asyncio.wrap_future(self._keeper.submit(self._learn_members, documents))
         learning.add_done_callback(lambda done: self._pass_on(done.result()))
 

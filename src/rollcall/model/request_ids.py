@@ -11,7 +11,10 @@ import msgspec
 
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.requests import Provision
+from rollcall.model.tables import unpack_attributes
 
+# An attribute of each VM that a request makes: its first port and address. It keeps that when it loses them.
+MADE_WITH = "made_with"
 OUR_PORT = re.compile(r"\w{8}-\w{4}-8\w{3}-8\w{3}-\w{12}")  # As `port_for` makes them.
 DERIVED_LENGTH, VERSION_AT = 36, 14  # A derived id is a UUID of version 8.
 _MARKED = re.compile(r"\w{8}-(\w{4})-8\w{3}-[89](\w{3})-(\w{7})\w{5}")
@@ -68,3 +71,9 @@ def port_for(request: Provision) -> str:
     """So a port, or a binding to it, shows which request made it."""
     digits = _derive("port", request).hex()
     return _marked(digits, request, f"{digits[13:16]}-8")
+
+
+def made_with(attributes: str) -> tuple[str, str]:
+    """A VM's first port and address. Both are empty if no request made it, or its machine has not kept them."""
+    port, _, ip = unpack_attributes(attributes).get(MADE_WITH, "").partition(" ")
+    return port, ip

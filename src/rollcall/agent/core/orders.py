@@ -62,7 +62,7 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
     # Not every machine can see whether a volume may be shared, so the order may quote its row. It is not added.
     quoted = wanted.pop("volumes", []) if order.action != "bind" else []
     _check_own(order.action, wanted, host)
-    missing = {table: [row for row in found if not rows.has(table, row)] for table, found in wanted.items()}
+    missing = {table: [row for row in found if not rows.has_as_ordered(table, row)] for table, found in wanted.items()}
     if not any(missing.values()):
         return {}
     if order.action == "create" and order.again and _lacks_only_its_start(missing, rows):
@@ -79,7 +79,7 @@ def check_creating(order: Order, host: str, rows: Rows) -> Tables:
 def _lacks_only_its_start(missing: Tables, rows: Rows) -> bool:
     if [table for table, found in missing.items() if found] != ["vms"]:
         return False
-    return rows.has("vms", _with(missing["vms"][0], {"power": "stopped", UNSTARTED: "true"}))
+    return rows.has_as_ordered("vms", _with(missing["vms"][0], {"power": "stopped", UNSTARTED: "true"}))
 
 
 def for_actuator(order: Order, given: Tables, rows: Rows) -> Tables:

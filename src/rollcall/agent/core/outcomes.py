@@ -65,7 +65,7 @@ class Attempt:
 
     def _is_complete(self, rows: Rows) -> bool:
         if is_creating(self.order):
-            return all(self._unchanged(rows))
+            return all(rows.has_as_ordered(table, row) for table, found in self.rows.items() for row in found)
         here = [row for vm in self._vms() for row in rows.find("vms", 0, vm)]
         if self.order.action == "stop":
             return bool(here) and all(row[_POWER] == "stopped" for row in here)

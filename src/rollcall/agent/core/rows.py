@@ -6,7 +6,8 @@ from itertools import repeat
 from xxhash import xxh3_64_intdigest, xxh3_128_intdigest
 
 from rollcall.model.protocol.agent import EMPTY_DIGEST
-from rollcall.model.tables import COLUMNS, Row, Tables
+from rollcall.model.request_ids import MADE_WITH
+from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
 
 INDEX_FROM_ROWS = 1024  # Reading through a smaller table takes microseconds, and needs no memory.
 _MODULUS = 1 << 128
@@ -47,6 +48,10 @@ class Rows:
 
     def has(self, table: str, row: Row) -> bool:
         return row in self.tables[table]
+
+    def has_as_ordered(self, table: str, row: Row) -> bool:
+        """Not every machine can keep a VM's `made_with`."""
+        return self.has(table, row) or self.has(table, make_row(table, row_fields(table, row) | {MADE_WITH: ""}))
 
     def has_identity(self, wanted: Identity) -> bool:
         table, leading = wanted

@@ -10,6 +10,7 @@ import logging
 import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -55,16 +56,23 @@ class Documents(ABC):
                     document = msgspec.json.decode(path.read_bytes(), type=Signed)
                     self._take(document, checked=path.name == _name(document))
 
-    def learn(self, documents: Iterable[Signed], *, checked: bool = False) -> bool:
-        """Returns whether any was new. If it cannot be saved, it still counts until this process ends."""
+    def learn(self, documents: Iterable[Signed], *, checked: bool = False, saver: Executor | None = None) -> bool:
+        """Returns whether any was new. With a `saver` and a key, it never waits for the folder."""
         new = [document for document in documents if self._take(document, checked=checked)]
-        for document in new:
+        if saver:
+            saver.submit(self._keep, new)
+        else:
+            self._keep(new)
+        return bool(new)
+
+    def _keep(self, documents: list[Signed]) -> None:
+        """One that cannot be saved still counts until this process ends."""
+        for document in documents:
             try:
                 self._save(document)
             except OSError as error:
                 # Not structlog, which in a client would write to stdout.
                 logging.getLogger(__name__).warning("cannot save in %s: %s", self._folder, error)
-        return bool(new)
 
     def _take(self, document: Signed, *, checked: bool) -> bool:
         """One that was `checked` before counts even if the signing key has been replaced since."""

@@ -3,6 +3,8 @@
 import ssl
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
 from rollcall.common.net import tls
 from rollcall.common.net.documents import Documents
 from rollcall.model.signed import Revocation
@@ -14,9 +16,9 @@ DIGEST_HEADER = "Rollcall-Revocations-Digest"  # and which. A restored store may
 class Revocations(Documents):
     folder_name, kinds, digest_header = "revocations", (Revocation,), DIGEST_HEADER
 
-    def __init__(self, credentials: Path) -> None:
+    def __init__(self, credentials: Path, key: Ed25519PublicKey | None = None) -> None:
         self.serials: set[str] = set()
-        super().__init__(credentials)
+        super().__init__(credentials, key)
 
     def _note(self, document: Revocation) -> None:
         self.serials.update(document.serials)

@@ -136,11 +136,12 @@ class Places:
         def attested(rack: Rack) -> bool:
             return or_attested and all(view.surely_attests(host) and not host.vouched_by_name for host in rack.hosts)
 
-        words = [act.at for act in self.fleet.acts if act.args[0] in ("roster", "retire") and act.at <= view.done]
+        words = [act for act in self.fleet.acts if act.args[0] in ("roster", "retire") and act.at <= view.done]
         again = [act.at for act in self._rosters if act.ok and act.done <= view.sent]
-        if words and self.fleet.may_have_suspended(max(again, default=min(words)), view.done):
+        suspended = words and self.fleet.may_have_suspended(max(again, default=min(act.at for act in words)), view.done)
+        if suspended and any(act.args[0] == "retire" for act in words):
             return False
-        confirmed = self._confirmed(view, surely=True)
+        confirmed = not suspended and self._confirmed(view, surely=True)
         return confirmed or all(rack.surely_cabled(view) or attested(rack) for rack in self._among(racks))
 
     def outsiders(self, racks: Racks, view: View, of_subnet: bool = False) -> list[Host]:

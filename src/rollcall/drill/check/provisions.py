@@ -265,9 +265,8 @@ class Provisions:
         taken = any(not life.provisioned for life in self.truth.lives("vms", key)) or self.files.backup["vms"].find(key)
         if taken or not well_formed(wish) or not view.calm or not subnet.surely_has_proof(view):
             return False
-        everyone, places = self.rules.subnets.everyone, self.rules.places
-        heard = all(view.surely_reaches(host) for host in everyone if host.kind in ("hypervisor", ""))
-        if not _random(wish["vm"]) and not (heard and places.surely_accounted(frozenset(), view)):
+        is_new = _random(wish["vm"]) and not self._may_hide_lost_vms(view)
+        if not is_new and not self._surely_hears_all(view):
             return False
         # The host that the store chose may have failed just after it answered.
         spans = [(host, span) for host in subnet.reach for span in host.troubled if span[0] > 0 or host.delay]
@@ -278,6 +277,18 @@ class Provisions:
             return False
         volume_free = not wish.get("volume") or self._volume_surely_free(request, view)
         return volume_free and self._address_surely_free(request, subnet) and self._surely_room(request, subnet, view)
+
+    def _may_hide_lost_vms(self, view: View) -> bool:
+        """The store was rolled back, and no request since has surely found every hypervisor answering."""
+        if not (ends := [end for start, end in self.fleet.rollbacks if start <= view.done]):
+            return False
+        since = (each for each in self.requests if max(ends) < each["sent"] and each["done"] < view.sent)
+        views = (View(self.fleet, each["sent"], each["done"]) for each in since)
+        return not any(each.calm and self._surely_hears_all(each) for each in views)
+
+    def _surely_hears_all(self, view: View) -> bool:
+        hypervisors = (host for host in self.rules.subnets.everyone if host.kind in ("hypervisor", ""))
+        return all(map(view.surely_reaches, hypervisors)) and self.rules.places.surely_accounted(frozenset(), view)
 
     @cached_property
     def _addresses_named(self) -> Counter[str]:

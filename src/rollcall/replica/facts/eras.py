@@ -13,6 +13,7 @@ def begin(facts: Facts, nonce: bytes) -> None:
     state, gaps = facts.state, facts.state.gaps
     if state.epoch.signed is not None:
         gaps.ended[gaps.era] = state.index
+        gaps.ended.setdefault("", 0 if gaps.may_hide_grants else state.index)
     gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, state.epoch.signed is not None
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     _end_jobs(state)

@@ -27,6 +27,8 @@ class Gaps(msgspec.Struct):
     unvouched: set[int] = set()  # Sources that were reachable before the era, and for which provisions still wait.
     suspension: Suspension | None = None
     list_in_doubt: bool = False  # The list of hosts rests on a roster or a retirement that is suspended.
+    retired_in_doubt: bool = False  # On a retirement, for which no cables make up.
     returned: dict[str, int] = {}  # Hosts that were said to be off, gone or not to exist: when each came back.
     last_return: int = 0
-    ended: dict[str, int] = {}  # Where each era since the rebuild ended. Only there can a lost history branch off.
+    # Where each era since the rebuild ended, and under "" the rebuild's own. Only there can a lost history branch off.
+    ended: dict[str, int] = {}

@@ -35,7 +35,8 @@ def _may_witness(state: State, source: Source) -> bool:
 def _suspend(facts: Facts) -> set[str]:
     """Returns the hosts that were attested."""
     state = facts.state
-    state.gaps.list_in_doubt |= bool(state.operator.roster or state.map.retired or state.map.retired_racks)
+    state.gaps.retired_in_doubt |= bool(state.map.retired or state.map.retired_racks)
+    state.gaps.list_in_doubt |= state.operator.roster or state.gaps.retired_in_doubt
     hosts = [host for host, is_off in state.operator.attested.items() if is_off]
     for host in hosts:
         state.operator.attested[host] = False
@@ -77,10 +78,15 @@ def note_baseline(facts: Facts, source: Source) -> None:
     if len(pending.vouched) < pending.needed:
         return
     state.gaps.suspension = None
-    state.gaps.list_in_doubt &= not pending.of_the_list
+    if pending.of_the_list:
+        believe_the_list(state)
     for host in sorted(pending.attested & state.operator.attested.keys()):
         state.operator.attested[host] = True
         facts.topology.touch(host)
+
+
+def believe_the_list(state: State) -> None:
+    state.gaps.list_in_doubt = state.gaps.retired_in_doubt = False
 
 
 def note_return(state: State, host: str) -> None:

@@ -41,8 +41,9 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                     _enrol(facts, row)
                 topology.locate(row.host)
         case effects.RosterEnded(confirmed, unobserved, kept):
-            state.operator.roster |= confirmed
-            state.gaps.list_in_doubt &= not confirmed
+            if confirmed:
+                state.operator.roster = True
+                suspension.believe_the_list(state)
             for host in unobserved:
                 del state.map.observed_hosts[host]
                 if not ((listed := state.map.roster_hosts.get(host)) and listed.rack):

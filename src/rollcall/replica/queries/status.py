@@ -172,7 +172,7 @@ def needs_roster(world: World) -> bool:
     """Whether waiting will not account for every rack. While reports are coming in, cables may yet turn up."""
     state = world.state
     if state.gaps.list_in_doubt:
-        return not (state.gaps.suspension and world.cover.awaits_reports())
+        return not (state.gaps.suspension and world.cover.awaits_reports()) and not world.cover.hosts_whole()
     if state.operator.roster or not state.map.backup_hosts:
         return not state.operator.roster
     return (state.epoch.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())

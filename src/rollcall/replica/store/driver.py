@@ -18,8 +18,10 @@ from rollcall.common import heap
 from rollcall.common.config import ServerConfig
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
+from rollcall.common.patience import Patience
 from rollcall.model.errors import BadInput, Unavailable, UnknownFormat
 from rollcall.model.protocol import log
+from rollcall.model.signed import Signed
 from rollcall.replica.control import credit
 from rollcall.replica.control.credit import Credit
 from rollcall.replica.control.inbox import Inbox
@@ -97,6 +99,7 @@ class Driver:
         self._changed_index, self._changed_at = 0, 0.0
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
         self._bytes_seen = self._signed_told = 0
+        self._patience = Patience()  # With the credentials' folder.
         self._revoked_told: object = None
         self._indexes: deque[tuple[float, int]] = deque([(0.0, 0)])
         self._poll: asyncio.TimerHandle | None = None
@@ -350,10 +353,14 @@ class Driver:
         """An index that the log had reached by then."""
         return max(1, next((index for at, index in reversed(self._indexes) if at <= moment), 0))
 
+    def _save_revocations(self, documents: list[Signed]) -> None:
+        """The API reads them there."""
+        Revocations(self._config.credentials).learn(documents)
+        self._signed_told = len(documents)
+
     def _tell_revoked(self) -> None:
-        if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:  # The API reads them there.
-            Revocations(self._config.credentials).learn(documents)
-            self._signed_told = len(documents)
+        if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:
+            self._patience.run(lambda: self._save_revocations(list(documents)))
         serials = self.node.world.state.epoch.revoked
         if serials and (told := (len(serials), revoked.version(self._config.data))) != self._revoked_told:
             try:

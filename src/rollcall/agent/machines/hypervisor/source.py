@@ -94,6 +94,7 @@ class Hypervisor(Source):
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
+        reading.about_host["starts"] = "last"  # A domain is defined with all its devices, and only then started.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
         self._hold_kept_addresses(reading, look, around)
         add_links(reading, "migration", (domain.destination for domain in domains))

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order
-from rollcall.model.request_ids import era_of
+from rollcall.model.request_ids import MADE_WITH, era_of
 from rollcall.model.signed import Creating
-from rollcall.model.tables import COLUMNS, Tables, make_row
+from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
@@ -83,6 +83,8 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
     def order(host: str, action: Creating, resource: str, *tables: str, other: int = 0) -> tuple[str, Order]:
         own = fields | {"host": host, "subnet": overlapping[other - 1].name if other else request.subnet}
         rows: Tables = {table: [make_row(table, {c: own.get(c, "") for c in COLUMNS[table]})] for table in tables}
+        if action == "create":
+            rows["vms"] = [make_row("vms", row_fields("vms", rows["vms"][0]) | {MADE_WITH: f"{port} {job.ip}"})]
         return host, Order(_order_id(job, f"{action}{other or ''}"), action, resource, rows)
 
     orders = [order(grant.subnet.registrar, "bind", job.ip, "ips")] if grant.subnet.registrar else []

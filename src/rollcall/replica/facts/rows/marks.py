@@ -1,6 +1,6 @@
-"""The derived ids in agents' rows, by the request id that they came from. It catches up when it is asked."""
+"""The VMs and ports in agents' rows, by the id of the request that made them. It catches up when it is asked."""
 
-from rollcall.model.request_ids import DERIVED_LENGTH, VERSION_AT, mark_in, mark_of
+from rollcall.model.request_ids import DERIVED_LENGTH, MADE_WITH, VERSION_AT, made_with, mark_in, mark_of
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts.rows.claims import Claims
@@ -31,5 +31,14 @@ class Marks:
         codes, offsets = columns.matrix(table)[rows, _COLUMN[table]], view(columns.offsets)
         codes = codes[offsets[codes + 1] - offsets[codes] == DERIVED_LENGTH + 1]  # Each text ends in a NUL.
         for code in codes[view(columns.pool)[offsets[codes] + VERSION_AT] == ord("8")].tolist():
-            if (mark := mark_in(id := columns.text(code))) and id not in (ids := self._ids.get(mark, ())):
-                self._ids[mark] = (*ids, id)
+            self._note(mark_in(id := columns.text(code)), id)
+        if table == "vms":
+            texts, places = columns.values(table, len(COLUMNS[table]), rows)
+            marks = {place: mark_in(made_with(text)[0]) for place, text in enumerate(texts) if MADE_WITH in text}
+            for number, place in enumerate(places.tolist() if marks else (), rows.start):
+                if place in marks:
+                    self._note(marks[place], columns.row(table, number)[0])
+
+    def _note(self, mark: str, id: str) -> None:
+        if mark and id not in (ids := self._ids.get(mark, ())):
+            self._ids[mark] = (*ids, id)

@@ -31,10 +31,15 @@ MOST_NAMED = 100  # Of the hosts that count outside their own rack. One is enoug
 SILENT, OFF = "silent", "attested"
 
 
+def roster_counts(state: State) -> bool:
+    """While one is suspended, cables must account for each rack, as if there were none."""
+    return state.operator.roster and not state.gaps.list_in_doubt
+
+
 class Cables:
     def __init__(self, state: State, topology: Topology) -> None:
         self._state, self._topology = state, topology
-        self._roster = state.operator.roster
+        self._roster = roster_counts(state)
         # Each host's `facts` are what it adds to these. Most are by rack.
         self._serving, self._uplinks, self._uncabled, self._rostered = Pairs(), Pairs(), Pairs(), Pairs()
         self._missed, self._sent_here = Pairs(), Pairs()
@@ -56,8 +61,8 @@ class Cables:
     def refresh(self) -> bool:
         """Call before asking. Returns whether an answer may have changed."""
         topology = self._topology
-        if self._roster != self._state.operator.roster:  # That places only hosts that are silent.
-            self._roster = self._state.operator.roster
+        if self._roster != roster_counts(self._state):  # That places only hosts that are silent.
+            self._roster = roster_counts(self._state)
             topology.rewired |= self._silent
             self._untraced.add("")
         if self._reach_changes != topology.reach_changes:

@@ -16,7 +16,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import LOCATED_AT_ONCE, Topology
 from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.state import State
-from rollcall.replica.rules.cover.cables import MOST_NAMED, STORM, UNLISTED, Cables
+from rollcall.replica.rules.cover.cables import MOST_NAMED, STORM, UNLISTED, Cables, roster_counts
 from rollcall.replica.rules.cover.claimants import PAIRS_PER_STEP, Claimants
 from rollcall.replica.rules.cover.roll import LISTED, NEVER, UNFENCED, Part, Roll
 
@@ -205,14 +205,14 @@ class Cover:
             groups.append(_Group(self.hosts(host for host in others if host not in present)))
         if switches := self._witnesses(racks):
             groups.append(_of(self._roll.part(switches)).timing())
-        gaps = self._cables.gaps(racks) + [UNLISTED] * self._state.gaps.list_in_doubt
+        gaps = self._cables.gaps(racks) + [UNLISTED] * self._state.gaps.retired_in_doubt
         return _together(*groups).lacking(gaps)
 
     def _witnesses(self, racks: tuple[str, ...]) -> list[str]:
         """The switches on whose cables it rests that the racks hold nobody else. They too must answer a roll call."""
         return (
             []
-            if self._state.operator.roster or self._storm
+            if roster_counts(self._state) or self._storm
             else [switch for rack in racks for switch in self._cables.switches(rack)]
         )
 
@@ -299,13 +299,13 @@ class Cover:
     def hosts_whole(self) -> bool:
         """Whether every rack is accounted for. One that is attested as off, with its switch, is only excused."""
         self._refresh_cables()
-        return not self._fleet_gaps() and (self._state.operator.roster or not self.kinds("switch").attested)
+        return not self._fleet_gaps() and (roster_counts(self._state) or not self.kinds("switch").attested)
 
     def _fleet_gaps(self) -> list[str]:
         """With neither backup nor roster, whole racks may be unheard of."""
         state = self._state
         gaps = [*map(unknown_rack, self._topology.empty_racks()), *([STORM] if self._storm else self._cables.gaps())]
-        return gaps + [UNLISTED] * (state.gaps.list_in_doubt or not (state.operator.roster or state.map.backup_hosts))
+        return gaps + [UNLISTED] * (state.gaps.retired_in_doubt or not (roster_counts(state) or state.map.backup_hosts))
 
     def everyone(self) -> Windows:
         return self.kinds("", *KINDS)
@@ -331,7 +331,7 @@ class Cover:
         if self._storm:
             return _IN_STORM
         found, (switches, parts) = self._group(Cover._of_kinds, "", *kinds), self._group(Cover._of_kinds, "switch")
-        if "switch" not in kinds and not self._state.operator.roster:  # The list of hosts rests on their cables.
+        if "switch" not in kinds and not roster_counts(self._state):  # The list of hosts rests on their cables.
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
         doubters = sorted({*self._topology.unsure, *self._topology.unsure_guests.by_owner})
         unsure = [host for host in doubters if self._is_unsure(host, table)]
@@ -442,7 +442,7 @@ class Cover:
         storm = not state.epoch.has_settled and self._roll.owing > STORM_HOSTS
         if topology.unlocated or self._roll.is_stale or storm != self._storm:
             self._note_storm()
-        listed = state.operator.roster, not state.map.backup_hosts, state.gaps.list_in_doubt
+        listed = roster_counts(state), not state.map.backup_hosts, state.gaps.retired_in_doubt
         premises = (listed, state.epoch.has_settled, self._storm, state.recall_from, topology.reach_changes)
         if (not self._storm and self._cables.refresh()) or premises != self._premises:
             self._premises = premises

@@ -3,40 +3,47 @@
 from typing import Literal
 
 from rollcall.model.machine import UNSTARTED
-from rollcall.model.request_ids import OUR_PORT, era_of
+from rollcall.model.request_ids import OUR_PORT, era_of, made_with
 from rollcall.model.rows import VmRow
 from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import Job, Phase
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
 
+def _marked(world: World, job: Job) -> list[Claim[VmRow]]:
+    return [each for each in world.claims.find("vms", (job.request.vm,)) if made_with(each.row[-1])[0] == job.port]
+
+
 def has_trace(world: World, job: Job) -> bool:
-    """Only its request makes this port, wherever the VM has gone since."""
-    return bool(world.claims.find("ports", (job.port,)))
+    """Only its request makes this port, or a VM with it, wherever they have gone since."""
+    return bool(world.claims.find("ports", (job.port,)) or _marked(world, job))
 
 
 def _made_nothing_before(world: World, job: Job) -> int:
-    """Up to its era's end, this history has all that a request did. Any store may have served a chosen id."""
+    """Up to its era's end, this history has all that a request did. A chosen id may be of any era."""
     era = era_of(job.ids[0])
-    return (job.asked or world.state.gaps.ended.get(era, 0)) if era else 0
+    return job.asked if era and job.asked else world.state.gaps.ended.get(era, 0)
 
 
 def is_anothers(world: World, job: Job) -> bool:
-    """The VM with its id is older than the request, or has another request's port. Any other port may have replaced
-    its own."""
+    """The VM with its id is older than the request, or was made with another request's port. That it shows no such
+    port proves nothing: its own may have been replaced, and its definition written anew."""
     vm, claims = job.request.vm, world.claims
-    ports, first_sent = claims.children_of("ports", vm), _made_nothing_before(world, job)
-    if any(each.row.port == job.port for each in ports):
+    ports, copies = claims.children_of("ports", vm), claims.find("vms", (vm,))
+    had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
+    if job.port in had:
         return False
+    first_sent, kept = _made_nothing_before(world, job), {each.row.port for each in ports if not each.ending}
     is_older = world.backup.find("vms", (vm,)) or any(
-        claims.provenance("ports", each).log_index < first_sent for each in ports if not each.ending
+        claims.provenance("ports", each).log_index < first_sent for each in ports if each.row.port in kept
     )
-    return bool(is_older) or any(OUR_PORT.fullmatch(each.row.port) for each in ports)
+    return bool(is_older) or any(map(OUR_PORT.fullmatch, had))
 
 
 def has_half_made(world: World, job: Job) -> bool:
@@ -94,24 +101,31 @@ def _is_nowhere(world: World, job: Job) -> bool:
 
 def would_show(world: World, source: Source) -> bool:
     """A VM that was made on this host is on some host throughout a migration, so a roll call finds it."""
+    return _says(world, source, "migrations", "overlap")
+
+
+def _says(world: World, source: Source, name: str, word: str) -> bool:
     row = world.state.map.reported_hosts.get(source.id)
-    return row is not None and "overlap" in ranges.listed(row, "migrations")
+    return row is not None and word in ranges.listed(row, name)
 
 
 def whole(world: World, job: Job) -> tuple[str, str] | None:
     """Its host and address, if it has had its port, address and volume, and has run.
 
     One that a restarted agent finds stopped has been stopped since, unless its machine says that it never started.
+    Where a create starts its VM last, one that has run has had all its parts, even if no report of them is left.
     """
     request, claims = job.request, world.claims
     is_earlier = job.phase is Phase.ENDED or not job.host  # What another era chose is known only from the reports.
     hosts = {claim.source.host for claim in claims.find("ports", (job.port,))}
-    seen = [each for each in claims.find("vms", (request.vm,)) if each.source.host in hosts]
+    finished = [each for each in _marked(world, job) if is_earlier and _says(world, each.source, "starts", "last")]
+    seen = [each for each in claims.find("vms", (request.vm,)) if each.source.host in hosts or each in finished]
     seen = [each for each in seen if not _is_unstarted(each.row) and _may_be_as_asked(job, each.row)]
     was_away = is_earlier or job.create_unheard
     ran = [each.source.host for each in seen if each.row.power != "stopped" or (was_away and not each.ending)]
-    ips = [each.row.ip for each in claims.children_of("ips", job.port) if each.role == "claim" or not is_earlier]
-    attached = not request.volume or claims.find("attachments", (request.volume, request.vm))
+    ips = [made_with(each.row.attributes)[1] for each in finished]
+    ips += [each.row.ip for each in claims.children_of("ips", job.port) if each.role == "claim" or not is_earlier]
+    attached = finished or not request.volume or claims.find("attachments", (request.volume, request.vm))
     if not (ran and ips and attached):
         return None
     if job.ip in ips:  # A further try on another host usually gets the same address.

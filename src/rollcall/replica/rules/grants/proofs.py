@@ -17,6 +17,7 @@ from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.moves import former_holders
@@ -334,12 +335,20 @@ def check_vm_id(world: World, job: Job) -> Obstacle | None:
     return None
 
 
+def _may_hide_lost_vms(world: World) -> bool:
+    """History is known to be lost, and not every hypervisor has answered since."""
+    lost = world.state.evidence.lost
+    return bool(lost) and not absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round
+
+
 def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
-    """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported."""
-    if _RANDOM_UUID.fullmatch(vm := job.request.vm) or has_derived_vm(job.request):
+    """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported.
+    So may a random one, if the caller gave it to a history that is lost."""
+    vm = job.request.vm
+    if (_RANDOM_UUID.fullmatch(vm) and not _may_hide_lost_vms(world)) or has_derived_vm(job.request):
         return None
     verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
-    next_step = "Use a random UUID (version 4) as its id, and this as its name; or see `rollcall queue`."
+    next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
     if silent := _silent_hypervisors(world, "vms") or verdict.waiting_for:
         message = f"A VM with id {vm} may be on a host that has not answered"
         return Obstacle("vm-id-unproven", message, next_step, silent, passing=not world.state.epoch.has_settled)

@@ -1,11 +1,11 @@
-"""Whether a request has a VM from before this era. Its port shows that, since no other request makes the same one.
+"""Whether a request has a VM from before this era. No other request makes its port, or a VM with that.
 
 That decides a request whose era has ended. It also comes before any grant or refusal of a chosen id that the store
 does not know, because a history that is lost may have served it.
 """
 
 from rollcall.model.commands import command
-from rollcall.model.request_ids import era_of
+from rollcall.model.request_ids import era_of, made_with, mark_in
 from rollcall.replica.facts.requests import released, terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover import absences
@@ -27,8 +27,11 @@ def ports(world: World, job: Job) -> list[str]:
 
 
 def _of_other_terms(world: World, job: Job) -> list[str]:
-    """The VMs and ports that were derived from its id, but not from its terms."""
-    return [name for name in world.marks.find(job.ids[0]) if name not in (job.port, job.request.vm)]
+    """The VMs and ports that were made for its id, but not for its terms."""
+    vm, mark = job.request.vm, mark_in(job.port)
+    firsts = {made_with(each.row.attributes)[0] for each in world.claims.find("vms", (vm,))} - {job.port}
+    others = [name for name in world.marks.find(job.ids[0]) if name not in (job.port, vm)]
+    return others + [vm] * bool(mark and mark in map(mark_in, firsts))
 
 
 def _may_live(verdict: verdicts.Verdict) -> bool:
@@ -50,7 +53,7 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
     for table, name in parts:
         if _may_live(verdict := verdicts.judge(world, table, (name,))):
             message = f"VM {vm} is not shown to be this request's and whole, nor to be gone: {verdict.because}"
-            next_step = f"See `{command('explain', 'vm', vm)}`. If it is half made, delete it."
+            next_step = f"See `{command('explain', 'vm', vm)}`: it may be another's, changed since, or half made."
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
     if is_reused(world, job):
         return Obstacle(CODE, "Its id has made a VM with other terms", "Send those again.")
@@ -84,7 +87,9 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
     if state.gaps.may_hide_grants or state.gaps.rolled_back:
         return False
     known = ports(world, job) + _of_other_terms(world, job)
-    if is_reused(world, job) or any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
+    if made.has_trace(world, job) or is_reused(world, job):
+        return False
+    if any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
         return False
     if not (granting and subnet):
         return True
