@@ -96,8 +96,8 @@ class Cluster(test_real_cluster.Cluster):
 class Load:
     """One client that provisions, and reads what was acknowledged, from before the first change to after the last."""
 
-    def __init__(self, path):
-        self.path, self.ending = path, False
+    def __init__(self, path, names_vms=True):
+        self.path, self.names_vms, self.ending = path, names_vms, False
         self.outcomes, self.wrong = {}, []
 
     async def run(self):
@@ -106,12 +106,13 @@ class Load:
 
     async def _provision(self, client):
         while True:
-            vm, era = str(uuid.uuid4()), (await client.status(allow_stale=False)).era
-            wanted = requests.Provision(request=f"{era}-{vm}", vm=vm, vcpus=1, ram_mb=1, subnet="large")
+            id, era = str(uuid.uuid4()), (await client.status(allow_stale=False)).era
+            vm = id if self.names_vms else ""
+            wanted = requests.Provision(request=f"{era}-{id}", vm=vm, vcpus=1, ram_mb=1, subnet="large")
             while (result := await client.provision(wanted)).outcome == "uncertain":
                 if (await client.status(allow_stale=False)).era != era:
                     break  # It was open through a power cut, so it now waits for the dark host.
-            self.outcomes[vm] = result
+            self.outcomes[vm or result.vm] = result
             if self.ending:
                 return
             await asyncio.sleep(0.3)
@@ -132,8 +133,8 @@ class Load:
 
 
 @contextmanager
-def loaded(cluster):
-    load, failures = Load(cluster.site.client_config("provision")), []
+def loaded(cluster, **how):
+    load, failures = Load(cluster.site.client_config("provision"), **how), []
 
     def run():
         try:

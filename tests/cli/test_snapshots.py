@@ -1,9 +1,11 @@
 """`rollcall snapshot` and spares, against real servers, a real gateway and real agents."""
 
 import shutil
+import uuid
 
 import pytest
 
+from rollcall.model.requests import Provision
 from rollcall.replica.server import layout
 from tests.api.scripted import eventually
 from tests.cli.test_changing_members import Cluster, loaded
@@ -92,8 +94,12 @@ def test_a_restore_goes_back_but_keeps_the_members_the_revocations_and_the_highe
     eventually(lambda: all(role.startswith("working") for role in roles(cluster)), 60)
     assert "no-roster" in [item["cause"] for item in cluster.json("queue")]  # The lost history may have added a host.
     cluster.run("roster confirm backup/hosts.csv")
-    with loaded(cluster) as load:
+    with loaded(cluster, names_vms=False) as load:
         load.goes_on()
+    with cluster.client() as client:  # The lost history may have put a VM with this id on the dark host.
+        named = Provision(request=f"{status['era']}-1", vm=str(uuid.uuid4()), vcpus=1, ram_mb=1, subnet="large")
+        answer = eventually(lambda: (said := client.provision(named)).outcome != "uncertain" and said, 60)
+    assert answer.outcome == "refused"
     assert made["ip"] not in [load.outcomes[vm].ip for vm in load.created()]
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id
 from tests.ledger.test_eras import HOSTS, answer, cloud, ending, entry_for, made, returns, through, wish
 from tests.ledger.test_marked_vms import marked
@@ -77,14 +78,20 @@ def test_a_new_store_sees_other_terms_in_a_binding():
     assert ending(desk, wish(desk, "order-77", vm="", name="web")) == "uncertain"
 
 
+def offered(desk):
+    return [line for item in queue(desk.world) if item.cause == "lost-subnet" for line in item.commands]
+
+
 @pytest.mark.parametrize("has_a_vm", [False, True])
 def test_a_subnet_that_the_restore_lost_can_be_added_again(has_a_vm):
     lost = made(wish(desk := cloud(), vm="", subnet="extra"))
     lost["ips"] = [("extra", "10.9.0.5", *row[2:]) for row in lost["ips"]]
+    lost["ports"] = [(*row[:3], "x", *row[4:]) for row in lost["ports"]]
     through(desk, "cold objection advance")
     returns(desk, lost if has_a_vm else None)
+    assert offered(desk) == ["rollcall subnet add extra --network x --cidr RANGE"] * has_a_vm
     desk.decide(requests.AddSubnet(subnet="extra", network="x", cidr="10.9.0.0/24"))
-    assert ending(desk, wish(desk, "ERA-2", vm="", subnet="extra")) == "created"
+    assert ending(desk, wish(desk, "ERA-2", vm="", subnet="extra")) == "created" and not offered(desk)
 
 
 def test_a_subnet_that_has_been_used_is_added_with_its_own_range_and_no_seal():

@@ -2,9 +2,12 @@
 
 from collections.abc import Iterator
 
+from rollcall.model.request_ids import OUR_PORT
+from rollcall.model.tables import ANY_SUBNET, COLUMNS
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.queries.scopes import awaiting_seal
+from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
 
@@ -33,8 +36,26 @@ def _unfiltered_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[Qu
         yield blocking(item, [scopes[name] for name in held if name in scopes])
 
 
+def _lost_items(world: World) -> Iterator[QueueItem]:
+    """A store has given out addresses in a subnet that nothing describes. While a host is silent, that one may."""
+    claims, names = world.claims, world.spaces.named() if world.cover.reach(None).whole() else ()
+    for name in sorted(name for name in names if name != ANY_SUBNET and not world.topology.subnet(name)):
+        ports, _ = claims.columns.values("ips", COLUMNS["ips"].index("port"), crossings.rows_in(claims, [name]))
+        if not (port := min(filter(OUR_PORT.fullmatch, ports), default="")):
+            continue
+        network = next((each.row.network for each in claims.find("ports", (port,))), "") or "NETWORK"
+        ip = min(each.row.ip for each in claims.children_of("ips", port) if each.row.subnet == name)
+        evidence = [
+            f"Rollcall gave out {ip} in it, so it was probably added in a history that is lost.",
+            "Add it again with the range, racks, gateway and pools that it had.",
+        ]
+        add = command("subnet", "add", name, "--network", network, "--cidr", "RANGE")
+        yield make_item("lost-subnet", name, f"Subnet {name} is in use, but nothing describes it", evidence, [add])
+
+
 def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
-    yield from _unfiltered_items(world, scopes) if world.state.reports_count else ()
+    if world.state.reports_count:
+        yield from (*_unfiltered_items(world, scopes), *_lost_items(world))
     orphans: dict[str, list[str]] = {}
     for subnet in filter(None, map(world.topology.subnet, world.topology.subnet_names())):
         if subnet.registrar in world.state.map.retired and subnet.name not in world.state.operator.sealed:
