@@ -37,6 +37,8 @@ class Surveyor:
         if self._southbound:
             ports = {port_of(domain, nic, plug_of(domain, nic, switch)) for domain in domains for nic in domain.nics}
             around.bindings = self._southbound.bindings(ports, len(switch.tunnels))
+            if ports and isinstance(self._southbound, Relayed):
+                self._southbound.await_first_answer()
             if trouble := self._southbound.trouble:
                 around.hidden_ports = f"Only OVN's southbound database shows a trunk's subports: {trouble}."
         elif switch.under_ovn:

@@ -30,6 +30,8 @@ _TABLE = "Port_Binding"
 _ROWS_PER_QUERY = 500  # The server has one thread, and every ovn-controller waits while it writes a reply.
 _ROUND_S = 1  # At most. While the table is being read, hypervisors are told so this often.
 _MAX_REQUEST = 1 << 20
+_STILL_READING = "the relay is still reading it"
+_STARTS_WITHIN_S = 300  # Of a hypervisor's agent. They are started in no order.
 
 
 class _Request(msgspec.Struct):
@@ -51,7 +53,8 @@ class Relayed:
         self._relay = relay
         self._session: Session | None = None
         self._asked: set[str] | None = None
-        self._bindings: dict[str, Binding] = {}
+        self._bindings: dict[str, Binding] | None = None
+        self._awaited_until = time.monotonic() + _STARTS_WITHIN_S
 
     def bindings(self, ports: set[str], hosts: int) -> dict[str, Binding]:
         deadline = time.monotonic() + TIMEOUT_S
@@ -64,11 +67,18 @@ class Relayed:
             self._session.wait(deadline)
         except Blind as error:
             self.trouble = self.trouble or str(error)
-        return self._bindings
+        return self._bindings or {}
+
+    def await_first_answer(self) -> None:
+        """Without it each address is held in every subnet, and stays reserved there until an operator releases it."""
+        if self._bindings is None and time.monotonic() < self._awaited_until:
+            raise Blind(f"waiting for the first answer of OVN's relay at {self._relay.database}")
 
     def _take(self, result: Any) -> None:
         answer = msgspec.convert(result, _Answer)
         self.trouble = answer.trouble and (self.trouble or answer.trouble)
+        if answer.trouble == _STILL_READING:
+            self._awaited_until = time.monotonic() + _STARTS_WITHIN_S
         if answer.bindings is not None:
             self._bindings = answer.bindings
 
@@ -107,7 +117,7 @@ class _Mirror:
         self.session.catch_up(deadline)
         while self._wanted or self._unnamed:
             if time.monotonic() > deadline:
-                raise Blind("the relay is still reading it")
+                raise Blind(_STILL_READING)
             uuids, table = (self._wanted, _TABLE) if self._wanted else (self._unnamed, "Datapath_Binding")
             columns, then = (self._columns, self._keep) if self._wanted else (["external_ids"], self._name)
             portion = [uuids.pop() for _ in range(min(_ROWS_PER_QUERY, len(uuids)))]
