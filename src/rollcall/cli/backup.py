@@ -9,18 +9,19 @@ from rollcall.cli.common import JsonOption, UncheckedOption, print_json, print_t
 from rollcall.model.errors import BadInput
 
 app = typer.Typer(no_args_is_help=True)
+DumpsArgument = Annotated[
+    list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False, help="Dumps, or archives of them.")
+]
 
 
 @app.callback()
 def backup() -> None:
-    """Prepare a backup for a rebuild."""
+    """Prepare a backup for a rebuild, or restore a dump."""
 
 
 @app.command()
 def convert(
-    files: Annotated[
-        list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False, help="Dumps, or archives of them.")
-    ],
+    files: DumpsArgument,
     out: Annotated[Path, typer.Option("--out", metavar="DIR", file_okay=False, help="A new or empty folder.")],
     rename: Annotated[
         list[str] | None,
@@ -49,6 +50,36 @@ def convert(
         say(note, color="yellow")
     say(f"A rebuild waits for an agent on every host in {out / 'hosts.csv'}. Correct it with --rename and --skip.")
     say("Add a row there for each host racked since the dump: a VM may have moved to it.", color="yellow")
+
+
+@app.command()
+def restore(
+    files: DumpsArgument,
+    only: Annotated[
+        list[str] | None, typer.Option(metavar="DATABASE", help="Restore this one, and no other. Repeatable.")
+    ] = None,
+    defaults_file: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE", exists=True, dir_okay=False, help="How to reach the server, if not as `mariadb` does."
+        ),
+    ] = None,
+    connections: Annotated[int, typer.Option(min=1, max=64, help="About as many as the server has cores.")] = 8,
+    as_json: JsonOption = False,
+) -> None:
+    """Load a mysqldump into a server that lacks its databases, many tables at a time."""
+    from rollcall.backup.openstack.restore import steps
+    from rollcall.backup.openstack.restore.client import Server
+
+    server = Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
+    restored = steps.restore(files, server, connections, only or ())
+    if as_json:
+        print_json(restored)
+        return
+    say(f"Restored {', '.join(restored.databases)}.")
+    if restored.left_out:
+        accounts = " `mysql` has the old server's accounts: create those anew." * ("mysql" in restored.left_out)
+        say(f"Left out {', '.join(restored.left_out)}.{accounts}", color="yellow")
 
 
 def _pair(text: str) -> tuple[str, str]:

@@ -90,10 +90,12 @@ def test_a_flaw_in_a_repair_is_found_under_open_vswitch(tmp_path):
 
 def test_the_scratch_server_takes_what_mysqldump_adds(tmp_path):
     (tmp_path / "all.sql").write_text(
+        f"{samples.OPENING}"
         "SET @@GLOBAL.GTID_PURGED=/*!80000 '+'*/ 'a:1-5,\nb:1-9';\nCHANGE REPLICATION SOURCE TO SOURCE_LOG_POS=4;\n"
         "USE `mysql`;\nCREATE TABLE user (n INT) TABLESPACE `mysql` NO SUCH CLAUSE;\n"
         "CREATE DATABASE `nova` /*!40100 COLLATE utf8mb4_0900_ai_ci */ /*!80016 DEFAULT ENCRYPTION='N' */;\n"
-        "USE `nova`;\nCREATE TABLE t (n TEXT);\nINSERT INTO t VALUES ('utf8mb4_0900_ai_ci');\n;\n"
+        "USE `nova`;\nCREATE TABLE t (n TEXT);\nINSERT INTO `t` VALUES ('utf8mb4_0900_ai_ci');\n;\n"
+        f"{samples.CLOSING}"
     )
     with scratch_server() as server:
         server.restore(tmp_path / "all.sql")
@@ -104,7 +106,10 @@ def test_the_scratch_server_runs_no_command_of_a_dumps_and_names_what_fails(tmp_
     dump = tmp_path / "nova.sql"
     with scratch_server() as server:
         for command in ("\\!", "system"):
-            dump.write_text(f"CREATE TABLE IF NOT EXISTS t (n INT);\n{command} touch {tmp_path}/ran\n;")
+            server.execute(["DROP DATABASE IF EXISTS nova"], "a fresh start")
+            # The space hides the command from Rollcall's own reader, which would refuse it before the client saw it.
+            script = f"CREATE TABLE IF NOT EXISTS t (n INT); \n{command} touch {tmp_path}/ran\n;\n"
+            dump.write_text(samples.OPENING + script + samples.CLOSING)
             with pytest.raises(BadInput, match=r"nova\.sql fails on a scratch server: ERROR"):
                 server.restore(dump)
         assert server.execute(["SELECT COUNT(*) AS n FROM nova.t"], "a query").split() == ["n", "0"]

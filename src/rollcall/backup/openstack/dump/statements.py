@@ -30,7 +30,7 @@ _REMARK = rf"(?:{_TOOL}|(?:Warning|WARNING|Info|nohup): |Defaulted container )[^
 _COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
 # With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
 _FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
-_OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) |USE mysql$"  # mariadb-dump --system writes these.
+_OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) "  # mariadb-dump --system writes these.
 _OTHER_SQL = re.compile(rf"/\*|{_OF_SYSTEM}|(?i:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH)|\Z")
 _FILLING = re.compile(r"(?:LOCK TABLES|/\*!40000 ALTER TABLE) `(.+)` (?:WRITE|DISABLE KEYS)")
 _FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
@@ -41,7 +41,7 @@ _FILTERED = re.compile(r"^-- Dumping data for table `(.+)`\n--\n-- WHERE: ", re.
 _BANNER = re.compile(r"^-- (?:MySQL|MariaDB) dump ", re.MULTILINE)
 _BANNER_DATABASE = re.compile(r"^-- Host: \S* +Database: (.+)$", re.MULTILINE)
 _CLOSING = "/*!40101 SET SQL_MODE=@OLD_SQL_MODE"
-_USE = re.compile(rf"USE {_NAME}")
+_USE = re.compile(rf"USE (?:{_NAME}|mysql$)")
 _CREATE = re.compile(rf"CREATE TABLE (?:IF NOT EXISTS )?{_NAME} \(")
 _COLUMN = re.compile(rf"^\s+{_NAME} ", re.MULTILINE)
 _INSERT = re.compile(rf"(?:INSERT|REPLACE) +(?:DELAYED +)?(?:IGNORE +)?INTO +{_NAME} *(?:\(([^()]*)\) *)?VALUES\s*")
@@ -108,6 +108,27 @@ class Statement:
             raise _bad(*self.place, problem) from None
 
 
+@dataclass(frozen=True, slots=True)
+class Piece:
+    """Any statement, or one line-ending part of a routine's."""
+
+    path: Path
+    database: str  # Empty if the dump does not name it.
+    commented: str
+    start: int
+    in_routine: bool
+
+    @property
+    def text(self) -> str:
+        return self.commented[self.start :]
+
+    @property
+    def table(self) -> str:
+        """That it adds rows to, if any."""
+        insert = None if self.in_routine else _INSERT.match(self.commented, self.start)
+        return insert[1].replace("``", "`") if insert else ""
+
+
 def _bad(path: Path, line: int, problem: str, before: str = "") -> BadInput:
     line += before.count("\n")
     return BadInput(f"{path}, line {line}: {problem}")
@@ -117,6 +138,15 @@ def read_dump(path: Path, wanted: Mapping[str, Wanted], *, unchecked: bool = Fal
     """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole.
 
     `unchecked` takes a dump that says that it has only some of the rows."""
+    return (each for each in _read(path, wanted, unchecked) if isinstance(each, Statement))
+
+
+def read_pieces(path: Path) -> Iterator[Piece]:
+    """Yield every statement. As above, only the end shows that the dump is whole."""
+    return (each for each in _read(path, {}, unchecked=True) if isinstance(each, Piece))
+
+
+def _read(path: Path, wanted: Mapping[str, Wanted], unchecked: bool) -> Iterator[Statement | Piece]:
     try:
         for name, text in texts(path):
             yield from _Reader(name, wanted, unchecked).read(text)
@@ -150,7 +180,7 @@ class _Reader:
         self.unfilled: set[tuple[str, str]] = set()  # The wanted tables of which only the definition has come.
         self.counts = Counter[tuple[str, str]]()  # Of every table's rows. Text that looks like a row's end counts too.
 
-    def read(self, text: io.TextIOWrapper) -> Iterator[Statement]:
+    def read(self, text: io.TextIOWrapper) -> Iterator[Statement | Piece]:
         rest = text.read(CHUNK)
         if OPENING not in rest:
             raise _cut_off(self.path) if _BANNER.search(rest) else self._not_a_dump()
@@ -158,7 +188,10 @@ class _Reader:
             more = text.read(max(CHUNK, len(rest)))
             *pieces, rest = _split(rest + (more or "\n"))
             for piece in pieces:
-                yield from self._statement(piece)
+                start, was_in_routine = self._after_comments(piece), self.in_routine
+                yield from self._statement(piece, start)
+                start = 0 if was_in_routine else start
+                yield Piece(self.path, self.database, piece, start, was_in_routine or self.in_routine)
                 self.line += piece.count("\n") + 1
             if not more:
                 break
@@ -183,8 +216,7 @@ class _Reader:
             self._announce(table)
         return len(comments)
 
-    def _statement(self, piece: str) -> Iterator[Statement]:
-        start = self._after_comments(piece)
+    def _statement(self, piece: str, start: int) -> Iterator[Statement]:
         if piece.endswith(("DELIMITER ;", "DELIMITER ")):
             self.in_routine = piece.endswith(";")
         elif self.in_routine:
@@ -199,7 +231,7 @@ class _Reader:
                 yield Statement(self.database, create[1], (self.path, self.line))
         elif use := _USE.match(piece, start):
             self._fill("")
-            self.database = use[1].replace("``", "`")
+            self.database = (use[1] or "mysql").replace("``", "`")
         elif piece.startswith(OPENING, start):
             if self.is_open:  # Dumps may be joined in one file, but each must be whole.
                 raise _cut_off(self.path)

@@ -3,11 +3,12 @@
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.instances import instance_id
-from rollcall.backup.openstack.repair.sql import Raw, literal, one_line
+from rollcall.backup.openstack.repair.sql import Raw, condition, literal, one_line
 from rollcall.backup.openstack.repair.work import Work
 from rollcall.model.errors import Refused
 from rollcall.model.machine import REPORT_FORMAT
 
+UNFINISHED = "rollcall_unfinished_restore"  # A table that `backup restore` keeps in each database until all are whole.
 # The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
 LEAP = 100_000
 
@@ -30,6 +31,11 @@ def require_the_dumped_database(work: Work) -> None:
     api = work.writer(work.databases.one("nova_api"))
     guard = api.table("rollcall_guard")
     work.script.about("Stop here unless these databases are the ones in the dump")
+    mark = condition({"table_schema": work.databases.one("nova_api").name, "table_name": UNFINISHED})
+    marks = f"information_schema.tables WHERE {mark}"
+    work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_restore_has_not_finished INT NOT NULL)")
+    work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF(COUNT(*), NULL, 1) FROM {marks}))")
+    work.script.add(f"DROP TEMPORARY TABLE {guard}")
     work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_database_is_not_the_one_in_the_dump INT NOT NULL)")
     tests = []
     for service, kind in (("nova", schema.Instance), ("neutron", schema.Standard), ("cinder", schema.Volume)):

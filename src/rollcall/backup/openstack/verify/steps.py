@@ -58,8 +58,7 @@ def verify(
     evidence = Evidence(export)
     running = ovn.read_northbound(evidence, northbound)
     with scratch_server() as scratch:
-        for dump in dict.fromkeys(dumps):
-            scratch.restore(dump)
+        scratch.restore(*dumps)
         scratch.execute([ovn.IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
         work = Work(evidence, Databases([scratch.dump()], TABLES), Gone(None), running)
         locks, locked = _lock_what_differs(work)

@@ -1,0 +1,154 @@
+"""`rollcall backup restore` into a real server gives what `mariadb < DUMP` gives, and replaces nothing."""
+
+import gzip
+import json
+import re
+import shlex
+import subprocess
+import sys
+
+import pytest
+
+from rollcall.backup.openstack import write_repair
+from rollcall.backup.openstack.restore import parts, steps
+from rollcall.backup.openstack.verify.scratch import scratch_server
+from rollcall.model.errors import BadInput, Refused
+from tests.openstack import samples
+
+AWKWARD = r"""
+CREATE DATABASE `a``b c` CHARACTER SET latin1; USE `a``b c`;
+CREATE TABLE z_parent (id INT PRIMARY KEY AUTO_INCREMENT, at TIMESTAMP, text TEXT CHARSET utf8mb4, bytes BLOB);
+CREATE TABLE child (parent INT REFERENCES z_parent (id), name VARCHAR(9) UNIQUE);
+CREATE TABLE tally (n INT) ENGINE MyISAM;
+SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO';
+INSERT INTO z_parent SELECT seq, '2027-01-01',
+    'o\'b;\nUSE `x`;\r🙂 utf8mb4_0900_ai_ci', 0xff000d0a5c27 FROM seq_0_to_99;
+INSERT INTO child SELECT seq, seq FROM seq_0_to_99;
+CREATE DEFINER = root@localhost VIEW a_view AS SELECT COUNT(*) AS n FROM z_parent;
+DELIMITER //
+CREATE DEFINER = root@localhost TRIGGER counts AFTER INSERT ON child FOR EACH ROW BEGIN
+INSERT INTO `tally` VALUES (1);
+INSERT INTO `tally` VALUES (2);
+END//
+DELIMITER ;
+CREATE DATABASE kept; CREATE TABLE kept.t (n INT); INSERT INTO kept.t VALUES (7);
+"""
+
+
+@pytest.fixture
+def server():
+    with scratch_server() as server:
+        server.execute(["SET GLOBAL time_zone = '+05:00'"], "a zone")
+        yield server
+
+
+def piped(server, script):
+    subprocess.run(["mariadb", *server.options, "--default-character-set=utf8mb4"], input=script, check=True)
+
+
+def dumped(server, *options):
+    command = ["mariadb-dump", *server.options, "--skip-dump-date", "--default-character-set=utf8mb4"]
+    return subprocess.run([*command, *(options or ["--all-databases"])], capture_output=True, check=True).stdout
+
+
+def command(server, *arguments):
+    (login := server.folder / "my.cnf").write_text(f"[client]\nsocket={server.folder}/socket\n[mysql]\nforce\ntable\n")
+    words = [sys.executable, "-m", "rollcall", "backup", "restore", "--defaults-file", login, *arguments]
+    return subprocess.run(words, capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def awkward():
+    with scratch_server() as server:
+        piped(server, AWKWARD.encode())
+        yield server
+
+
+def test_the_command_restores_openstack_as_the_client_does_and_only_once(server):
+    done = command(server, samples.DUMP, "--json")
+    assert json.loads(done.stdout)["databases"] == ["nova_api", "nova", "nova_cell0", "placement", "neutron", "cinder"]
+    with scratch_server() as other:
+        piped(other, gzip.decompress(samples.DUMP.read_bytes()))
+        assert dumped(server) == dumped(other)
+    server.execute(["DROP DATABASE cinder; UPDATE nova.instances SET display_name = 'in use'"], "a change")
+    before, again = dumped(server), command(server, samples.DUMP)
+    assert again.returncode and "databases-exist" in again.stderr and dumped(server) == before
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--net-buffer-length=4096 --add-drop-database",
+        "--skip-extended-insert --no-autocommit --replace --skip-comments",
+    ],
+)
+def test_rows_in_many_portions_keep_their_values_and_fire_no_trigger(awkward, server, options, tmp_path, monkeypatch):
+    monkeypatch.setattr(parts, "PORTION_BYTES", 1000)
+    (dump := tmp_path / "all.sql").write_bytes(dumped(awkward, "--all-databases", *options.split()))
+    steps.restore([dump], server, 8)
+    ordered = "--all-databases", "--order-by-primary"
+    assert dumped(server, *ordered) == dumped(awkward, *ordered)
+
+
+def test_a_database_that_survived_is_left_alone_and_an_empty_one_is_filled(awkward, server, tmp_path):
+    (dump := tmp_path / "all.sql").write_bytes(dumped(awkward))
+    server.execute(["CREATE DATABASE kept; CREATE TABLE kept.t SELECT 8 AS n; CREATE DATABASE `a``b c`"], "a start")
+    with pytest.raises(Refused) as refusal:
+        steps.restore([dump], server, 2)
+    assert refusal.value.evidence == ["kept"]
+    with pytest.raises(BadInput, match="no database nova"):
+        steps.restore([dump], server, 2, only=["nova", "a`b c"])
+    assert steps.restore([dump], server, 2, only=["a`b c"]) == steps.Restored(["a`b c"], ["kept"])
+    assert server.execute(["SELECT * FROM kept.t, `a``b c`.a_view"], "a query").split()[2:] == ["8", "100"]
+
+
+def test_a_dump_of_one_database_goes_by_the_name_in_it(awkward, server, tmp_path):
+    (dump := tmp_path / "monday.sql").write_bytes(dumped(awkward, "kept"))
+    assert steps.restore([dump], server, 2).databases == ["kept"]
+    assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "7"]
+
+
+def test_the_old_servers_accounts_and_statistics_are_left_out(server, tmp_path):
+    system = (
+        "CREATE USER `u`@`%`;\n/*M!100005 CREATE ROLE 'r' */;\nGRANT `r` TO `u`@`%`;\nSET ROLE NONE;\n"
+        "USE mysql;\nREPLACE INTO `innodb_table_stats` VALUES\n('k');\n"
+    )
+    (dump := tmp_path / "k.sql").write_text(f"{samples.OPENING}CREATE TABLE `t` (n INT);\n{system}{samples.CLOSING}")
+    assert steps.restore([dump], server, 2) == steps.Restored(["k"], ["mysql"])
+
+
+def test_nothing_is_loaded_of_a_dump_that_is_cut_off(server, tmp_path):
+    (dump := tmp_path / "cut.sql").write_text(samples.dump_text().partition("-- Current Database: `cinder`")[0])
+    with pytest.raises(BadInput, match="cut off"):
+        steps.restore([dump], server, 2)
+    assert b"CREATE" not in dumped(server)
+
+
+def test_a_restore_that_broke_off_takes_no_repair_and_says_how_to_begin_again(server, tmp_path):
+    text = re.sub(r"(INSERT INTO `instance_id_mappings` VALUES\s\()", r"\g<1>0,", samples.dump_text())
+    (dump := tmp_path / "bad.sql").write_text(text)
+    with pytest.raises(BadInput, match=r"nova\.instance_id_mappings of .*bad\.sql fails"):
+        steps.restore([dump], server, 2)
+    write_repair(samples.Export("complete", tmp_path / "export").folder, [dump], tmp_path / "out")
+    repair = ["SET @rollcall_verified = 1;", (tmp_path / "out/repair.sql").read_text()]
+    with pytest.raises(BadInput, match="the_restore_has_not_finished"):
+        server.execute(repair, "the repair")
+    with pytest.raises(Refused, match="has not finished") as refusal:
+        steps.restore([samples.DUMP], server, 2)
+    server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
+    steps.restore([samples.DUMP], server, 2)
+    server.execute(repair, "the repair")
+
+
+def test_a_portion_that_gave_way_to_a_lock_is_loaded_again_once(awkward, server, tmp_path, monkeypatch):
+    script, failed = parts.Parts.script, []
+
+    def failing_once(self, portion):
+        *rows, end = script(self, portion)
+        failed.append(portion)
+        return [*rows, end if len(failed) > 1 else "SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213;"]
+
+    monkeypatch.setattr(parts.Parts, "script", failing_once)
+    (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept"))
+    steps.restore([dump], server, 2)
+    assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "7"] and len(failed) == 2
