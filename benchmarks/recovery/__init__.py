@@ -1,0 +1,1 @@
+"""The whole recovery of an OpenStack cloud. See __main__.py."""

@@ -1,0 +1,96 @@
+"""Times a whole recovery, from "the database is gone" to the first `openstack server create`, and checks its answers.
+
+    sudo .venv/bin/python -m benchmarks.recovery --hypervisors 4000
+
+MariaDB, OVN's databases, OpenStack 2025.1, three replicas and the agents are real, and run in a lab on this machine.
+So do two hypervisors. The other machines are simulated. journal/whole-recovery.md has the figures and the limits.
+"""
+
+import argparse
+import gc
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from pathlib import Path
+
+from benchmarks.recovery import check, estate
+from benchmarks.recovery.checklist import Checklist
+from benchmarks.recovery.clock import Clock
+from benchmarks.recovery.cloud import KIND, LargeCloud
+from benchmarks.recovery.fleet import Fleet
+from benchmarks.recovery.forks import cores
+from tests.real.lab.nodes import lab_folder
+
+REAL = Path(__file__).parents[2] / "tests/real"
+
+
+def recover(options, folder):
+    """Whether every answer was right."""
+    began = time.monotonic()
+    then, now = estate.generate(options.hypervisors, options.seed, options.addresses)
+    gc.freeze()
+    cloud = LargeCloud(folder)
+    fleet = Fleet(now, lab_folder())
+    cloud.lose(then, now)
+    ports = now.ports
+    print(
+        f"{len(now.hypervisors):,} hypervisors, {len(now.vms):,} VMs, {len(ports):,} ports and "
+        f"{sum(len(port.ips) for port in ports):,} addresses, from seed {options.seed}. The dump has "
+        f"{cloud.dump.stat().st_size >> 20:,} MiB in gzip. Making them took {time.monotonic() - began:.0f} s on "
+        f"{cores()} cores, and the machine's load is {os.getloadavg()[0]:.0f}."
+    )
+    clock = Clock(fleet)
+    checklist = Checklist(cloud, now, fleet, clock, folder)
+    checklist.install()
+    checklist.rebuild()
+    checklist.repair()
+    clock.print_total("up to here")
+    is_right = _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
+    if options.no_openstack:
+        return is_right
+    checklist.reopen()
+    clock.print_total("the whole recovery")
+    print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, as it does for all at a start.")
+    wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
+    return _judge("The databases in use", wrong) and is_right
+
+
+def _judge(what, wrong):
+    lines = [f"WRONG: {line}" for line in wrong]
+    print("\n".join(lines) or f"{what} agree with the estate.", flush=True)
+    return not lines
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--hypervisors", type=int, default=40, help="Larkspur has 4,000")
+    parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
+    parser.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
+    parser.add_argument("--no-openstack", action="store_true", help="end once the repair is applied")
+    parser.add_argument("--keep", action="store_true", help="leave the lab running at the end, until interrupted")
+    options = parser.parse_args()
+    if not 1 <= options.hypervisors <= 15_000:
+        parser.error("--hypervisors must be from 1 to 15,000")
+    if "ROLLCALL_LAB" not in os.environ:
+        subprocess.run([REAL / "install.sh", KIND.partition("-")[0]], check=True)
+        os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
+        with tempfile.TemporaryDirectory(prefix="recovery-") as folder:
+            env = os.environ | {"ROLLCALL_LAB_CLOUD": KIND, "RECOVERY_FOLDER": folder}
+            return subprocess.call([REAL / "lab/enter.sh", sys.executable, "-m", __package__, *sys.argv[1:]], env=env)
+    try:
+        return 0 if recover(options, Path(os.environ["RECOVERY_FOLDER"])) else 1
+    except Exception:
+        traceback.print_exc()
+        return 1
+    finally:
+        if options.keep:
+            print(f"The lab runs on. The operator's files are in {os.environ['RECOVERY_FOLDER']}.", flush=True)
+            signal.pause()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

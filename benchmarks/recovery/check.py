@@ -1,0 +1,124 @@
+"""Compares the restored databases with the estate. It uses none of Rollcall's code."""
+
+import json
+from functools import partial
+
+_ADDRESSES = "neutron.ipallocations a JOIN neutron.ports p ON p.id = port_id"
+_NEW_VM = "SELECT uuid, vm_state FROM nova.instances WHERE display_name = 'new'"
+
+
+def wrong_answers(database, then, now):
+    """A line for each kind of record that differs. What only the backup has must be kept, and out of use."""
+    rows = partial(_rows, database)
+    gone = {vm.id: vm for vm in then.vms}
+    for vm in now.vms:
+        gone.pop(vm.id, None)
+    others = gone.keys() | {vm for vm, _ in rows(_NEW_VM)}
+    found = {
+        what: ({row for row in rows(query) if row[0] not in others}, truth)
+        for what, (query, truth) in _live(now).items()
+    }
+    caches = rows("SELECT instance_uuid, network_info FROM nova.instance_info_caches")
+    found["nova's cached addresses"] = (
+        {(vm, *address) for vm, cache in caches if vm not in others for address in _cached(cache)},
+        ((vm.id, n, port.id, port.mac, ip) for vm in now.vms for n, port in enumerate(vm.ports) for ip in port.ips),
+    )
+    found["locked VMs"] = (
+        rows("SELECT uuid, vm_state FROM nova.instances WHERE locked AND NOT deleted"),
+        ((vm, "error") for vm in gone),
+    )
+    found["volumes"] = (
+        rows("SELECT id, project_id, host, status FROM cinder.volumes WHERE NOT deleted"),
+        (
+            (vm.volume.id, vm.project.id, f"{vm.volume.node.name}@ceph#ceph", status)
+            for vms, status in ((now.vms, "in-use"), (gone.values(), "maintenance"))
+            for vm in vms
+            if vm.volume
+        ),
+    )
+    for what, (restored, truth) in found.items():
+        truth = {tuple(map(str, row)) for row in truth}
+        for how, odd in (("lack", truth - restored), ("wrongly have", restored - truth)):
+            if odd:
+                yield f"the {what} {how} {len(odd):,} rows of {len(truth):,}, such as {min(odd)}"
+
+
+def wrong_with_the_new_vm(database, now):
+    ((new, state),) = _rows(database, _NEW_VM)
+    if state != "active":
+        yield f"the new VM is {state}"
+    given = _rows(database, f"SELECT a.network_id, ip_address FROM {_ADDRESSES} WHERE device_id = '{new}'")
+    if not given or given & {(port.network.id, ip) for port in now.ports for ip in port.ips}:
+        yield f"the new VM has no free address: {given}"
+
+
+def _rows(database, query):
+    return {tuple(line.split("\t")) for line in database.execute(query).splitlines()}
+
+
+def _live(now):
+    """Each query with its true rows. The first column is the VM, for what belongs to one."""
+    vms, projects = now.vms, now.projects
+    plugged = [port for vm in vms for port in vm.ports]
+    wired = [port for port in now.ports if port.owner != "network:floatingip"]
+    attached = [vm for vm in vms if vm.volume]
+    return {
+        "VMs": (
+            "SELECT uuid, display_name, i.project_id, host, vm_state, vcpus, memory_mb FROM nova.instances i "
+            "JOIN nova_api.instance_mappings ON instance_uuid = uuid WHERE NOT deleted",
+            ((vm.id, vm.name, vm.project.id, vm.host.name, ("stopped", "active")[vm.is_running], 1, 64) for vm in vms),
+        ),
+        "allocations": (
+            "SELECT consumer_id, name, resource_class_id, used FROM placement.allocations "
+            "JOIN placement.resource_providers p ON p.id = resource_provider_id",
+            ((vm.id, vm.host.name, *each) for vm in vms for each in enumerate((1, 64, 1))),
+        ),
+        "bound ports": (
+            "SELECT device_id, id, host, security_group_id, admin_state_up FROM neutron.ports "
+            "JOIN neutron.ml2_port_bindings b ON b.port_id = id AND host != '' "
+            "LEFT JOIN neutron.securitygroupportbindings g ON g.port_id = id",
+            ((port.device, port.id, port.host, port.group, 1) for port in plugged),
+        ),
+        "addresses": (
+            f"SELECT device_id, p.id, mac_address, subnet_id, a.ip_address FROM {_ADDRESSES} "
+            "JOIN neutron.ipamsubnets s ON neutron_subnet_id = subnet_id "
+            "JOIN neutron.ipamallocations i ON ipam_subnet_id = s.id AND i.ip_address = a.ip_address "
+            "WHERE device_owner != 'network:floatingip'",
+            ((port.device, port.id, port.mac, port.network.subnet.id, ip) for port in wired for ip in port.ips),
+        ),
+        "subnets": (
+            "SELECT id, network_id, cidr, gateway_ip FROM neutron.subnets",
+            ((each.subnet.id, each.id, each.cidr, each.gateway) for each in now.networks),
+        ),
+        "routers' ports": (
+            "SELECT router_id, port_id FROM neutron.routerports",
+            ((port.device, port.id) for project in projects for port in project.router_ports),
+        ),
+        "rules": (
+            "SELECT id, security_group_id, direction, ethertype, port_range_min FROM neutron.securitygrouprules "
+            "WHERE security_group_id IN (SELECT security_group_id FROM neutron.securitygroupportbindings "
+            "JOIN neutron.ports ON id = port_id WHERE mac_address LIKE 'fa:16:3f:%')",
+            (
+                (rule.id, project.group.id, rule.direction, f"IPv{rule.version}", rule.tcp_port or "NULL")
+                for project in projects
+                for rule in project.rules
+            ),
+        ),
+        "floating IPs": (
+            "SELECT device_id, f.id, floating_ip_address, fixed_ip_address FROM neutron.floatingips f "
+            "JOIN neutron.ports p ON p.id = fixed_port_id",
+            ((vm.id, vm.floating.id, vm.floating.port.ips[0], vm.ports[0].ips[0]) for vm in vms if vm.floating),
+        ),
+        "attachments": (
+            "SELECT a.instance_uuid, a.volume_id, attached_host, device_name FROM cinder.volume_attachment a "
+            "JOIN nova.block_device_mapping m ON attachment_id = a.id AND m.volume_id = a.volume_id "
+            "WHERE NOT a.deleted AND NOT m.deleted",
+            ((vm.id, vm.volume.id, vm.host.name, "/dev/vdb") for vm in attached),
+        ),
+    }
+
+
+def _cached(text):
+    for place, card in enumerate(json.loads(text)):
+        for subnet in card["network"]["subnets"]:
+            yield from ((str(place), card["id"], card["address"], ip["address"]) for ip in subnet["ips"])

@@ -1,0 +1,139 @@
+"""The checklist of docs/openstack.md, by its own commands, for an operator who needs no time to read or type."""
+
+import csv
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import tomli_w
+
+from benchmarks.recovery.cloud import NORTHBOUND, PATIENCE_S
+from tests.real.lab.api import ENDPOINTS
+from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
+from tests.real.lab.openstack import together
+
+
+class Checklist:
+    def __init__(self, cloud, estate, fleet, clock, folder):
+        self._cloud, self._estate, self._fleet, self._phase, self._folder = cloud, estate, fleet, clock.phase, folder
+        self._nodes = [cloud.controller, cloud.network, cloud.storage, *cloud.hypervisors.values()]
+        self._racks = {host.name: host.rack for host in estate.hypervisors + estate.storage}
+        self._racks |= {node.name: "lab" for node in self._nodes}
+        account = {"AUTH_URL": ENDPOINTS["identity"], "USERNAME": "admin", "PASSWORD": "lab", "PROJECT_NAME": "admin"}
+        account |= {"USER_DOMAIN_ID": "default", "PROJECT_DOMAIN_ID": "default", "COMPUTE_API_VERSION": "2.74"}
+        self._env = os.environ | {f"OS_{name}": value for name, value in account.items()}
+        self._env["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+        self._env["ROLLCALL_CONFIG"] = str(folder / "rollcall-site/clients/operate/client.toml")
+        self._env |= {"TMPDIR": str(folder), "HOME": str(folder)}
+        (folder / ".my.cnf").write_text(f"[client]\nsocket = {cloud.database.socket}\n")
+
+    def install(self):
+        """Steps 1 to 3."""
+        with self._phase("convert"):
+            self._run("rollcall backup convert backup.sql.gz --out backup")
+            self._fill_in_racks()
+        with self._phase("start the store"):
+            self._start_store()
+        with self._phase("enrol the agents"):
+            self._enrol()
+        with self._phase("connect, and doctor"):
+            self._wait_for_hosts(lambda host: host["status"] != "silent")
+            self._run("rollcall doctor --backup backup")
+
+    def rebuild(self):
+        """Steps 4 to 6."""
+        with self._phase("rebuild"):
+            self._run("rollcall rebuild --backup backup")
+        with self._phase("every host is read"):
+            self._wait_for_hosts(lambda host: host["status"] == "covered")
+        with self._phase("confirm and hold"):
+            self._run("rollcall queue")
+            self._run("rollcall roster confirm --why 'checked against the racks'")
+            self._run("rollcall plan hold")
+            steps = json.loads((self._folder / "plan.json").read_text())["plan"]["steps"]
+            self._run(f"rollcall approve plan.json --count {len(steps)}")
+            self._run("rollcall apply plan.json --why 'the database is being repaired'")
+            self._wait_for_hosts(lambda host: host["fenced"])
+        with self._phase("the cloud is complete"):
+            wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
+
+    def repair(self):
+        """Steps 7 and 8."""
+        inputs = "--dump backup.sql.gz --northbound northbound.db"
+        with self._phase("copy the northbound"):
+            self._run(" ".join(self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND, "> northbound.db")))
+        with self._phase("write the repair"):
+            self._run(f"rollcall export --format openstack {inputs} --out repair")
+        with self._phase("verify"):
+            self._run(f"rollcall verify repair {inputs}")
+        with self._phase("restore the dump"):
+            self._run("rollcall backup restore backup.sql.gz")
+        with self._phase("apply the repair"):
+            self._run("mariadb < repair/verified.sql")
+
+    def reopen(self):
+        """Step 9, and a new VM in the largest project's network. Only the real hypervisors have a nova-compute."""
+        cloud, network = self._cloud, self._estate.projects[0].networks[0]
+        with self._phase("start the control plane"):
+            cloud.start_control_plane_anew()
+        with self._phase("restart the daemons"):
+            cloud.start_daemons()
+        with self._phase("server create"):
+            self._run(
+                f"openstack server create --flavor tiny --image blank --network {network.id} --host hv1 --wait new"
+            )
+
+    def _fill_in_racks(self):
+        path = self._folder / "backup/hosts.csv"
+        rows = [row | {"rack": self._racks[row["host"]]} for row in csv.DictReader(path.read_text().splitlines())]
+        with path.open("w", newline="") as file:
+            writer = csv.DictWriter(file, list(rows[0]))
+            writer.writeheader()
+            writer.writerows(rows)
+
+    def _start_store(self):
+        controller = self._cloud.controller
+        self._run("rollcall init" + f" --host {controller.address}" * 3)
+        for n in range(3):
+            config = self._folder / f"rollcall-site/replica-{n}/server.toml"
+            controller.start(f"replica-{n}", "rollcall", "server", "--config", config, env=self._env)
+        wait_for("the store", lambda: self._ask("status"))
+
+    def _enrol(self):
+        relay = {"database": f"tcp:{self._cloud.network.address}:6648"}
+        template = {
+            "hypervisor": {"sources": [{"type": "libvirt", "ovs": {"relay": relay}}]},
+            "storage": {"sources": [{"type": "rbd", "pool": "{host}"}]},
+            "switch": {"sources": [{"type": "daemons"}]},
+            "hosts": {
+                "ovn": {"sources": [{"type": "ovn", "relay": relay}]},
+                "ceph1": {"sources": [{"type": "rbd", "pool": "volumes"}]},
+            },
+        }
+        (self._folder / "sources.toml").write_text(tomli_w.dumps(template))
+        self._run("rollcall enroll bundle --roster backup/hosts.csv --template sources.toml --out agent.run")
+        bundle = self._folder / "agent.run"
+        real = (lambda node=node: node.run("sh", bundle, "--dir", node.folder / "agent") for node in self._nodes)
+        together(lambda: self._fleet.run(bundle), *real)
+
+    def _wait_for_hosts(self, is_ready):
+        def are_ready():
+            return {host["host"] for host in self._ask("hosts") if is_ready(host)} >= self._racks.keys()
+
+        wait_for("every host", are_ready, PATIENCE_S)
+
+    def _ask(self, question):
+        return json.loads(self._run(f"rollcall {question} --json"))
+
+    def _run(self, line):
+        command = ["bash", "-o", "pipefail", "-c", line]
+        done = subprocess.run(command, cwd=self._folder, env=self._env, input="", capture_output=True, text=True)
+        said = f"{done.stdout[-2000:]}{done.stderr[-4000:]}"
+        with (lab_folder() / "logs/operator.log").open("a") as log:
+            log.write(f"{time.strftime('%T')} $ {line}\n{said}\n")
+        if done.returncode:
+            raise CommandFailed(f"{line} gave {done.returncode}: {said}")
+        return done.stdout

@@ -1,0 +1,84 @@
+"""The simulated machines' agents, many to a process. They are real, and join from the bundle as `sh agent.run` does."""
+
+import asyncio
+import gc
+import os
+import zipfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing import get_context
+
+import msgspec
+import uvloop
+
+from benchmarks.recovery.machines import Hypervisor, StorageNode
+from rollcall.agent.bundle import install
+from rollcall.agent.bundle.manifest import Manifest
+from rollcall.agent.driver import Agent, Savers
+from rollcall.agent.machines import deltas, settings
+from rollcall.common import config, logs
+
+AGENTS_PER_PROCESS = 100
+NICENESS = 10  # They would have processors of their own, so they must not crowd out the store.
+
+
+class Fleet:
+    def __init__(self, estate, folder):
+        """Returns when the machines exist. None has an agent yet."""
+        hosts, context = estate.hypervisors + estate.storage, get_context("fork")
+        count = -(-len(hosts) // AGENTS_PER_PROCESS)
+        vms = defaultdict(list)
+        for vm in estate.vms:
+            for host in (vm.host, vm.volume.node) if vm.volume else (vm.host,):
+                vms[host].append(vm)
+        self.processes, self._pipes = [], []
+        for number in range(count):
+            ours, theirs = context.Pipe()
+            share = {host: vms[host] for host in hosts[number::count]}
+            self.processes.append(context.Process(target=_live, args=(estate, share, folder, theirs), daemon=True))
+            self.processes[-1].start()
+            self._pipes.append(ours)
+            theirs.close()
+        self._wait()
+
+    def run(self, bundle):
+        for pipe in self._pipes:
+            pipe.send(bundle)
+        self._wait()
+
+    def _wait(self):
+        for pipe in self._pipes:
+            pipe.recv()
+
+
+def _live(estate, share, folder, pipe):
+    os.nice(NICENESS)
+    os.dup2(os.open(folder / "logs/fleet.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
+    logs.setup("agent")
+    tunnels = [host.address for host in estate.hypervisors]
+    machines = {
+        host.name: StorageNode(host, vms) if host in estate.storage else Hypervisor(host, vms, tunnels)
+        for host, vms in share.items()
+    }
+    deltas.LARGE_ROWS = 0  # Comparing an unchanged scan row by row would take four cores at Larkspur's size.
+    gc.freeze()
+    gc.set_threshold(20_000, 10, 100)
+    pipe.send("made")
+    with zipfile.ZipFile(pipe.recv()) as bundle:
+        manifest = msgspec.json.decode(bundle.read("manifest.json"), type=Manifest)
+    files = {host: folder / "fleet" / host / "agent.toml" for host in machines}
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda host: install._configure(manifest, host, files[host]), files))
+    uvloop.run(_serve(machines, files, pipe))
+
+
+async def _serve(machines, files, pipe):
+    agents, savers = [], Savers(2)
+    for host, simulated in machines.items():
+        own = config.load(files[host], config.AgentConfig)
+        machine = simulated.machine(msgspec.convert(own.machine, settings.Machine))
+        agents.append(Agent(own, machine, machine, savers=savers))
+        agents[-1].start()
+        await asyncio.sleep(0)
+    pipe.send("started")
+    await asyncio.gather(*(agent.wait() for agent in agents))

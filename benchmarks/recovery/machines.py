@@ -1,0 +1,139 @@
+"""Simulated hypervisors and storage nodes. Only libvirt, the switch, Ceph and the old daemons are made up.
+
+The agent's own code turns the domains' XML and the images into rows, and asks the real relay for OVN's bindings.
+"""
+
+import hashlib
+
+import msgspec
+
+from benchmarks.recovery.sample import IMAGE, USER
+from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import disks, domain
+from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
+from rollcall.agent.machines.machine import Machine
+from rollcall.agent.machines.network import witnesses
+from rollcall.agent.machines.network.ovs import Plug, SwitchView
+from rollcall.agent.machines.network.relay import Relayed
+from rollcall.agent.machines.source import Reading, Source
+from rollcall.agent.machines.storage.ceph import Pool
+
+_DOMAIN = """<domain type='qemu'>
+<name>instance-{vm.number:08x}</name><uuid>{vm.id}</uuid><memory unit='KiB'>65536</memory><vcpu>1</vcpu>
+<metadata><instance xmlns="http://openstack.org/xmlns/libvirt/nova/1.1">
+  <name>{vm.name}</name><creationTime>2027-01-08 11:02:21</creationTime>
+  <flavor name="tiny"><memory>64</memory><disk>1</disk><swap>0</swap><ephemeral>0</ephemeral><vcpus>1</vcpus></flavor>
+  <owner><user uuid="{user}">admin</user><project uuid="{vm.project.id}">admin</project></owner>
+  <root type="image" uuid="{image}"/><ports>{ports}</ports>
+</instance></metadata>
+<os><type machine='pc-i440fx-7.2'>hvm</type></os><features><acpi/></features>
+<devices><disk type='file' device='disk'>
+  <driver name='qemu' type='qcow2'/><source file='/var/lib/nova/instances/{vm.id}/disk'/>
+  <backingStore type='file'>
+    <format type='raw'/><source file='/var/lib/nova/instances/_base/{base}'/><backingStore/>
+  </backingStore>
+  <target dev='vda' bus='virtio'/>
+</disk>{devices}</devices></domain>"""
+_VOLUME = """<disk type='network' device='disk'><driver name='qemu' type='raw'/>
+<source protocol='rbd' name='{0.node.name}/volume-{0.id}'><host name='192.0.2.31' port='6789'/></source>
+<target dev='vdb' bus='virtio'/><serial>{0.id}</serial></disk>"""
+_CARD = """<interface type='ethernet'><mac address='{0.mac}'/><target dev='tap{0.id:.11}'/>
+<model type='virtio'/><mtu size='{0.network.mtu}'/></interface>"""
+
+
+class Hypervisor(Source):
+    actions = ("delete", "detach", "stop", "unplug")  # As its row says. A recovery asks for none.
+
+    def __init__(self, host, vms, tunnels):
+        self._host, self._tunnels = host, witnesses.some_of(set(tunnels) - {host.address}, host.name)
+        self._domains = [domain.parse(_xml(vm), "running" if vm.is_running else "stopped") for vm in vms]
+        self._ports = {port.id for vm in vms for port in vm.ports}
+        plugs = [_plug(port) for vm in vms if vm.is_running for port in vm.ports]
+        self._switch = SwitchView({"br-int"}, plugs, under_ovn=True)
+        self._describer = Describer(host.name, {})
+        self._relay = self._answer = self._reading = None
+
+    def machine(self, described):
+        self._relay = Relayed(described.sources[0].ovs.relay)
+        return _machine(self._host, described, self, "nova-compute")
+
+    def read(self):
+        """A real one describes its domains at every scan, on a processor of its own."""
+        answer = self._relay.bindings(self._ports, len(self._tunnels)), self._relay.trouble
+        self._relay.await_first_answer()
+        if answer != self._answer:
+            self._answer, self._reading = answer, self.describe(*answer)
+        return self._reading
+
+    def describe(self, bindings, trouble=""):
+        host, around = self._host, Surroundings(self._switch, bindings)
+        reading = Reading(host.name)
+        with disks.one_mount_table():
+            for seen in (self._describer.describe(each, around) for each in self._domains):
+                assert "unsure" not in seen.about_host, seen.about_host
+                reading.say("unfiltered", *seen.about_host.get("unfiltered", "").split())
+                if port := seen.about_host.get("needs_witness"):
+                    reading.about_host.setdefault("needs_witness", port)
+                for table, rows in seen.tables.items():
+                    reading.tables.setdefault(table, []).extend(rows)
+        reading.about_host |= {"vcpus": "32", "ram_mb": "128961", "node": host.name, "compute_id": host.id}
+        reading.about_host |= {"creates_on": "*", "migrations": "overlap", "unseen": "vcpus", "omits": "volumes"}
+        reading.say("aliases", host.address)
+        witnesses.add_links(reading, "tunnel", self._tunnels)
+        witnesses.add_links(reading, "chassis", [witnesses.OVN])
+        if trouble and self._domains:
+            reading.doubt("ports", f"Only OVN's southbound database shows a trunk's subports: {trouble}.")
+        return reading
+
+
+class StorageNode:
+    def __init__(self, host, vms):
+        self._host = host
+        self._images = {
+            vm.volume.id: {"size": 1 << 30, "watchers": [f"{vm.host.address}:0/1"] * vm.is_running} for vm in vms
+        }
+
+    def machine(self, described):
+        pool = Pool(self._host.name, described.sources[0])
+        pool._probe = self._probe
+        return _machine(self._host, described, pool, "cinder-volume")
+
+    def _probe(self, images=None):
+        if images is None:
+            return msgspec.json.encode({id: f"volume-{id}" for id in self._images})
+        return msgspec.json.encode({id: self._images[id] for id in images})
+
+
+class _Daemon:
+    def __init__(self, name):
+        self._name, self._is_held = name, False
+
+    def survey(self):
+        return ([], [self._name]) if self._is_held else ([self._name], [])
+
+    def hold(self):
+        self._is_held = True
+
+    def unhold(self):
+        self._is_held = False
+
+
+def _machine(host, described: settings.Machine, source, daemon):
+    machine = Machine(host.name, described, [source])
+    machine._legacy = _Daemon(daemon)
+    machine._is_first_scan = (
+        False  # Or each would look through every process of the lab for an earlier agent's actions.
+    )
+    return machine
+
+
+def _xml(vm):
+    listed = {port.id: "".join(f'<ip type="fixed" address="{ip}"/>' for ip in port.ips) for port in vm.ports}
+    ports = "".join(f'<port uuid="{port}">{ips}</port>' for port, ips in listed.items())
+    devices = (_VOLUME.format(vm.volume) if vm.volume else "") + "".join(map(_CARD.format, vm.ports))
+    base = hashlib.sha1(IMAGE.encode()).hexdigest()
+    return _DOMAIN.format(vm=vm, user=USER, image=IMAGE, base=base, ports=ports, devices=devices)
+
+
+def _plug(port):
+    return Plug(f"tap{port.id[:11]}", "br-int", False, port.number, None, port.id, port.device, port.mac, "", {})
