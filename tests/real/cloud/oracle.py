@@ -17,25 +17,40 @@ from tests.openstack.samples import locked, section
 from tests.openstack.test_policy import untreated
 from tests.real.cloud.recovery import Operator
 from tests.real.lab.nodes import wait_for
-from tests.real.lab.openstack import together
+from tests.real.lab.openstack import Cloud, together
 from tests.real.oracle import machines, records
-from tests.real.oracle.tenants import HOST, Tenants
+from tests.real.oracle.routing import RoutingTenants
+from tests.real.oracle.tenants import HOST
 
 SEED = int(os.environ.get("ROLLCALL_SEED", "0"))
 HAS_DARK_HOST, HAS_NEWER_HOST = SEED % 3 == 0, SEED % 7 in (0, 1, 4)
-CALLS_BEFORE, CALLS_AFTER = 10, 25
+CALLS_BEFORE, ROUTING_CALLS_BEFORE, CALLS_AFTER = 10, 6, {"ovs": 25, "ovn": 32}
+WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
+
+
+@pytest.fixture(scope="session")
+def cloud():
+    cloud = Cloud()
+    if cloud.driver.name == "ovs":
+        cloud.daemons.append((cloud.network, "neutron-l3-agent"))
+        for node in (cloud.controller, cloud.network):
+            with cloud._config(node, "neutron").open("a") as config:
+                config.write(WITH_ROUTERS)
+    cloud.install()
+    return cloud
 
 
 @pytest.fixture(scope="module")
 def tenants(cloud):
-    tenants = Tenants(cloud, SEED)
+    tenants = RoutingTenants(cloud, SEED)
     tenants.begin()
-    tenants.work(CALLS_BEFORE)
+    tenants.work(CALLS_BEFORE, None)
+    tenants.work(ROUTING_CALLS_BEFORE, "ovn")
     cloud.database.dump(tenants.dump, *cloud.lost_databases)
     print("\nThe dump is taken.")
     if HAS_NEWER_HOST:
         tenants.add_vm(cloud.add_hypervisor("hv4", 14).name)
-    tenants.work(CALLS_AFTER)
+    tenants.work(CALLS_AFTER[cloud.driver.name], None, cloud.driver.name)
     cloud.driver.wait_until_wired(cloud)
     return tenants
 

@@ -246,5 +246,6 @@ READY = {
     "nova-compute": "Compute_service record updated",
     "neutron-openvswitch-agent": "iteration:3 completed",
     "neutron-dhcp-agent": "Synchronizing state complete",
+    "neutron-l3-agent": "periodic_sync_routers_task successfully completed",
     "cinder-volume": "Driver post RPC initialization completed",
 }

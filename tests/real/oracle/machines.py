@@ -72,4 +72,13 @@ def wiring(cloud, ports):
         lines |= {f"DHCP gives {lease[0]} {lease[-1]}" for lease in leases if lease[0] in macs}
         options = (folder / "opts").read_text().splitlines()
         lines |= {f"DHCP says {sorted(re.split(',', option))}" for option in options}
-    return lines
+    return lines | set(_routers(cloud.network))
+
+
+def _routers(node):
+    for router in re.findall(r"qrouter-\S+", node.run("ip", "netns")):
+        for address in re.findall(r"inet (\S+)", node.run("ip", "-n", router, "address")):
+            yield f"{router} has {address}"
+        yield from (f"{router} routes {line}" for line in node.run("ip", "-n", router, "route").splitlines())
+        rules = node.run("ip", "netns", "exec", router, "iptables-save", "-t", "nat")
+        yield from (f"{router} translates {rule}" for rule in re.findall(r"^-A .*NAT --to.*", rules, re.MULTILINE))

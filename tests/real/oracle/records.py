@@ -7,8 +7,8 @@ LISTS = {
     "volume": ("volumev3", "/volumes/detail?all_tenants=1"),
     "snapshot": ("volumev3", "/snapshots/detail?all_tenants=1"),
     **{kind: ("network", f"/{kind}s") for kind in ("network", "subnet", "port", "security-group")},
+    **{kind: ("network", f"/{kind}s") for kind in ("router", "floatingip")},
 }
-UNDER_OVN = {kind: ("network", f"/{kind}s") for kind in ("router", "floatingip")}
 # These may differ unnamed: an old value destroys no data, exposes no VM and changes nothing that runs.
 HARMLESS = {
     "labels": "name description tags metadata OS-EXT-SRV-ATTR:hostname",
@@ -28,8 +28,7 @@ _PROTOCOLS = {"6": "tcp", "17": "udp"}
 
 def listing(cloud):
     """{(kind, id): fields}"""
-    lists = LISTS | (UNDER_OVN if cloud.driver.name == "ovn" else {})
-    found = {(kind, row["id"]): row for kind, where in lists.items() for row in cloud.api.get(*where)}
+    found = {(kind, row["id"]): row for kind, where in LISTS.items() for row in cloud.api.get(*where)}
     rules = {
         group: [_rule(rule) for rule in row["security_group_rules"]]
         for (kind, group), row in found.items()

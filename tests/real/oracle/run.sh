@@ -8,9 +8,10 @@ cd "$(dirname "$0")/../../.."
 tests/real/install.sh
 
 run_seed() {
-    local clouds=({2026.2,2026.1,2025.2,2025.1,zed}-{ovs,ovn})
+    local clouds=({2026.2,2026.1,2025.2,2025.1,zed}-{ovs,ovn}) cells=
+    if (($1 % 11 < 3)); then cells=-cells; fi
     if [ -n "${ROLLCALL_LAB_LOGS:-}" ]; then ROLLCALL_LAB_LOGS+=/seed-$1; fi
-    ROLLCALL_SEED=$1 tests/real/run.sh --clouds "${clouds[$1 % ${#clouds[@]}]}" tests/real/cloud/oracle.py ||
+    ROLLCALL_SEED=$1 tests/real/run.sh --clouds "${clouds[$1 % ${#clouds[@]}]}$cells" tests/real/cloud/oracle.py ||
         { echo "FAILED seed $1" >&2; return 1; }
 }
 export -f run_seed

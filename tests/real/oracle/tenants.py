@@ -28,7 +28,7 @@ class NothingToCallOn(Exception):
 
 
 def call(weight, driver=None):
-    """`driver` is the only one under which the repair restores its effect. Under the other, it refuses."""
+    """`driver` is the only one under which the repair restores its effect. Under the other it precedes the dump."""
 
     def register(method):
         CALLS[method.__name__] = weight, driver
@@ -43,8 +43,9 @@ class Tenants(Scene):
         self.random, self.numbers = random.Random(seed), count(1)
         self.projects = {"admin": cloud.api, "other": cloud.api.in_new_project("other")}
         self.owners = {}  # Of each label.
-        self.flavors, self.networks, self.groups, self.rules, self.snapshots, self.routers = {}, {}, {}, {}, {}, {}
-        self.cards, self.reserved, self.floating = {}, {}, {}  # Ports' ids, and floating IPs'.
+        self.flavors, self.networks, self.groups, self.rules, self.snapshots = {}, {}, {}, {}, {}
+        self.cards, self.reserved = {}, {}  # Ports' ids.
+        self.uplinks = {}  # The router of each network that has one.
         self.homes = {}  # The network of each card.
         self.holders = {}  # The VM of each card and attached volume.
         self.roots, self.images = {}, {}
@@ -57,16 +58,13 @@ class Tenants(Scene):
             self.add_network(project)
             self.add_group(project)
             self.add_volume(project)
-        if self.cloud.driver.name == "ovn":
-            self.public = self.make("admin", "network", name="public", **{"router:external": True})
-            outside = {"cidr": "203.0.113.0/25", "ip_version": 4, "enable_dhcp": False}
-            self.make("admin", "subnet", network_id=self.public, **outside)
         hosts = self.cloud.hypervisors
         labels = [self.request_vm(host, project) for host in hosts for project in self.projects]
         together(*(lambda label=label: self.await_vm(label) for label in labels))
 
-    def work(self, calls):
-        weights = {name: weight for name, (weight, only) in CALLS.items() if only in (None, self.cloud.driver.name)}
+    def work(self, calls, *drivers):
+        """Draws among the calls that are registered with one of these."""
+        weights = {name: weight for name, (weight, only) in CALLS.items() if only in drivers}
         while calls:
             (name,) = self.random.choices(list(weights), list(weights.values()))
             print(f"\n{name}", end=" ", flush=True)
@@ -335,7 +333,7 @@ class Tenants(Scene):
 
     @call(1)
     def delete_network(self):
-        used = {self.homes[card] for card in (*self.cards, *self.reserved)} | self.routers.keys()
+        used = {self.homes[card] for card in (*self.cards, *self.reserved)} | self.uplinks.keys()
         label = self.draw(each for each in self.networks.keys() - used if len(self.beside(each, self.networks)) > 1)
         self.api.call("DELETE", "network", f"/networks/{self.networks.pop(label)}")
 
@@ -380,7 +378,9 @@ class Tenants(Scene):
 
     @call(2)
     def renumber_card(self):
-        card = self.draw(self.running_cards())
+        """neutron would go on leading a floating IP to the former address."""
+        floated = {each["port_id"] for each in self.api.get("network", "/floatingips")}
+        card = self.draw(each for each in self.running_cards() if self.cards[each] not in floated)
         held = self.api.get("network", f"/ports/{self.cards[card]}")["fixed_ips"]
         six = [each for each in held if ":" in each["ip_address"]]
         self.edit("port", self.cards[card], fixed_ips=[{"ip_address": self.new_address(self.homes[card])}, *six])
