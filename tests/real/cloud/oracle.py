@@ -136,6 +136,7 @@ def used(cloud, tenants, second):
     labels = [label for label, vm in tenants.vms.items() if vm not in locked(second)]
     together(*(lambda label=label: use(label) for label in labels))
     cloud.driver.wait_until_wired(cloud)
+    return set(map(tenants.vms.get, labels))
 
 
 def assert_wired_as_before(cloud, lost):
@@ -186,9 +187,10 @@ def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost,
 
 
 def test_further_use_builds_the_same_machines(cloud, lost, used):
-    now = machines.domains(cloud)
-    changes = [f"{vm} lost {part}" for vm, parts in lost.domains.items() for part in parts - now[vm]]
-    changes += [f"{vm} gained {part}" for vm, parts in now.items() for part in parts - lost.domains[vm]]
+    now, wanted = machines.domains(cloud), {vm: machines.after_a_start(parts) for vm, parts in lost.domains.items()}
+    wanted |= {vm: lost.domains[vm] for vm in wanted.keys() - used}
+    changes = [f"{vm} lost {part}" for vm, parts in wanted.items() for part in parts - now[vm]]
+    changes += [f"{vm} gained {part}" for vm, parts in now.items() for part in parts - wanted[vm]]
     assert not changes, "\n".join(sorted(changes))
 
 

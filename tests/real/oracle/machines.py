@@ -34,7 +34,23 @@ def domains(cloud):
     return found
 
 
+def after_a_start(parts):
+    """libvirt gives a new q35 machine one spare root port, whatever has been plugged or unplugged in the old one."""
+    return {re.sub(r"^\d+(?= spare root ports$)", "1", part) for part in parts}
+
+
+def _root_ports(devices):
+    """Takes them out, and returns what they are."""
+    used = {int(address.get("bus"), 16) for address in devices.iterfind("*/address[@type='pci']")}
+    ports = devices.findall("controller[@model='pcie-root-port']")
+    for port in ports:
+        devices.remove(port)
+    spare = sum(int(port.get("index")) not in used for port in ports)
+    return {f"{len(ports) - spare} root ports in use", f"{spare} spare root ports"} if ports else set()
+
+
 def _parts(domain):
+    root_ports = _root_ports(domain.find("devices"))
     for parent in domain.iter():
         parent[:] = [child for child in parent if child.tag not in _CHOSEN]
     devices = domain.find("devices")
@@ -43,7 +59,8 @@ def _parts(domain):
     for keyboard in devices.findall("input[@type='keyboard'][@bus='usb']"):
         devices.remove(keyboard)
     cards = " ".join(mac.get("address") for mac in devices.iterfind("interface/mac"))
-    return {cards} | {" ".join(ElementTree.tostring(part, "unicode").split()) for part in (*domain, *devices)}
+    parts = (" ".join(ElementTree.tostring(part, "unicode").split()) for part in (*domain, *devices))
+    return {cards, *root_ports, *parts}
 
 
 def wiring(cloud, ports):

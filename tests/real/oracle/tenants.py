@@ -9,6 +9,7 @@ from itertools import count
 from tests.real.cloud.scene import Scene
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import together
+from tests.real.oracle.machines import domains
 
 HOST = "OS-EXT-SRV-ATTR:host"
 IMAGES = {
@@ -263,7 +264,8 @@ class Tenants(Scene):
     @call(5)
     def attach_volume(self):
         volume = self.draw(self.detached())
-        self.attach(volume, vm := self.draw(self.beside(volume, self.vms_in("ACTIVE", "SHUTOFF"))))
+        self.make_room(vm := self.draw(self.beside(volume, self.vms_in("ACTIVE", "SHUTOFF"))))
+        self.attach(volume, vm)
         self.holders[volume] = vm
 
     @call(2)
@@ -272,6 +274,10 @@ class Tenants(Scene):
         vms = self.vms_in("ACTIVE", "SHUTOFF")
         volume = self.draw({each for each in self.volumes if self.holders.get(each) in vms} - {*self.roots.values()})
         self.while_stopped(vm := self.holders.pop(volume), lambda: self.detach(volume, vm))
+
+    def make_room(self, label):
+        if self.server(label)["status"] == "ACTIVE" and "0 spare root ports" in domains(self.cloud)[self.vms[label]]:
+            self.act(label, "reboot", {"type": "HARD"})
 
     def while_stopped(self, label, job):
         if was_running := self.server(label)["status"] == "ACTIVE":
@@ -346,7 +352,7 @@ class Tenants(Scene):
 
     @call(2)
     def attach_card(self):
-        vm = self.draw(self.vms_in("ACTIVE"))
+        self.make_room(vm := self.draw(self.vms_in("ACTIVE")))
         card, network = self.label("card", self.owners[vm]), self.draw(self.beside(vm, self.networks))
         self.holders[card], self.homes[card] = vm, network
         body = {"interfaceAttachment": {"net_id": self.networks[network]}}
