@@ -11,6 +11,7 @@ from rollcall.backup.openstack import write_repair
 
 DATA = Path(__file__).with_name("data")
 DUMP = DATA / "zed.sql.gz"
+NO_EXTENSIONS = "neutron-l3-agent neutron-openvswitch-agent"
 OPENING = "-- MySQL dump 10.13\n/*!40101 SET @OLD_SQL_MODE=@@SQL_MODE, SQL_MODE='NO_AUTO_VALUE_ON_ZERO' */;\n"
 CLOSING = "/*!40101 SET SQL_MODE=@OLD_SQL_MODE */;\n\n-- Dump completed on 2027-01-05\n"
 
@@ -36,6 +37,7 @@ class Export:
     def __init__(self, name, folder):
         self.folder = shutil.copytree(DATA / name, folder)
         self.isolated = ["hv2"] * (name == "dark")  # What the operator keeps from the message bus.
+        self.change("hosts", {}, extensions=NO_EXTENSIONS)  # The samples are older than this attribute.
         if name in ("complete", "dark"):
             self.list_members()
 

@@ -99,6 +99,19 @@ def test_and_an_extension_whose_first_use_no_host_would_show(complete, repair, e
     assert (f"extension {extension}" in complaints(repair, complete, text)) == (extension != "qos")
 
 
+@pytest.mark.parametrize("extension", ["qos", "local_ip"])
+def test_also_if_it_was_switched_on_after_the_dump(complete, repair, extension):
+    complete.change("hosts", {"host": "hv2"}, extensions=f"neutron-openvswitch-agent,{extension}")
+    said = f"hv2, its Open vSwitch agent: nobody reads what its extension {extension}"
+    assert (said in complaints(repair, complete)) == (extension != "qos")
+
+
+@pytest.mark.parametrize("unread", [{"extensions": ""}, {"from_backup": "extensions"}])
+def test_or_may_have_been(complete, repair, unread):
+    complete.change("hosts", {"host": "hv2"}, **unread)
+    assert "hv2, its Open vSwitch agent: its settings cannot be read" in complaints(repair, complete)
+
+
 @pytest.mark.parametrize("is_at_work", [False, True])
 def test_a_dhcp_agent_that_was_disabled_in_the_dump_does_not_remove_its_servers(complete, repair, is_at_work):
     host = "net1" if is_at_work else "hv1"

@@ -15,7 +15,8 @@ packages=(
     openvswitch-switch ovn-central ovn-host dnsmasq-base dnsmasq-utils
     iproute2 iptables nftables procps util-linux bindfs
     lvm2 tgt libiscsi-bin ceph-mon ceph-osd ceph-mgr ceph-common python3-rbd
-    mariadb-server rabbitmq-server python3-pymysql python3-libvirt python3-openstackclient python3-venv python3-dev
+    mariadb-server mariadb-backup rabbitmq-server
+    python3-pymysql python3-libvirt python3-openstackclient python3-venv python3-dev
     python3-nova python3-neutron python3-cinder python3-placement python3-keystone python3-glance
 )
 # Only their paste files are wanted: installing them would create users, databases and services.
@@ -51,7 +52,7 @@ fi
 getent group libvirt-qemu >/dev/null || groupadd --system libvirt-qemu
 getent passwd libvirt-qemu >/dev/null || useradd --system --gid libvirt-qemu --shell /usr/sbin/nologin libvirt-qemu
 # Mount points for the lab.
-mkdir -p /etc/libvirt /etc/ceph /var/{lib,cache,log}/libvirt /var/lib/{nova,neutron}
+mkdir -p /etc/{libvirt,ceph,neutron} /var/{lib,cache,log}/libvirt /var/lib/{nova,neutron}
 
 "$python" -c 'import libvirt' 2>/dev/null || "$python" -m pip install --quiet 'libvirt-python>=9'
 

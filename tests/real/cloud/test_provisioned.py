@@ -13,6 +13,8 @@ def test_a_vm_that_rollcall_made_stays_wired_when_neutrons_agent_returns(cloud, 
     cloud.database.dump(scene.dump, *LOST_DATABASES)
     cloud.lose_databases()
     hv1.stop("neutron-openvswitch-agent")
+    hv1.run("mount", "-t", "tmpfs", "lab", "/etc/neutron")  # Where an agent looks for a stopped daemon's settings.
+    hv1.run("cp", hv1.folder / "neutron.conf", "/etc/neutron/openvswitch_agent.ini")
     operator.machines[hv1] = "hypervisor", [{"type": "libvirt", "neutron_removed": True}]
     operator.install(scene.dump)
     operator.rebuild(scene.dump)

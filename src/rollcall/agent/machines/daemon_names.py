@@ -19,7 +19,7 @@ _OF_JAVA = (*_CLASS_PATH, *_OF_JSVC, "--add-opens", "--add-exports", "--add-modu
 
 def of_daemon(process: Process) -> set[str]:
     """Its program, or what that interprets: a script, a module, a jar or a class."""
-    program, *rest = _words(process)
+    program, *rest = words(process)
     if program in _JAVA:
         main = _first_operand(rest, _OF_JAVA)
         paths = [
@@ -37,19 +37,19 @@ def of_daemon(process: Process) -> set[str]:
 
 def of_launcher(process: Process) -> set[str]:
     """A shell script's. It may only have started the daemon."""
-    program, *rest = _words(process)
+    program, *rest = words(process)
     return _of_script(_first_operand(rest, ("-o",))) if program in _SHELLS else set()
 
 
-def _words(process: Process) -> list[str]:
+def words(process: Process) -> list[str]:
     """Neutron rewrites its title to `NAME (ORIGINAL COMMAND)`."""
     first, *rest = (process.arguments[0].split() if len(process.arguments) == 1 else process.arguments) or [""]
     return [os.path.basename(first).rstrip(":"), *rest]
 
 
-def _first_operand(words: list[str], with_value: tuple[str, ...]) -> str:
+def _first_operand(rest: list[str], with_value: tuple[str, ...]) -> str:
     """None follows the code that is given on the command line."""
-    for before, word in pairwise(["", *words]):
+    for before, word in pairwise(["", *rest]):
         if word == "-c":
             break
         if not word.startswith(("-", "@")) and before not in with_value:

@@ -8,6 +8,7 @@ from rollcall.agent.machines import programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
+from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import REPORT_FORMAT, ActionFailed, Blind, Change, Scan
@@ -162,6 +163,7 @@ class Machine:
         if any("volumes" in reading.tables for reading in readings):
             fields["omits"] = " ".join(word for word in fields["omits"].split() if word != "volumes")
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
+        fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)

@@ -45,7 +45,7 @@ _MARKS = frozenset(
         "folders",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
-    | {"fittings", "extra_specs", "image_properties", "qos"}
+    | {"fittings", "extra_specs", "image_properties", "qos", "extensions"}
     | made_up.MARKS
 )
 

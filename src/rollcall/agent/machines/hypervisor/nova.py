@@ -1,15 +1,12 @@
 """The files as nova-compute sees them, which may be from inside a container."""
 
-import configparser
 import contextlib
 import os
 import re
 from dataclasses import dataclass
-from itertools import pairwise
 from pathlib import Path
-from string import Template
 
-from rollcall.agent.machines import daemon_names, processes
+from rollcall.agent.machines import daemon_names, oslo, processes
 from rollcall.agent.machines.hypervisor.disks import is_local_file
 from rollcall.model.ids import UUID
 
@@ -26,7 +23,7 @@ class View:
     homes: tuple[str, ...] = ()  # The folders in which it looks for its id.
 
     def path(self, path: Path | str) -> Path:
-        return Path(f"/proc/{self.pid}/root{path}" if Path(path).is_absolute() else f"/proc/{self.pid}/cwd/{path}")
+        return oslo.seen_by(self.pid, path)
 
     def is_local(self, folder: Path) -> bool:
         return is_local_file(str(folder / "disk"), self.pid)
@@ -47,17 +44,10 @@ def views() -> list[View]:
 
 
 def view_of(process: processes.Process) -> View:
-    """Later files win, as with oslo.config."""
-    files = View(str(process.pid))
-    words = [word for argument in process.arguments for word in argument.split("=", 1)]
-    named = [value for option, value in pairwise(words) if option in ("--config-file", "--config-dir")]
-    parser = configparser.ConfigParser(_DEFAULTS, strict=False, interpolation=None)
+    named = oslo.named_files(process)
     try:
-        for path in map(files.path, named or _USUAL):
-            parser.read(sorted(path.glob("*.conf")) if path.is_dir() else path, "utf-8")
-        values = {name: value.strip("\"'") for name, value in parser.defaults().items()}
-        instances = Template(values["instances_path"]).safe_substitute(values)
-    except (configparser.Error, UnicodeError):
-        return View(files.pid, None)
+        values = _DEFAULTS | oslo.section("DEFAULT", (oslo.seen_by(process.pid, file) for file in named or _USUAL))
+    except oslo.UNREADABLE:
+        return View(str(process.pid), None)
     homes = (*map(os.path.dirname, named or _USUAL[:1]), values["state_path"])
-    return View(files.pid, Path(instances) if instances.startswith("/") and "$" not in instances else None, homes)
+    return View(str(process.pid), oslo.folder(values, "instances_path"), homes)

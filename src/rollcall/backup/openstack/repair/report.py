@@ -32,8 +32,5 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
             yield from ("", f"{topic.value} ({len(found)})")
             yield from (f"  {one_line(text)}" for text in found)
     yield from ("", "No agent reads these, so they stay as in the dump, and newer ones are lost")
-    unread = {each.what for *_, each in policy.entries() if isinstance(each, policy.Shown) and not each.read_under}
-    if not work.is_all_in_ovn:
-        yield f"  Any first use of these, through an extension that is newer than the dump: {'; '.join(sorted(unread))}"
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})

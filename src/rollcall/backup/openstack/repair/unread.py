@@ -16,6 +16,13 @@ FEATURES: dict[type[schema.Record], str] = {
 }
 # Agents read what these do on a host. Any other extension may have been put to its first use since the dump.
 _READ_EXTENSIONS = {(OVS_AGENT, "qos"), (L3_AGENT, "port_forwarding")}
+_AGENT_TYPES = {
+    "neutron-openvswitch-agent": OVS_AGENT,
+    "neutron-linuxbridge-agent": "Linux bridge agent",
+    "neutron-sriov-nic-agent": "NIC Switch agent",
+    "neutron-macvtap-agent": "Macvtap agent",
+    "neutron-l3-agent": L3_AGENT,
+}
 
 
 class _Configurations(msgspec.Struct):
@@ -36,11 +43,28 @@ def note_unread(work: Work) -> None:
             work.note(
                 Topic.KEEP_STOPPED, f"{host}: it serves ports' own DHCP options, which are not restored ({where})"
             )
-    for agent in neutron.rows(schema.Agent):
-        for extension in msgspec.json.decode(agent.configurations or "{}", type=_Configurations).extensions:
-            if (agent.agent_type, extension) not in _READ_EXTENSIONS:
-                why = f"nobody reads what its extension {extension} has set, and it would go by the dump"
-                work.note(Topic.KEEP_STOPPED, f"{agent.host}, its {agent.agent_type}: {why}")
+    _note_extensions(work)
     for port, fact in sorted(work.evidence.ports.items()) if policy.Driver.OVS in work.drivers else ():
         if fact.reported and fact["qos"] and fact["network_type"]:
             work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} has QoS that is not restored ({fact['qos']})")
+
+
+def _note_extensions(work: Work) -> None:
+    """Those of the dump, and those that each host's settings name now."""
+    hosts = {fact["openstack_host"] or host: fact for host, fact in work.evidence.hosts.items() if fact.live}
+    loaded: dict[tuple[str, str], list[str]] = {}
+    for host, fact in hosts.items():
+        for daemon, *extensions in (word.split(",") for word in fact.as_reported("extensions").split()):
+            loaded[host, _AGENT_TYPES.get(daemon, daemon)] = extensions
+    for agent in work.databases.one("neutron").rows(schema.Agent):
+        key = agent.host, agent.agent_type
+        if key not in loaded and agent.host in hosts and agent.agent_type in _AGENT_TYPES.values():
+            why = "its settings cannot be read, so it may have an extension that is newer than the dump"
+            work.note(Topic.KEEP_STOPPED, f"{agent.host}, its {agent.agent_type}: {why}")
+        dumped = msgspec.json.decode(agent.configurations or "{}", type=_Configurations).extensions
+        loaded[key] = [*loaded.get(key, ()), *dumped]
+    for (host, kind), extensions in sorted(loaded.items()):
+        for extension in sorted(set(extensions)):
+            if (kind, extension) not in _READ_EXTENSIONS:
+                why = f"nobody reads what its extension {extension} has set, and it would go by the dump"
+                work.note(Topic.KEEP_STOPPED, f"{host}, its {kind}: {why}")
