@@ -15,8 +15,10 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
 from rollcall.backup.openstack import write_repair
-from rollcall.backup.openstack.repair.ovn import IS_VERIFIED
+from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.backup.openstack.verify.scratch import scratch_server
 from rollcall.backup.openstack.verify.steps import verify
 from tests.openstack.tenants import DUMP, IDS, Tenants
@@ -63,6 +65,10 @@ def prepare(ports, folder):
     cloud.save()
 
 
+def verify_and_sign(*inputs, northbound):
+    return verify(*inputs, Ed25519PrivateKey.generate(), northbound)
+
+
 def timed(job, *arguments, **options):
     started = time.monotonic()
     result = job(*arguments, **options)
@@ -79,7 +85,7 @@ def main():
     with ProcessPoolExecutor(1, get_context("spawn"), max_tasks_per_child=1) as pool:
         if not folder.exists():
             pool.submit(timed, prepare, ports, folder).result()
-        for job in (write_repair, verify):
+        for job in (write_repair, verify_and_sign):
             pool.submit(timed, job, *inputs, northbound=folder / "export/northbound.db").result()
 
 

@@ -48,7 +48,7 @@ run_in_lab() {
     return $status
 }
 export -f run_in_lab
-export scratch ROLLCALL_LAB_SHARED=$scratch/shared  # See lab/shared.py.
+export scratch ROLLCALL_LAB_SHARED=${ROLLCALL_LAB_SHARED:-$scratch/shared}  # See lab/shared.py.
 if ! printf '%s\0' "${labs[@]}" | xargs -0 -n 2 -P $((jobs > 1 ? jobs : 1)) bash -c 'run_in_lab "$@"' lab; then
     cat "$scratch/failed" >&2
     exit 1

@@ -1,14 +1,16 @@
 """`rollcall verify`."""
 
-import dataclasses
 import tempfile
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
+from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
 from rollcall.cli.export import NorthboundOption
+from rollcall.common.config import ClientConfig, load
+from rollcall.model.errors import BadInput
 
 
 def verify(
@@ -16,15 +18,16 @@ def verify(
         Path, typer.Argument(exists=True, file_okay=False, help="The folder that `export --format openstack` wrote.")
     ],
     dumps: Annotated[
-        list[Path], typer.Option("--dump", metavar="FILE", exists=True, help="A dump that it repairs. Repeat for each.")
-    ],
+        list[Path] | None,
+        typer.Option("--dump", metavar="FILE", exists=True, help="A dump that it repairs. Repeat for each."),
+    ] = None,
     northbound: NorthboundOption = None,
     mend: Annotated[
         Path | None, typer.Option(metavar="FILE", exists=True, dir_okay=False, help="Your own SQL, to end the repair.")
     ] = None,
     accept: Annotated[
         Path | None,
-        typer.Option(metavar="FILE", exists=True, dir_okay=False, help="The lines of differences.txt that you accept."),
+        typer.Option(metavar="FILE", exists=True, dir_okay=False, help="Sign for these lines of differences.txt."),
     ] = None,
     config: ConfigOption = None,
     as_json: JsonOption = False,
@@ -32,16 +35,25 @@ def verify(
     """Try OpenStack's repair on a scratch server, and compare the result with what runs."""
     from rollcall.backup.openstack.repair.steps import VERIFIED
     from rollcall.backup.openstack.verify import steps
+    from rollcall.client.rebuild import operator_key
     from rollcall.export.archive import Archive
 
-    with tempfile.TemporaryDirectory(prefix="rollcall-export-") as export:
-        Archive(connect(config).export()).extract(Path(export))
-        verdict = steps.verify(Path(export), dumps, repair, northbound, mend, accept)
+    key = operator_key(load(find_config(config), ClientConfig))
+    if dumps:
+        with tempfile.TemporaryDirectory(prefix="rollcall-export-") as export:
+            Archive(connect(config).export()).extract(Path(export))
+            verdict = steps.verify(Path(export), dumps, repair, key, northbound, mend, accept)
+    elif accept and not (mend or northbound):
+        verdict = steps.sign_for(repair, key, accept)
+    else:
+        raise BadInput("give --dump FILE for each dump. Only --accept works without one, on a verified repair")
     if as_json:
-        print_json({"out": str(repair / VERIFIED), **dataclasses.asdict(verdict)})
+        print_json({"out": str(repair / VERIFIED), **msgspec.structs.asdict(verdict)})
         return
-    but = f", but for the {len(verdict.accepted):,} differences that you accept" if verdict.accepted else ""
-    say(f"neutron's records would agree with what runs{but}.")
+    say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
     for vm in verdict.locked:
         say(f"  Locked, because it differs: {vm}")
-    say(f"Apply {repair / VERIFIED}, in place of repair.sql.")
+    for host, lines in sorted(verdict.held.items()):
+        say(f"  {host} stays held, for {len(lines):,} of the lines in {repair / steps.DIFFERENCES}")
+    if dumps:
+        say(f"Apply {repair / VERIFIED}.")

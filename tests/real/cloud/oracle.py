@@ -87,8 +87,7 @@ def first(cloud, tenants, operator, lost, dark):
     if not dark:
         operator.wait_until_complete()
     repair = operator.export("first", tenants.dump, *(f"--isolated={node.name}" for node in dark))
-    if not dark:
-        operator.verify(repair, tenants.dump)
+    assert operator.verify(repair, tenants.dump)["locked"] == []
     cloud.restore(tenants.dump)
     operator.apply(repair, release=False)
     cloud.start_control_plane()
@@ -111,7 +110,8 @@ def second(cloud, operator, first, dark):
     operator.wait_for_hosts()
     operator.hold()
     operator.wait_until_complete()
-    repair = operator.export_approved("second", operator.dump_again())
+    repair = operator.export_approved("second", dump := operator.dump_again())
+    assert operator.verify(repair, dump)["locked"] == []
     operator.apply(repair)
     cloud.start_control_plane()
     cloud.start_daemons()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import tomli_w
 
+from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 
@@ -20,7 +21,7 @@ class Operator:
         self.folder = lab_folder() / "logs" / "rollcall"  # Exports and plans are worth keeping with the logs.
         self.folder.mkdir()
         self.site = lab_folder() / "site"
-        self._unverified = {}  # The dump of each repair that cannot be applied as it is.
+        self._inputs = {}  # Of each repair: its dump, and whether OVN survives.
         clients = {node.address: name for name, node in cloud.hypervisors.items()}
         self.machines = {
             **{node: ("hypervisor", [{"type": "libvirt"}]) for node in cloud.hypervisors.values()},
@@ -111,7 +112,7 @@ class Operator:
     def _write_repair(self, out, dump, *options):
         northbound = () if any("@ovn" in str(option) for option in options) else self.northbound()
         self.run("export", "--format", "openstack", "--dump", dump, *northbound, *options, "--out", out)
-        self._unverified[out] = dump if northbound else None
+        self._inputs[out] = dump, bool(northbound)
         return out
 
     def northbound(self):
@@ -123,7 +124,8 @@ class Operator:
         return "--northbound", copy
 
     def verify(self, repair, dump, *options):
-        return self.ask("verify", repair, "--dump", dump, *self.northbound(), *options)
+        northbound = self.northbound() if self._inputs[repair][1] else ()
+        return self.ask("verify", repair, "--dump", dump, *northbound, *options)
 
     def export_approved(self, name, dump, *options):
         """The same, after the operator has approved all that seems gone."""
@@ -131,11 +133,15 @@ class Operator:
         return self._write_repair(self.folder / name, dump, *options, "--delete", gone)
 
     def apply(self, repair, release=True):
-        """With `release`, the operator has found no transfer of a detached volume."""
-        if dump := self._unverified.get(repair):
+        """With `release`, the operator has found no transfer of a detached volume.
+
+        Without OVN's database, a test that has not verified gets the repair by itself, with nothing to catch a flaw.
+        """
+        (dump, has_northbound), verified = self._inputs[repair], repair / "verified.sql"
+        if has_northbound and not verified.exists():
             self.verify(repair, dump)
-        scripts = (repair / "verified.sql", repair / "repair.sql")
-        self.cloud.database.execute(next(filter(Path.exists, scripts)).read_text())
+        bare = IS_VERIFIED + (repair / "repair.sql").read_text()
+        self.cloud.database.execute(verified.read_text() if verified.exists() else bare)
         if release:
             self.cloud.database.execute((repair / "release-volumes.sql").read_text())
 

@@ -6,6 +6,7 @@ import re
 import pytest
 
 from rollcall.backup.openstack import convert, write_repair
+from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
 from tests.openstack.test_dhcp_switched_off import V4_ID
@@ -49,7 +50,7 @@ def repair(db, tmp_path):
             repair_approved(export, dump, tmp_path / "out")
         else:
             write_repair(export.folder, [dump], tmp_path / "out", isolated=export.isolated, **options)
-        db.execute((tmp_path / "out/repair.sql").read_text())
+        db.execute(IS_VERIFIED + (tmp_path / "out/repair.sql").read_text())
         db.execute((tmp_path / "out/release-volumes.sql").read_text())
         return (tmp_path / "out/report.txt").read_text()
 
@@ -366,7 +367,7 @@ def test_a_repair_that_fails_changes_nothing(db, complete, tmp_path):
     db.execute("DROP TABLE cinder.workers")  # Nearly the last that it touches.
     before = db.execute("CHECKSUM TABLE nova.instances, neutron.ports, placement.allocations, cinder.volumes")
     with pytest.raises(CommandFailed, match="workers"):
-        db.execute((tmp_path / "out/repair.sql").read_text())
+        db.execute(IS_VERIFIED + (tmp_path / "out/repair.sql").read_text())
     assert db.execute("CHECKSUM TABLE nova.instances, neutron.ports, placement.allocations, cinder.volumes") == before
 
 
@@ -374,7 +375,7 @@ def test_a_repair_stops_at_a_database_that_was_used_since_the_dump(db, complete,
     write_repair(complete.folder, [DUMP], tmp_path / "out")
     db.execute("UPDATE nova.instances SET updated_at = updated_at + INTERVAL 1 DAY LIMIT 1")
     with pytest.raises(CommandFailed, match="the_database_is_not_the_one_in_the_dump"):
-        db.execute((tmp_path / "out/repair.sql").read_text())
+        db.execute(IS_VERIFIED + (tmp_path / "out/repair.sql").read_text())
 
 
 def test_without_approval_no_row_of_the_dump_is_removed(db, complete, repair):

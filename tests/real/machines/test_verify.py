@@ -1,14 +1,22 @@
 """`verify` with a real scratch server, on the samples of both drivers."""
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.openstack import write_repair
+from rollcall.backup.openstack.verify import steps
 from rollcall.backup.openstack.verify.scratch import scratch_server
-from rollcall.backup.openstack.verify.steps import verify
-from rollcall.model.errors import BadInput, Refused
+from rollcall.backup.verdict import read_verdict
+from rollcall.model.errors import BadInput, Forbidden, Refused
 from tests.openstack import samples
 from tests.openstack.samples import Export, section
 from tests.openstack.tenants import DUMP, IDS, Tenants
+
+KEY = Ed25519PrivateKey.generate()
+
+
+def verify(export, dumps, repair, *more, **options):
+    return steps.verify(export, dumps, repair, KEY, *more, **options)
 
 
 def differences(*arguments, **options):
@@ -86,6 +94,35 @@ def test_a_flaw_in_a_repair_is_found_under_open_vswitch(tmp_path):
         query = "SELECT uuid FROM nova.instances WHERE locked_by = 'admin' AND vm_state = 'error';"
         held = server.execute([(out / "verified.sql").read_text(), query], "the repair").split()[1:]
     assert set(held) == {*vms, export.vm("doomed")}
+
+
+def test_an_isolated_host_stays_held_until_the_operator_signs_for_what_differs(tmp_path):
+    export, out, accept = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "accept"
+    export.change("hosts", {"host": "net1"}, port_options="true")
+    inputs = export.folder, [samples.DUMP], out
+    write_repair(*inputs, isolated=["@unrestored"])
+    with scratch_server() as server, pytest.raises(BadInput, match="run_rollcall_verify"):
+        server.execute(["CREATE DATABASE neutron;", (out / "repair.sql").read_text()], "the repair")
+    verify(*inputs)
+    ((host, (line,)),) = read_verdict(out, KEY.public_key()).held.items()
+    assert host == "net1" and "own DHCP options" in line
+
+    accept.write_text(f"{line}.")
+    with pytest.raises(BadInput, match="Nothing was signed"):
+        steps.sign_for(out, KEY, accept)
+    accept.write_text(line)
+    with pytest.raises(Forbidden):
+        steps.sign_for(out, Ed25519PrivateKey.generate(), accept)
+    steps.sign_for(out, KEY, accept)
+    verdict = read_verdict(out, KEY.public_key())
+    assert (verdict.held, verdict.accepted) == ({}, [line])
+
+    export.change("hosts", {"host": "net1"}, port_options="")
+    write_repair(*inputs)
+    with pytest.raises(Refused, match="not verified"):
+        read_verdict(out, KEY.public_key())
+    export.change("hosts", {"host": "net1"}, port_options="true")  # Nobody keeps it from the bus now.
+    assert list(differences(*inputs)) == [line]
 
 
 def test_the_scratch_server_takes_what_mysqldump_adds(tmp_path):

@@ -6,6 +6,9 @@ set -euo pipefail
 first=${1:?names no first seed} last=${2:?names no last seed}
 cd "$(dirname "$0")/../../.."
 tests/real/install.sh
+scratch=$(mktemp -d)
+trap 'rm -r "$scratch"' EXIT
+export ROLLCALL_LAB_SHARED=${ROLLCALL_LAB_SHARED:-$scratch}  # Each kind of cloud migrates its databases once.
 
 run_seed() {
     local clouds=({2026.2,2026.1,2025.2,2025.1,zed}-{ovs,ovn}) cells=

@@ -155,13 +155,13 @@ class Assignments:
             why = f"lacks {ip}, which {'is in conflict' if address.disputed else self._rival(row, ip)}"
             self._doubt(row, fact, why)
             if is_in_use and is_hearsay:
-                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id} {why}")
+                self.work.keep_stopped(f"{fact['host']}: port {row.id} {why}", fact["host"])
 
     def _check_floating(self, row: schema.Port, fact: Fact, ip: str) -> None:
         """For an address that the port seems to have, but not so surely that it passes."""
         if self.work.evidence.is_in_use(fact) and self.addresses.is_floating(row, ip):
             why = f"it would take {ip} from port {row.id}, unless that floating IP is deleted first"
-            self.work.note(Topic.KEEP_STOPPED, f"every host with an L3 agent: {why}")
+            self.work.keep_stopped(f"every host with an L3 agent: {why}", daemon="neutron-l3-agent")
 
     def _rival(self, row: schema.Port, ip: str) -> str:
         holder = self.addresses.holder(row, ip)
@@ -190,7 +190,7 @@ class Assignments:
         why = f"has an allowed address pair for {what} that cannot be read whole from iptables"
         self._doubt(row, fact, why, Doubt.INEXACT)
         if self.work.evidence.is_in_use(fact):
-            self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {row.id} {why}")
+            self.work.keep_stopped(f"{fact['host']}: port {row.id} {why}", fact["host"])
 
     def _passes(self, row: schema.Port, ip: str, mac: str) -> bool:
         """With no `mac`, any will do."""

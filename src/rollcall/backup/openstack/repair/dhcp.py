@@ -96,7 +96,7 @@ def _switch_off(work: Work, networks: Networks, row: schema.Subnet) -> None:
 def _keep_stopped(work: Work, row: schema.Subnet) -> None:
     """Its server has gone. A host that was installed anew looks the same."""
     why = f"they would serve {row.cidr} again, unless DHCP is switched off for subnet {row.id} first"
-    work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {row.network_id}: {why}")
+    work.keep_stopped(f"the DHCP hosts of network {row.network_id}: {why}", daemon="neutron-dhcp-agent")
 
 
 def _would_be_listed(row: schema.Subnet, range_: Range) -> bool:

@@ -60,4 +60,6 @@ def _correct(
 
 
 def _keep_stopped(work: Work, subnet: Subnet, why: str) -> None:
-    work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {subnet.network}: for subnet {subnet.id}, {why}")
+    work.keep_stopped(
+        f"the DHCP hosts of network {subnet.network}: for subnet {subnet.id}, {why}", daemon="neutron-dhcp-agent"
+    )

@@ -145,7 +145,7 @@ class Networks:
             why = f"the subnet of {ip}, which {host} serves, is not added, because the export lacks its range"
             guests = (each for port in ports if port["vm"] for each in self._addresses_in_use(port))
             if any((":" in each) == (":" in ip) and not self.subnet_of(network, each) for each in guests):
-                self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {network}: {why}")
+                self.work.keep_stopped(f"the DHCP hosts of network {network}: {why}", daemon="neutron-dhcp-agent")
             else:
                 self.work.note(Topic.LOST, f"In network {network}, {why}.")
 
@@ -177,7 +177,7 @@ class Networks:
         for port in wired:
             if _place_seen(port) not in listed:
                 why = f"port {port['port']} is on {_spelled(_place_seen(port))}, which network {name} does not have"
-                self.work.note(Topic.KEEP_STOPPED, f"{port['host']}: {why}")
+                self.work.keep_stopped(f"{port['host']}: {why}", port["host"])
                 self.work.doubt(port["vm"], Doubt.UNKNOWN, why)
 
     def _renumber(self, network: Network, place: Place) -> None:
@@ -306,9 +306,13 @@ class Networks:
         segment = found.pop() if is_routed and len(found) == 1 else ""
         about = f"the DHCP hosts of network {subnet.network}: subnet {subnet.id} ({subnet.range})"
         if not segment:
-            self.work.note(Topic.KEEP_STOPPED, f"{about} gets no segment. Set its `segment_id`, if it had one")
+            self.work.keep_stopped(
+                f"{about} gets no segment. Set its `segment_id`, if it had one", daemon="neutron-dhcp-agent"
+            )
         elif not hosts and any(port["owner"] == "dhcp" and own == segment for port, own in wired):
-            self.work.note(Topic.KEEP_STOPPED, f"{about} gets DHCP, but its segment's server has no address in it")
+            self.work.keep_stopped(
+                f"{about} gets DHCP, but its segment's server has no address in it", daemon="neutron-dhcp-agent"
+            )
         return segment
 
     def _gateway_of(self, space: Fact, range_: Range) -> str:
@@ -321,7 +325,7 @@ class Networks:
         named_ips = map(ipaddress.ip_address, space.as_reported("gateways").split())
         if outside := [str(ip) for ip in named_ips if not any(ip in each for each in ranges)]:
             why = f"the subnet for {range_} gets no gateway, but they may name {' or '.join(outside)}"
-            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {space['network']}: {why}")
+            self.work.keep_stopped(f"the DHCP hosts of network {space['network']}: {why}", daemon="neutron-dhcp-agent")
         return ""
 
     def _is_stateless(self, space: Fact, range_: Range, ports: list[Fact]) -> bool:
@@ -346,7 +350,9 @@ class Networks:
                 self.work.doubt(port["vm"], Doubt.UNKNOWN, why)
         if ports:
             why = f"they would stop serving range {range_}"
-            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {ports[0]['network']}: {why}")
+            self.work.keep_stopped(
+                f"the DHCP hosts of network {ports[0]['network']}: {why}", daemon="neutron-dhcp-agent"
+            )
 
     def _correct_network(self, space: Fact, ports: list[Fact]) -> None:
         """neutron's DHCP agent serves no network that is down, and tells guests the MTU."""
@@ -380,7 +386,7 @@ class Networks:
             self._change_gateway(subnet, named[0])
         elif named or (subnet.gateway and subnet.gateway not in listed):
             why = f"{about} keeps gateway {subnet.gateway or 'none'}, but they name {' and '.join(named) or 'none'}"
-            self.work.note(Topic.KEEP_STOPPED, f"the DHCP hosts of network {subnet.network}: {why}")
+            self.work.keep_stopped(f"the DHCP hosts of network {subnet.network}: {why}", daemon="neutron-dhcp-agent")
 
     def _change_gateway(self, subnet: Subnet, gateway: str) -> None:
         """A gateway is in no pool, or a VM could be given it."""

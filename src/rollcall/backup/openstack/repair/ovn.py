@@ -19,7 +19,6 @@ from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import NEUTRON_SERVERS, SERVER_ROLE
 
 OVN = "@ovn"  # Stands for every process of neutron's server, in a cloud whose northbound database is lost too.
-IS_VERIFIED = "SET @rollcall_verified = 1;\n"
 _IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --isolated={OVN} in its place."
 
 
@@ -49,15 +48,6 @@ def read_northbound(evidence: Evidence, copy: Path | None) -> Running | None:
             next_step=f"Point the `ovn` source at the database that this cloud uses, and copy that. {_IF_LOST}",
         )
     return running
-
-
-def require_verification(work: Work) -> None:
-    if work.northbound:
-        guard = work.writer(work.databases.one("neutron")).table("rollcall_verified")
-        work.script.about("Stop here unless `rollcall verify` has compared the result with OVN")
-        work.script.add(f"CREATE TEMPORARY TABLE {guard} (run_rollcall_verify_and_apply_verified_sql INT NOT NULL)")
-        work.script.add(f"INSERT INTO {guard} VALUES (@rollcall_verified)")
-        work.script.add(f"DROP TEMPORARY TABLE {guard}")
 
 
 def require_held_servers(work: Work, isolated: Collection[str]) -> None:

@@ -66,7 +66,7 @@ class Ports:
             if server := self.work.servers.get(fact["vm"]):
                 self._of_server(port, fact, server)
             elif fact["vm"] in self.work.doubts and port not in self.rows:
-                self.work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} of VM {fact['vm']} is not added")
+                self.work.keep_stopped(f"{fact['host']}: port {port} of VM {fact['vm']} is not added", fact["host"])
             elif fact["vm"] and port not in self.rows:
                 self._outside_nova(port, fact)
             elif fact["owner"] == "dhcp" and port in self.rows:
@@ -239,7 +239,7 @@ class Ports:
         self.work.doubt(vm, Doubt.UNKNOWN, f"port {port} {outcome}: {why}")
         is_bound = port in self.rows and self.bindings.is_bound_to(port, server.host)
         if not is_bound or (_has_new_mac(self.rows[port], fact) and self.work.evidence.is_in_use(fact)):
-            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: port {port} of VM {vm} {outcome}: {why}")
+            self.work.keep_stopped(f"{server.host}: port {port} of VM {vm} {outcome}: {why}", server.host)
         if fact["vif"] not in understood.PLAIN_VIFS or not fact["mac"]:
             self.work.crowded[server.host] = f"port {port} has a card that nova counts as free"
 
@@ -259,7 +259,7 @@ class Ports:
         else:
             why = self._add(row, "", f"{about} on {host}, which Rollcall made")
         if why:
-            self.work.note(Topic.KEEP_STOPPED, f"{host}: {about} is not added: {why}")
+            self.work.keep_stopped(f"{host}: {about} is not added: {why}", host)
             return
         self.sql.insert("portsecuritybindings", {"port_id": port, "port_security_enabled": 0})
         self.bindings.bind(row, fact, host)
@@ -321,7 +321,7 @@ class Ports:
         lost = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"
         self.work.note(Topic.LOST, f"The {lost}.")
         if self.work.evidence.is_in_use(fact):
-            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: {lost}")
+            self.work.keep_stopped(f"{server.host}: {lost}", server.host)
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
 
     def _add_stand_ins(self, newer: list[Fact]) -> None:

@@ -11,7 +11,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import L3_AGENT
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.backup.openstack.repair.work import Work
 
 _DISTRIBUTED = "network:router_interface_distributed"  # Such a router is on no host until something there needs it.
 _GATEWAY = "network:router_gateway"
@@ -33,7 +33,7 @@ def compare_routers(work: Work, addresses: Addresses) -> None:
             seen[owners[port]].append(each)
         if not (is_own or is_routed or each["dynamic"]):  # The agent leaves what router advertisements gave.
             why = f"it would remove {ip} from the router's port {port}, unless that router or floating IP is made anew"
-            work.note(Topic.KEEP_STOPPED, f"{each['host']}, its L3 agent: {why}")
+            work.keep_stopped(f"{each['host']}, its L3 agent: {why}", each["host"])
     if not any(agent.agent_type == L3_AGENT for agent in neutron.rows(schema.Agent)):
         return
     dumped = _Dumped(work, addresses)
@@ -41,12 +41,12 @@ def compare_routers(work: Work, addresses: Addresses) -> None:
         hosts = ", ".join(sorted({each["host"] for each in seen[router]}))
         for why in dumped.differences(router, seen[router]):
             who = f"{hosts}, its L3 agent" if hosts else "every host with an L3 agent"
-            work.note(Topic.KEEP_STOPPED, f"{who}: on router {router}, {why}")
+            work.keep_stopped(f"{who}: on router {router}, {why}", daemon="neutron-l3-agent")
     if released := floating - {each["ip"] for each in evidence.on_routers}:
         leased = {address.ip for address in evidence.addresses if address.mac and address.state == "unknown"}
         for ip in sorted(released if evidence.has_blind_spot else released & leased):
             why = f"it would take {ip}, which an unseen guest may have, unless that floating IP is deleted first"
-            work.note(Topic.KEEP_STOPPED, f"every host with an L3 agent: {why}")
+            work.keep_stopped(f"every host with an L3 agent: {why}", daemon="neutron-l3-agent")
 
 
 class _Dumped:

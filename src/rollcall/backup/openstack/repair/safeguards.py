@@ -11,6 +11,7 @@ from rollcall.model.machine import REPORT_FORMAT
 UNFINISHED = "rollcall_unfinished_restore"  # A table that `backup restore` keeps in each database until all are whole.
 # The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
 LEAP = 100_000
+IS_VERIFIED = "SET @rollcall_verified = 1;\n"
 
 
 def require_current_agents(evidence: Evidence) -> None:
@@ -24,6 +25,14 @@ def require_current_agents(evidence: Evidence) -> None:
             next_step="Install this release's agent there, and export again. If one of them cannot be reached, "
             "rebuild into a new store, in which it is only silent.",
         )
+
+
+def require_verification(work: Work) -> None:
+    guard = work.writer(work.databases.one("neutron")).table("rollcall_verified")
+    work.script.about("Stop here unless `rollcall verify` has compared the result with what runs")
+    work.script.add(f"CREATE TEMPORARY TABLE {guard} (run_rollcall_verify_and_apply_verified_sql INT NOT NULL)")
+    work.script.add(f"INSERT INTO {guard} VALUES (@rollcall_verified)")
+    work.script.add(f"DROP TEMPORARY TABLE {guard}")
 
 
 def require_the_dumped_database(work: Work) -> None:

@@ -516,7 +516,7 @@ class Security:
         """The host keeps its rules while its agent rests."""
         self.work.doubt(fact["vm"], doubt, f"port {port} {why}")
         if self.work.evidence.is_in_use(fact):
-            self.work.note(Topic.KEEP_STOPPED, f"{server.host}: port {port} {why}")
+            self.work.keep_stopped(f"{server.host}: port {port} {why}", server.host)
 
     def _join(self, port: str, groups: set[str]) -> None:
         for group in sorted(groups - self._groups[port]):

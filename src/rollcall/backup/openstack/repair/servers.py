@@ -154,7 +154,7 @@ class Servers:
             self.work.note(
                 Topic.LOST, f"{_describe(fact)} is not added, and its addresses and volumes are held: {why}."
             )
-            self.work.note(Topic.KEEP_STOPPED, f"every host that has VM {fact['vm']}: neutron lacks its ports")
+            self.work.keep_stopped(f"every host that has VM {fact['vm']}: neutron lacks its ports")
             return
         cell, row = self.rows[fact["vm"]]
         if is_deleted(row):
@@ -165,7 +165,7 @@ class Servers:
             )
         if fact.disputed:
             where = f"every host but {row.host} that has VM {row.uuid}"
-            self.work.note(Topic.KEEP_STOPPED, f"{where}: its ports stay bound as in the dump")
+            self.work.keep_stopped(f"{where}: its ports stay bound as in the dump")
         self.work.doubt(row.uuid, Doubt.UNKNOWN, why)
 
     def _restore(self, cell: Database, row: schema.Instance) -> None:

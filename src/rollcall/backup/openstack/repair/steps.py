@@ -1,5 +1,6 @@
 """The SQL that brings a restored dump of OpenStack's databases into line with an export."""
 
+import json
 import shutil
 import tempfile
 from collections.abc import Collection, Iterable
@@ -38,12 +39,14 @@ from rollcall.backup.openstack.repair.servers import Servers
 from rollcall.backup.openstack.repair.unconfirmed import note_unconfirmed
 from rollcall.backup.openstack.repair.volumes import Volumes
 from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.backup.verdict import VERDICT
 from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
 SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
 VERIFIED = "verified.sql"
 RELEASE = "release-volumes.sql"
+ISOLATED = "-- Isolated, by the operator's word: "
 TITLE = "Rollcall's repair of OpenStack"
 TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
@@ -79,7 +82,7 @@ def write_repair(
     work.findings[Topic.LOST] += work.databases.notes
     safeguards.require_current_agents(evidence)
     ovn.require_held_servers(work, isolated)
-    ovn.require_verification(work)
+    safeguards.require_verification(work)
     safeguards.require_the_dumped_database(work)
     safeguards.advance_row_ids(work)
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
@@ -104,7 +107,8 @@ def write_repair(
 
     position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
     title = sql.one_line(f"{TITLE} {release}, from {position}")
-    usage = f"With OpenStack's services stopped: mariadb < {SCRIPT}. Never use --force: an error must stop it."
+    usage = f"Apply the {VERIFIED} that `rollcall verify` makes of this. Never use --force: an error must stop it."
+    heading = [f"-- {title}", f"-- {usage}", ISOLATED + json.dumps(sorted(isolated))]
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
@@ -114,7 +118,7 @@ def write_repair(
         (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
     ):
         files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
-    write_files(out, files | {SCRIPT: [f"-- {title}", f"-- {usage}", *sql.SESSION, *work.script.lines]})
+    write_files(out, files | {SCRIPT: [*heading, *sql.SESSION, *work.script.lines]})
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
@@ -187,12 +191,18 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
                 disk.sync(file.name)
                 if (out / name).exists():
                     shutil.copymode(out / name, file.name)
-            (out / VERIFIED).unlink(missing_ok=True)  # It belongs to the files that were here.
+            if SCRIPT in files:
+                forget_verification(out)
             for name in files:
                 Path(scratch, name).replace(out / name)
         disk.sync(out)
     except OSError as error:
         raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def forget_verification(out: Path) -> None:
+    for name in (VERDICT, VERIFIED):
+        (out / name).unlink(missing_ok=True)
 
 
 def _check_ours(path: Path) -> None:

@@ -5,7 +5,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import L3_AGENT, OVS_AGENT
 from rollcall.backup.openstack.repair import policy
-from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.backup.openstack.repair.work import Work
 
 _SHOWN = [(table, each) for _, table, _, each in policy.entries() if isinstance(each, policy.Shown)]
 # The tables of the features that no agent reads under any driver. Only whether they have rows is wanted of them.
@@ -36,17 +36,15 @@ def note_unread(work: Work) -> None:
     unread = [each.what for _, each in _SHOWN if each.read_under and not drivers <= set(each.read_under)]
     unread += [what for kind, what in FEATURES.items() if any(neutron.rows(kind))]
     for what in dict.fromkeys(unread):
-        work.note(Topic.KEEP_STOPPED, f"every host: no agent reads {what}, and neutron would set them as in the dump")
+        work.keep_stopped(f"every host: no agent reads {what}, and neutron would set them as in the dump")
     for host, fact in sorted(work.evidence.hosts.items()):
         if fact.as_reported("port_options") and not fact.absent:
             where = "`tag:port-` in dnsmasq's opts files, `id:` in its host files"
-            work.note(
-                Topic.KEEP_STOPPED, f"{host}: it serves ports' own DHCP options, which are not restored ({where})"
-            )
+            work.keep_stopped(f"{host}: it serves ports' own DHCP options, which are not restored ({where})", host)
     _note_extensions(work)
     for port, fact in sorted(work.evidence.ports.items()) if policy.Driver.OVS in work.drivers else ():
         if fact.reported and fact["qos"] and fact["network_type"]:
-            work.note(Topic.KEEP_STOPPED, f"{fact['host']}: port {port} has QoS that is not restored ({fact['qos']})")
+            work.keep_stopped(f"{fact['host']}: port {port} has QoS that is not restored ({fact['qos']})", fact["host"])
 
 
 def _note_extensions(work: Work) -> None:
@@ -60,11 +58,11 @@ def _note_extensions(work: Work) -> None:
         key = agent.host, agent.agent_type
         if key not in loaded and agent.host in hosts and agent.agent_type in _AGENT_TYPES.values():
             why = "its settings cannot be read, so it may have an extension that is newer than the dump"
-            work.note(Topic.KEEP_STOPPED, f"{agent.host}, its {agent.agent_type}: {why}")
+            work.keep_stopped(f"{agent.host}, its {agent.agent_type}: {why}", agent.host)
         dumped = msgspec.json.decode(agent.configurations or "{}", type=_Configurations).extensions
         loaded[key] = [*loaded.get(key, ()), *dumped]
     for (host, kind), extensions in sorted(loaded.items()):
         for extension in sorted(set(extensions)):
             if (kind, extension) not in _READ_EXTENSIONS:
                 why = f"nobody reads what its extension {extension} has set, and it would go by the dump"
-                work.note(Topic.KEEP_STOPPED, f"{host}, its {kind}: {why}")
+                work.keep_stopped(f"{host}, its {kind}: {why}", host)

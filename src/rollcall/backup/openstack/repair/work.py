@@ -84,6 +84,7 @@ class Work:
     restored: set[str] = field(default_factory=set)  # Those that the dump has as deleted, and that are no more.
     doubts: dict[str, dict[str, Doubt]] = field(default_factory=dict)  # By VM, then by reason.
     crowded: dict[str, str] = field(default_factory=dict)  # Hosts on which a VM takes more than its record says.
+    stopped: dict[str, tuple[str, str]] = field(default_factory=dict)  # What `keep_stopped` was given.
 
     @cached_property
     def drivers(self) -> set[Driver]:
@@ -105,6 +106,11 @@ class Work:
 
     def note(self, topic: Topic, text: str) -> None:
         self.findings[topic].append(text)
+
+    def keep_stopped(self, text: str, host: str = "", daemon: str = "") -> None:
+        """Note what neutron would change: on this host, or wherever this daemon runs, or else anywhere."""
+        self.note(Topic.KEEP_STOPPED, text)
+        self.stopped[text] = host, daemon
 
     def change(self, topic: Topic, text: str) -> None:
         """Note a change, and head its statements with the same words."""

@@ -3,17 +3,19 @@
 A second repair must find no reason to keep an agent stopped, and must leave as it is every table that a machine shows.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import cache, partial
+from typing import NamedTuple
 
 from rollcall.backup.openstack.repair import policy, sql, unread
 from rollcall.backup.openstack.repair.hosts import Hypervisors
-from rollcall.backup.openstack.repair.isolation import unseen_agents
+from rollcall.backup.openstack.repair.isolation import UNRESTORED, unseen_agents
 from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.segments import Segments
 from rollcall.backup.openstack.repair.servers import Servers
 from rollcall.backup.openstack.repair.steps import repair_neutron
-from rollcall.backup.openstack.repair.work import Topic, Work
+from rollcall.backup.openstack.repair.work import Work
 from rollcall.backup.openstack.verify.scratch import Scratch
 
 # What is withheld changes with the roll calls, and no agent acts on it.
@@ -25,7 +27,13 @@ _SHOWN = {
 }
 
 
-def unlike_the_hosts(work: Work, scratch: Scratch) -> Iterator[str]:
+class Difference(NamedTuple):
+    line: str
+    word: str | None = None  # With this after `--isolated`, the operator keeps from the bus whoever would act on it.
+    hosts: Sequence[str] = ()  # Where those run.
+
+
+def unlike_the_hosts(work: Work, scratch: Scratch) -> Iterator[Difference]:
     """It changes the scratch server, so it comes last."""
     Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
     # A lock usually means that the dump may be newer than the host. Here no service has run in between.
@@ -35,14 +43,24 @@ def unlike_the_hosts(work: Work, scratch: Scratch) -> Iterator[str]:
     segments.prepare()
     repair_neutron(work, segments, revision=0)
     unread.note_unread(work)
-    yield from (f"{host}: it {why}" for host, why in sorted(unseen_agents(work).items()))
-    yield from work.findings[Topic.KEEP_STOPPED]
+    yield from (Difference(f"{host}: it {why}", host, [host]) for host, why in sorted(unseen_agents(work).items()))
+    hosts = cache(partial(neutrons_hosts, work))
+    yield from (Difference(line, UNRESTORED, hosts(*where)) for line, where in work.stopped.items())
     neutron = work.writer(work.databases.one("neutron"))
     before = _rows(scratch, neutron)
     scratch.execute((f"{line}\n" for line in (*sql.SESSION, *work.script.lines)), "a second repair")
     after = _rows(scratch, neutron)
-    yield from (f"{row}: the hosts have it, and neutron does not" for row in sorted(after - before))
-    yield from (f"{row}: neutron has it, and the hosts do not" for row in sorted(before - after))
+    yield from (Difference(f"{row}: the hosts have it, and neutron does not") for row in sorted(after - before))
+    yield from (Difference(f"{row}: neutron has it, and the hosts do not") for row in sorted(before - after))
+
+
+def neutrons_hosts(work: Work, host: str = "", daemon: str = "") -> list[str]:
+    """The agents' names for what `Work.keep_stopped` was given."""
+    facts = sorted(work.evidence.hosts.items())
+    if host:
+        return [name for name, fact in facts if host in (name, fact["openstack_host"])]
+    daemons = {name: " ".join((fact["held"], fact["unheld"], fact["extensions"])) for name, fact in facts}
+    return [name for name in daemons if (daemon or "neutron-") in daemons[name]]
 
 
 def _rows(scratch: Scratch, neutron: sql.Writer) -> set[str]:

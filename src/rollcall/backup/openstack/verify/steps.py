@@ -1,8 +1,12 @@
 """Writes the script that may be applied: the repair, the operator's mending, and a lock on each VM that differs."""
 
 import hashlib
-from dataclasses import dataclass
+import re
+from collections.abc import Iterator
 from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
@@ -13,11 +17,21 @@ from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.gone import Gone
 from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.policy import Driver
-from rollcall.backup.openstack.repair.steps import SCRIPT, TABLES, TITLE, VERIFIED, write_files
+from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.backup.openstack.repair.steps import (
+    ISOLATED,
+    SCRIPT,
+    TABLES,
+    TITLE,
+    VERIFIED,
+    forget_verification,
+    write_files,
+)
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, is_provisioned
-from rollcall.backup.openstack.verify.agents import unlike_the_hosts
+from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.backup.openstack.verify.domains import unlike_their_domains
 from rollcall.backup.openstack.verify.scratch import Scratch, scratch_server
+from rollcall.backup.verdict import VERDICT, Verdict, read_verdict
 from rollcall.model.errors import BadInput, Refused
 
 DIFFERENCES = "differences.txt"
@@ -30,17 +44,11 @@ _HEADING = (
 )
 
 
-@dataclass(frozen=True, slots=True)
-class Verdict:
-    sha256: str  # Of the repair that was tried.
-    locked: list[str]  # The VMs that differ, besides those that the repair locks, each with how.
-    accepted: list[str]
-
-
 def verify(
     export: Path,
     dumps: list[Path],
     repair: Path,
+    key: Ed25519PrivateKey,
     northbound: Path | None = None,
     mend: Path | None = None,
     accept: Path | None = None,
@@ -48,35 +56,59 @@ def verify(
     """`export` shows what runs now, and `repair` is the folder that `write_repair` filled from these dumps."""
     script = _read(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
-    if not (script.startswith(f"-- {TITLE}") and end):
-        raise BadInput(f"{repair / SCRIPT} is cut off, or is no repair of Rollcall's")
-    if accept and (repair / DIFFERENCES).exists() and accept.samefile(repair / DIFFERENCES):
-        raise BadInput(f"{accept} is written anew at each run", next_step="Give a copy of the lines that you accept.")
+    word = re.search(f"^{ISOLATED}(.*)", script, re.MULTILINE)
+    if not (script.startswith(f"-- {TITLE}") and word and end):
+        raise BadInput(f"{repair / SCRIPT} is cut off, or is no repair of this release of Rollcall")
+    try:
+        isolated = msgspec.json.decode(word[1], type=set[str])
+    except msgspec.DecodeError as error:
+        raise BadInput(f"{repair / SCRIPT} does not say what is isolated: {error}") from error
     head += f"\n\n-- Mended by the operator\n{_read(mend)}\n;" if mend else ""
-    agreed = {line.strip() for line in _read(accept).splitlines()} if accept else set()
-    (repair / VERIFIED).unlink(missing_ok=True)
+    agreed = _accepted(repair, accept) if accept else set()
+    forget_verification(repair)
     evidence = Evidence(export)
     running = ovn.read_northbound(evidence, northbound)
     with scratch_server() as scratch:
         scratch.restore(*dumps)
-        scratch.execute([ovn.IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
+        scratch.execute([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
         work = Work(evidence, Databases([scratch.dump()], TABLES), Gone(None), running)
         locks, locked = _lock_what_differs(work)
         scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-        found = list(dict.fromkeys(sql.one_line(line).strip() for line in _network_differences(work, scratch)))
+        found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch)}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
-    if waiting := [line for line in found if line not in agreed]:
+    if exposed := [line for line, each in found.items() if line not in agreed and each.word not in isolated]:
         raise Refused(
-            f"the repair is not verified: {len(waiting):,} of neutron's records would differ from what runs",
+            f"the repair is not verified: {len(exposed):,} of neutron's records would differ from what runs",
             code="differences",
-            evidence=waiting[:_LISTED],
+            evidence=exposed[:_LISTED],
             next_step=f"Keep neutron held. See {repair / DIFFERENCES}, and verify again with --mend or --accept.",
         )
-    verdict = Verdict(hashlib.sha256(script.encode()).hexdigest(), locked, found)
+    generation, digest = msgspec.convert(evidence.manifest["generation"], int), hashlib.sha256(script.encode())
+    waiting = {line: list(each.hosts) for line, each in found.items()}
+    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting).accepting(agreed)
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]
-    about += [f"-- Accepted: {line}" for line in found]
-    write_files(repair, {VERIFIED: [*about, ovn.IS_VERIFIED, head, *locks, end + tail]})
+    about += [f"-- Accepted: {line}" for line in verdict.accepted]
+    write_files(
+        repair, {VERIFIED: [*about, IS_VERIFIED, head, *locks, end + tail], VERDICT: [verdict.signed_with(key)]}
+    )
     return verdict
+
+
+def sign_for(repair: Path, key: Ed25519PrivateKey, accept: Path) -> Verdict:
+    """For differences that an earlier `verify` left held, such as those that have been mended through the API since."""
+    verdict, agreed = read_verdict(repair, key.public_key()), _accepted(repair, accept)
+    if strange := sorted(agreed - verdict.waiting.keys() - set(verdict.accepted)):
+        evidence = [sql.one_line(line[:500]) for line in strange[:_LISTED]]
+        raise BadInput(f"{accept} has lines that are not in {DIFFERENCES}. Nothing was signed.", evidence=evidence)
+    verdict = verdict.accepting(agreed)
+    write_files(repair, {VERDICT: [verdict.signed_with(key)]})
+    return verdict
+
+
+def _accepted(repair: Path, accept: Path) -> set[str]:
+    if (repair / DIFFERENCES).exists() and accept.samefile(repair / DIFFERENCES):
+        raise BadInput(f"{accept} is written anew at each run", next_step="Give a copy of the lines that you accept.")
+    return {line.strip() for line in _read(accept).splitlines()} - {"", *_HEADING}
 
 
 def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
@@ -89,18 +121,16 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     return list(work.script.lines), list(work.findings[Topic.LOCKED])
 
 
-def _network_differences(work: Work, scratch: Scratch) -> list[str]:
-    found = []
+def _network_differences(work: Work, scratch: Scratch) -> Iterator[Difference]:
     if work.northbound:
         recorded = Recorded(work.databases.one("neutron"), release_of(work.databases))
-        found += [f"{row}: it is in OVN, and cannot be read" for row in sorted(work.northbound.unread)]
+        yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
         plugged = {port for port, fact in work.evidence.ports.items() if fact.reported and not is_provisioned(port)}
-        found += differences(work.northbound, recorded, plugged)
+        yield from map(Difference, differences(work.northbound, recorded, plugged))
     elif Driver.OVN in work.drivers:
-        found.append("all of OVN: it cannot be read without --northbound")
+        yield Difference("all of OVN: it cannot be read without --northbound", ovn.OVN, neutrons_hosts(work))
     if work.drivers != {Driver.OVN}:
-        found += unlike_the_hosts(work, scratch)
-    return found
+        yield from unlike_the_hosts(work, scratch)
 
 
 def _read(path: Path) -> str:

@@ -1,0 +1,51 @@
+"""What `rollcall verify` found, signed by the operator. A hand-back releases no daemon without it."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from rollcall.model import signed
+from rollcall.model.errors import BadInput, Refused
+
+VERDICT = "verdict.json"
+_MAX_BYTES = 1 << 30
+
+
+class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
+    generation: int
+    sha256: str  # Of the repair that was tried.
+    locked: list[str]  # The VMs that differ, besides those that the repair locks, each with how.
+    accepted: list[str]
+    waiting: dict[str, list[str]]  # The other differences, each with the hosts whose daemons would act on it.
+
+    @property
+    def held(self) -> dict[str, list[str]]:
+        """The same, by host."""
+        held: dict[str, list[str]] = {}
+        for line, hosts in self.waiting.items():
+            for host in hosts:
+                held.setdefault(host, []).append(line)
+        return held
+
+    def accepting(self, lines: Collection[str]) -> "Verdict":
+        accepted = [*self.accepted, *(line for line in self.waiting if line in lines)]
+        waiting = {line: hosts for line, hosts in self.waiting.items() if line not in lines}
+        return msgspec.structs.replace(self, accepted=accepted, waiting=waiting)
+
+    def signed_with(self, key: Ed25519PrivateKey) -> str:
+        return msgspec.json.encode(signed.sign(self, key)).decode()
+
+
+def read_verdict(repair: Path, key: Ed25519PublicKey) -> Verdict:
+    path = repair / VERDICT
+    try:
+        if path.stat().st_size > _MAX_BYTES:
+            raise BadInput(f"{path} is too large to be a verdict")
+        return signed.verify(msgspec.json.decode(path.read_bytes(), type=signed.Signed), Verdict, key)
+    except FileNotFoundError:
+        next_step = "Run `rollcall verify` on it, with its --dump."
+        raise Refused(f"the repair in {repair} is not verified", code="not-verified", next_step=next_step) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise BadInput(f"cannot read {path}: {error}") from error
