@@ -83,10 +83,10 @@ def canonical_serial(text: str) -> str:
     return found[1].lstrip("0") or "0"
 
 
-Document = TypeVar("Document", Generation, Approval, Revocation, Admission, Removal)
+Document = TypeVar("Document", bound=msgspec.Struct)  # With a tag.
 
 
-def sign(document: Generation | Approval | Revocation | Admission | Removal, key: Ed25519PrivateKey) -> Signed:
+def sign(document: msgspec.Struct, key: Ed25519PrivateKey) -> Signed:
     payload = msgspec.json.encode(document)
     return Signed(payload, key.sign(payload))
 
