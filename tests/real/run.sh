@@ -43,7 +43,7 @@ run_in_lab() {
     if [ -n "${ROLLCALL_LAB_LOGS:-}" ]; then ROLLCALL_LAB_LOGS+=/$(basename "$1" .py)${2:+-$2}; fi
     output=$(tests/real/lab/enter.sh "${PYTHON:-.venv/bin/python}" -m pytest -v -x --tb=short --no-header \
         -p no:cacheprovider --timeout 2400 "$1" 2>&1) || status=1
-    flock "$scratch/printing" printf '%s\n' "Ended $name" "$output"
+    printf '%s\n' "Ended $name" "$output" | flock "$scratch/printing" cat  # It may be too long for an argument.
     [ $status = 0 ] || echo "FAILED $name" >>"$scratch/failed"
     return $status
 }
