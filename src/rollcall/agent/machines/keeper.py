@@ -37,9 +37,13 @@ def in_memory(contents: bytes = b"") -> BufferedRandom:
     return file
 
 
+def search_path() -> str:
+    return os.environ.get("PATH", os.defpath) + _ADMIN_FOLDERS
+
+
 def keep(command: Sequence[str], timeout_s: float, given: bytes, max_bytes: int, *, acting: bool = False) -> Ending:
     name, pipe = command[0], subprocess.PIPE
-    environment = os.environ | {"PATH": os.environ.get("PATH", os.defpath) + _ADMIN_FOLDERS}
+    environment = os.environ | {"PATH": search_path()}
     with in_memory(given) as stdin, _tripwire() as arm:
         try:
             process = subprocess.Popen(

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-from rollcall.agent.machines import keeper, processes
+from rollcall.agent.machines import containers, keeper, processes
 from rollcall.model.machine import Blind
 
 MAX_OUTPUT_BYTES = 256 << 20
@@ -30,7 +30,7 @@ class ProgramFailed(Blind):
 
 def run(command: Sequence[str], timeout_s: float, given: bytes = b"") -> bytes:
     """Return the output of a program that ended well."""
-    job = (list(command), timeout_s, given, MAX_OUTPUT_BYTES)
+    job = (containers.tool(command), timeout_s, given, MAX_OUTPUT_BYTES)
     host = _acting_on.get()
     status, output, trouble = keeper.keep(*job) if host is None else _keep_apart(host, marshal.dumps(job))
     if status != 0:

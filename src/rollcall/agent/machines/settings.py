@@ -115,7 +115,7 @@ class Witness(SourceTable, frozen=True, kw_only=True):
 
 
 class Dnsmasq(Witness, frozen=True, kw_only=True):
-    directory: AbsolutePath = "/var/lib/neutron/dhcp"
+    directory: AbsolutePath | None = None  # None: /var/lib/neutron/dhcp, or that of the DHCP agent's container.
 
 
 class Ovn(Witness, frozen=True, kw_only=True):

@@ -15,7 +15,7 @@ from xml.etree.ElementTree import Element, fromstring, tostring
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import deleted, dhcp, logbook, overlays
+from rollcall.agent.machines.hypervisor import deleted, dhcp, home, logbook, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
@@ -79,6 +79,7 @@ def _carry_out(call: Call) -> None:
     action, rows = call.action, call.rows
     with preparing():
         connection = libvirt.open(call.uri)
+    home.follow(call.uri)
     with contextlib.closing(connection), _outlasting(connection):
         if action == "create":
             _create(connection, call)

@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from rollcall.agent.machines.hypervisor import home
 from rollcall.agent.machines.source import Fields
 from rollcall.model.ids import UUID
 
@@ -176,7 +177,7 @@ def _has_hard_links(path: str) -> bool:
     """Nothing leads to a file's other names, and one may be a volume's."""
     path = behind_links(path, shared_mounts())
     with contextlib.suppress(OSError):
-        return is_local_file(path) and os.stat(path).st_nlink > 1
+        return is_local_file(path) and os.stat(home.path(path)).st_nlink > 1
     return False
 
 
@@ -190,7 +191,7 @@ def behind_links(path: str, shared: Collection[str]) -> str:
         if reached == "/dev" or reached in shared:
             break
         with contextlib.suppress(OSError):  # It is no link.
-            target = os.readlink(reached)
+            target = os.readlink(home.path(reached))
             reached, rest = "/" if target.startswith("/") else above, rest + target.split("/")[::-1]
     return os.path.normpath(os.path.join(reached, *rest[::-1]))
 
@@ -228,7 +229,7 @@ def _read_mount_table(pid: str) -> list[tuple[str, str, str]]:
 
 def mounters() -> dict[str, tuple[int, int]]:
     """By mount point, the user and group that FUSE admits if it admits no other."""
-    with open("/proc/self/mounts", encoding="utf-8", errors="replace") as file:
+    with open(f"/proc/{home.pid}/mounts", encoding="utf-8", errors="replace") as file:
         found = re.findall(r"^\S+ (\S+) \S+ \S*\buser_id=(\d+),group_id=(\d+)", file.read(), re.MULTILINE)
     return {_unescaped(point): (int(user), int(group)) for point, user, group in found}
 
@@ -251,7 +252,7 @@ def mount_above(path: str, points: Iterable[str]) -> str:
 
 def behind_mounts(path: str) -> str:
     """The volume's file or the device that a bind mount shows here, by its name in its own file system. Or ""."""
-    mounts = {point: (kind, root) for point, kind, root in _mount_table("self")}
+    mounts = {point: (kind, root) for point, kind, root in _mount_table(home.pid)}
     kind, root = mounts.get(point := mount_above(path, mounts), ("", ""))
     if kind == "devtmpfs" and root != "/" and path == point:
         return f"/dev{root}"
@@ -261,11 +262,11 @@ def behind_mounts(path: str) -> str:
 def shared_mounts() -> set[str]:
     if (known := _shared_mounts.get()) is not None:
         return known
-    return {point for point, kind in dict(mounts_of("self")).items() if not _LOCAL_FILESYSTEMS.fullmatch(kind)}
+    return {point for point, kind in dict(mounts_of(home.pid)).items() if not _LOCAL_FILESYSTEMS.fullmatch(kind)}
 
 
-def is_local_file(path: str, pid: str = "self") -> bool:
-    """By that process's mount table alone: to touch the file could hang on a dead file server."""
-    kinds = dict(mounts_of(pid))
+def is_local_file(path: str, pid: str = "") -> bool:
+    """By the mount table alone, of that process or else libvirt: to touch the file could hang on a dead file server."""
+    kinds = dict(mounts_of(pid or home.pid))
     point = mount_above(os.path.normpath(path), kinds)
     return bool(point and _LOCAL_FILESYSTEMS.fullmatch(kinds[point]))

@@ -10,7 +10,7 @@ import threading
 import time
 from dataclasses import dataclass
 
-from rollcall.agent.machines.hypervisor import header_reader
+from rollcall.agent.machines.hypervisor import header_reader, home
 from rollcall.agent.machines.hypervisor.disks import mounters
 
 _ANSWER_WITHIN_S, _ALL_WITHIN_S = 1.5, 2.5  # How long a look waits, for one answer and for all.
@@ -80,7 +80,7 @@ class _Server:
 
     def _read(self, header: _Header) -> _Answer:
         if not self._reader:
-            command, pipe = [sys.executable, "-IS", header_reader.__file__], subprocess.PIPE
+            command, pipe = [sys.executable, "-IS", header_reader.__file__, home.path("")], subprocess.PIPE
             self._reader = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, text=True)
         requests, answers, kept = self._reader.stdin, self._reader.stdout, header.answer
         assert requests and answers

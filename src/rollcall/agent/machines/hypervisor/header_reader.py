@@ -101,5 +101,7 @@ def _answer(mount: str, path: str, size: int, known: str, mounter: Sequence[int]
 
 
 if __name__ == "__main__":
+    if root := "".join(sys.argv[1:]):  # libvirt's container. A deputy could not reach it through /proc.
+        os.chroot(root)
     for line in sys.stdin:
         print(_answer(*json.loads(line)), flush=True)

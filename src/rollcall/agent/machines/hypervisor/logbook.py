@@ -6,6 +6,7 @@ import re
 from functools import partial
 from pathlib import Path
 
+from rollcall.agent.machines.hypervisor import home
 from rollcall.common import disk
 
 FOLDER = Path("/var/log/libvirt/qemu")
@@ -15,7 +16,7 @@ _BEGUN = b"rollcall: this domain has not run before this line\n"
 
 
 def _path(name: str) -> Path:
-    return FOLDER / f"{name}.log"
+    return Path(home.path(FOLDER), f"{name}.log")
 
 
 def _tail(name: str) -> bytes:
@@ -42,15 +43,10 @@ def last_run(name: str) -> str | None:
     return _last_run(_tail(name))
 
 
-def _writes_here(uri: str) -> bool:
-    """The system's QEMU driver alone does."""
-    return uri.startswith("qemu") and uri.partition("?")[0].endswith("/system")
-
-
 def begin(uri: str, name: str) -> None:
     """Begin the log of a domain that is yet to be made. One that is later deleted, emptied or rotated lacks this line,
     and so proves nothing. Neither does one that cannot be written."""
-    if _writes_here(uri) and _BEGUN not in _tail(name):
+    if home.is_system(uri) and _BEGUN not in _tail(name):
         with contextlib.suppress(OSError), open(_path(name), "ab", opener=partial(os.open, mode=0o600)) as file:
             file.write(_BEGUN)
         sync(name)
@@ -60,9 +56,9 @@ def sync(name: str) -> None:
     """libvirt does not, and a power cut could take a start out of the log."""
     with contextlib.suppress(OSError):
         disk.sync(_path(name))
-        disk.sync(FOLDER)
+        disk.sync(home.path(FOLDER))
 
 
 def never_ran(uri: str, name: str) -> bool:
     """Only if the log proves it."""
-    return _writes_here(uri) and _BEGUN in (log := _tail(name)) and _last_run(log) is None
+    return home.is_system(uri) and _BEGUN in (log := _tail(name)) and _last_run(log) is None

@@ -8,6 +8,7 @@ import struct
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
 
+from rollcall.agent.machines.hypervisor import home
 from rollcall.agent.machines.hypervisor.disks import (
     UNREAD,
     Disk,
@@ -91,7 +92,7 @@ def unmounted(disks: Iterable[Disk]) -> Iterator[Disk]:
 
 
 def _is_bare(folder: str) -> bool:
-    with contextlib.suppress(FileNotFoundError), os.scandir(folder) as entries:
+    with contextlib.suppress(FileNotFoundError), os.scandir(home.path(folder)) as entries:
         return next(entries, None) is None
     return True
 
@@ -170,7 +171,7 @@ def on_server(path: str) -> tuple[str, str]:
 
 
 def _local_start(path: str, size: int) -> bytes:
-    with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
+    with contextlib.suppress(FileNotFoundError), open(home.path(path), "rb") as file:
         return file.read(size)
     return b""  # The VM cannot start.
 

@@ -11,7 +11,7 @@ from xml.etree.ElementTree import ParseError, fromstring
 
 import libvirt
 
-from rollcall.agent.machines.hypervisor import leases, logbook, overlays, qemu
+from rollcall.agent.machines.hypervisor import home, leases, logbook, overlays, qemu
 from rollcall.agent.machines.hypervisor.disks import one_mount_table
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.file_servers import FileServers
@@ -76,6 +76,7 @@ class Watch:
         self._powers: dict[str, str] = {}  # At the last listing.
         self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
         self._connection = connection = libvirt.openReadOnly(uri)
+        home.follow(uri)
         self._callbacks: list[int] = []
         try:
             self._runs_qemu = connection.getType() == "QEMU"
@@ -305,4 +306,4 @@ def _before_rescue(domain: Domain) -> str:
     rescue = next(disk for disk in domain.disks if disk.name.endswith("disk.rescue"))
     neighbour = rescue.source if rescue.protocol == "file" else domain.console_log
     folder = Path(neighbour).parent if neighbour else Path("/var/lib/nova/instances", domain.uuid)
-    return (folder / "unrescue.xml").read_text("utf-8")
+    return Path(home.path(folder), "unrescue.xml").read_text("utf-8")

@@ -11,7 +11,7 @@ from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
 
-from rollcall.agent.machines import processes, settings
+from rollcall.agent.machines import containers, oslo, processes, settings
 from rollcall.agent.machines.network import witnesses
 from rollcall.agent.machines.network.addresses import (
     Range,
@@ -34,6 +34,7 @@ from rollcall.model.tables import Tables
 # Our own bindings, in dnsmasq's syntax. They cannot go in `host`, which neutron rewrites.
 BINDINGS = "rollcall-hosts"
 
+_DEFAULTS = {"state_path": "/var/lib/neutron", "dhcp_confs": "$state_path/dhcp"}
 _MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
 _RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
 _HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
@@ -49,24 +50,25 @@ class Dnsmasq(Source):
         self._host = host
         self._described = described
         self.actions = ("bind", "unbind") if described.is_registrar(host) else ()
-        self._directory = Path(described.directory)
         # Only the command line has a network's ranges, and neutron restarts dnsmasq at will.
         self._commands: dict[Path, list[str]] = {}
 
     def read(self) -> Reading:
-        reading, folders = Reading(self._host), sorted(_folders(self._directory))
+        directory = Path(self._described.directory) if self._described.directory else _neutrons_directory()
+        reading, folders = Reading(self._host), sorted(_folders(directory))
         servers, strangers = _servers(folders)
         self._commands = {
             folder: servers[folder].arguments if folder in servers else self._commands.get(folder, [])
             for folder in folders
         }
         for path in strangers:
-            reading.doubt("ips", f"A dnsmasq serves {path}, which is not under `directory` ({self._directory}).")
+            reading.doubt("ips", f"A dnsmasq serves {path}, which is not under `directory` ({directory}).")
         for folder in folders:
             _check_server(reading, folder, servers.get(folder))
         entries = {folder: list(host_entries(_text(folder / "host"))) for folder in folders}
         for network, own in groupby(sorted(folders, key=attrgetter("name")), attrgetter("name")):
             self._read_network(reading, network, {folder: entries[folder] for folder in own}, servers)
+        directory.stat()  # If its container has ended meanwhile, every file has read as empty.
         reading.say("omits", "service-ports")
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         return reading
@@ -115,6 +117,17 @@ class Dnsmasq(Source):
 
     def _folders_of(self, address: Fields) -> list[Path]:
         return [folder for folder in self._commands if subnet_id(folder.name, address["ip"]) == address["subnet"]]
+
+
+def _neutrons_directory() -> Path:
+    """Where packages have it, unless the DHCP agent is in a container."""
+    for pid in containers.of("neutron-dhcp-agent"):
+        files = oslo.named_files(Process(pid, processes.arguments_of(pid))) or ["/etc/neutron/neutron.conf"]
+        with contextlib.suppress(*oslo.UNREADABLE):
+            values = _DEFAULTS | oslo.section("DEFAULT", (oslo.seen_by(pid, file) for file in files))
+            if folder := oslo.folder(values, "dhcp_confs"):
+                return oslo.seen_by(pid, folder)
+    return Path(_DEFAULTS["state_path"], "dhcp")
 
 
 def _folders(directory: Path) -> Iterator[Path]:

@@ -19,6 +19,7 @@ from typing import Any
 
 import msgspec
 
+from rollcall.agent.machines import containers
 from rollcall.agent.machines.network import ovsdb
 from rollcall.agent.machines.settings import Database
 from rollcall.common.config import split_address
@@ -169,7 +170,7 @@ def _connect(server: Database, timeout_s: float) -> tuple[str, socket.socket]:
 
 
 def _dial(server: Database, address: str, timeout_s: float) -> socket.socket:
-    transport, _, place = address.partition(":")
+    transport, _, place = containers.address(address).partition(":")
     if transport == "tcp":
         return socket.create_connection(split_address(place), timeout_s)
     if transport == "ssl":

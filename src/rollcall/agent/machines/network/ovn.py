@@ -5,7 +5,7 @@ import time
 from collections.abc import Hashable
 from dataclasses import dataclass
 
-from rollcall.agent.machines import settings
+from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.network import witnesses
 from rollcall.agent.machines.network.addresses import add_subnets, add_witnessed
 from rollcall.agent.machines.network.northbound import OURS, Mirror
@@ -56,7 +56,7 @@ class Northbound(Source):
             self._whole = self._describe(mirror, deadline)
         self._subnets = self._whole.subnets
         reading = Reading(self._host, self._whole.tables | {"links": list(self._whole.tables.get("links", ()))})
-        if self._southbound is None and os.path.exists(_LOCAL_SOUTHBOUND):
+        if self._southbound is None and os.path.exists(containers.find(_LOCAL_SOUTHBOUND, "ovsdb-server")):
             self._southbound = Southbound(_LOCAL, "Chassis")
         witnesses.add_links(reading, "chassis", self._southbound.chassis() if self._southbound else ())
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)

@@ -4,6 +4,7 @@ import json
 from collections.abc import Sequence
 from typing import Any
 
+from rollcall.agent.machines import containers
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.settings import Database
 from rollcall.model.machine import Blind
@@ -29,7 +30,8 @@ class Ovsdb:
 
     def _send(self, verb: str, operations: Sequence[Operation]) -> list[Record]:
         transaction = json.dumps([self._schema, *operations], separators=(",", ":"))
-        results = json.loads(run([*self._client, verb, self._address, transaction], self._timeout_s))
+        command = [*self._client, verb, containers.address(self._address), transaction]
+        results = json.loads(run(command, self._timeout_s))
         if not isinstance(results, list) or any(result is None or "error" in result for result in results):
             raise Rejected(f"{self._address} rejected a transaction: {str(results)[:300]}")
         return results

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
+from rollcall.agent.machines import containers
 from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.source import Fields
 from rollcall.model.tables import spread
@@ -42,7 +43,8 @@ def _read_one(namespace: str, timeout_s: float) -> Fields:
     """A failure blinds no host, since none of this holds an address."""
     for program in _SAVERS:
         with suppress(ProgramFailed):
-            rules = run(["ip", "netns", "exec", namespace, program], timeout_s).decode(errors="replace")
+            command = ["ip", "netns", "exec", namespace, *containers.tool([program])]
+            rules = run(command, timeout_s).decode(errors="replace")
             if _NEUTRONS_CHAIN.search(rules):
                 routes = run(["ip", "-netns", namespace, "-json", "route", "show", "table", "all"], timeout_s)
                 found = {"nat": translations_in(rules), "routes": routes_in(routes)}

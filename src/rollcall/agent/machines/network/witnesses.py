@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from rollcall.agent.machines import settings
+from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.programs import ProgramFailed, run
@@ -85,7 +85,8 @@ def neighbours_in(listing: bytes) -> Iterator[str]:
 
 def _runs_guests() -> bool:
     """Then only its hypervisor's agent may answer for it, or its VMs would pass for gone."""
-    return bool(glob.glob("/etc/libvirt/qemu/*.xml") or qemu.running())
+    roots = ["", *(f"/proc/{pid}/root" for pid in containers.of(*containers.LIBVIRT))]
+    return any(glob.glob(f"{root}/etc/libvirt/qemu/*.xml") for root in roots) or bool(qemu.running())
 
 
 def _own_names() -> set[str]:

@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from rollcall.agent.machines import settings
+from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage.clients import Clients, add_volume
@@ -159,4 +159,7 @@ class Pool(Source):
     def _probe(self, **request: object) -> bytes:
         described = self._described
         request |= {"conf": described.conf, "user": described.user, "pool": described.pool}
-        return run([described.python, "-I", str(_PROBE)], described.timeout_s, msgspec.json.encode(request))
+        command = [described.python, "-I", str(_PROBE)]
+        if not os.path.exists(described.conf):  # cinder's container has that and the bindings, but no file of ours.
+            command = containers.inside([described.python, "-I", "-c", _PROBE.read_text()], "cinder-volume")
+        return run(command, described.timeout_s, msgspec.json.encode(request))
