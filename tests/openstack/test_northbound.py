@@ -80,7 +80,8 @@ def test_each_change_differs_from_the_dump_and_is_written_and_named(unvaried):
     for deleted in ("closed", "faded", "faded4"):
         assert statements(script, "SET @attributes", IDS[deleted])
     assert IDS["binned"] in "".join(section(report, "Seemingly gone"))
-    for unchanged in ("kept", "unused", "from-offices", "blue6", "public4"):
+    assert report.count(IDS["unused"]) == "".join(section(report, "Kept as in the dump")).count(IDS["unused"]) == 1
+    for unchanged in ("kept", "from-offices", "blue6", "public4"):
         assert IDS[unchanged] not in "".join(found) + report
     assert len(locked(report)) == 1 and "Keep neutron" not in report and "first use" not in report
 

@@ -139,12 +139,13 @@ def used(cloud, tenants, second):
     return set(map(tenants.vms.get, labels))
 
 
-def assert_wired_as_before(cloud, lost):
+def assert_wired_as_before(cloud, lost, seen=set):
+    before = seen(lost.wiring)
     with suppress(TimeoutError):
-        wait_for("the network to be as it was", lambda: machines.wiring(cloud, lost.ports) == lost.wiring, 60)
-    now = machines.wiring(cloud, lost.ports)
-    print(*(f"\nWIRING {'gained' if line in now else 'lost'}: {line}" for line in sorted(now ^ lost.wiring)))
-    assert now == lost.wiring
+        wait_for("the network to be as it was", lambda: seen(machines.wiring(cloud, lost.ports)) == before, 60)
+    now = seen(machines.wiring(cloud, lost.ports))
+    print(*(f"\nWIRING {'gained' if line in now else 'lost'}: {line}" for line in sorted(now ^ before)))
+    assert now == before
 
 
 def assert_undisturbed(cloud, lost, but=()):
@@ -195,10 +196,11 @@ def test_further_use_builds_the_same_machines(cloud, lost, used):
 
 
 def test_and_the_same_network(cloud, lost, used):
-    assert_wired_as_before(cloud, lost)
+    assert_wired_as_before(cloud, lost, machines.after_an_edit)
 
 
 def test_a_new_vm_boots_on_every_host_with_an_address_of_its_own(cloud, tenants, lost, used):
+    tenants.forget_what_is_lost()
     labels = [tenants.request_vm(host) for host in cloud.hypervisors]
     together(*(lambda label=label: tenants.await_vm(label) for label in labels))
     taken = {each["ip_address"] for row in lost.records.values() for each in row.get("fixed_ips", ())}

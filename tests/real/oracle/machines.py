@@ -63,6 +63,11 @@ def _parts(domain):
     return {cards, *root_ports, *parts}
 
 
+def after_an_edit(lines):
+    """At a subnet's first edit, neutron gives OVN's metadata port an IPv6 address, also with the true database."""
+    return {re.sub(r" 2001:db8:[\da-f:]+", "", line) if ",localport," in line else line for line in lines}
+
+
 def wiring(cloud, ports):
     """A line for each thing that the network does. `ports` are as from `Scene.ports`."""
     if cloud.driver.name == "ovn":

@@ -1,5 +1,6 @@
 """All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
 
+import json
 import re
 
 LISTS = {
@@ -34,8 +35,10 @@ def listing(cloud):
         for (kind, group), row in found.items()
         if kind == "security-group"
     }
+    ways = _ways_to_an_address(cloud)
     for (kind, resource), row in found.items():
         if kind == "server":
+            row["uses_dhcp"] = ways[resource]
             row["addresses"] = [each for network in row["addresses"].values() for each in network]  # Keyed by names.
             for volume in row["os-extended-volumes:volumes_attached"]:
                 found["volume", volume["id"]][_DOOMED] = volume.pop(_DOOMED)
@@ -49,6 +52,21 @@ def listing(cloud):
             row["binding:profile"].pop("os_vif_delegation", None)  # Left over from a migration.
             row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
     return {key: _in_order(row) for key, row in found.items()}
+
+
+def _ways_to_an_address(cloud):
+    """By VM and subnet, whether nova's metadata tells the guest to use DHCP. No API lists that."""
+    cells = [name for name in cloud.lost_databases if name.startswith("nova") and name != "nova_api"]
+    caches = (cloud.database.rows("instance_uuid, network_info", f"FROM {cell}.instance_info_caches") for cell in cells)
+    return {
+        vm: {
+            subnet["cidr"]: bool(subnet["meta"].get("dhcp_server") or subnet["meta"].get("enable_dhcp"))
+            for card in json.loads(cards or "[]")
+            for subnet in card["network"]["subnets"]
+        }
+        for rows in caches
+        for vm, cards in rows
+    }
 
 
 def _rule(rule):
@@ -78,8 +96,9 @@ def differences(lost, now):
         row = old or new
         about = f"{kind} {resource} ({row.get('name') or row.get('device_owner')})"
         if not (old and new):
+            floating = [row.get("device_id")] * (row.get("device_owner") == "network:floatingip")  # A part of that.
             # Of a port that is on no host, only DHCP knows, and by its MAC.
-            yield f"{about} is {'lost' if old else 'extra'}", {resource, row.get("mac_address", resource)}
+            yield f"{about} is {'lost' if old else 'extra'}", {resource, row.get("mac_address", resource), *floating}
             continue
         # neutron's own ports take their owner from their network.
         names = {resource, row["network_id"]} if row.get("device_owner", "").startswith("network:") else {resource}

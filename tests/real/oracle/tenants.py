@@ -124,6 +124,15 @@ class Tenants(Scene):
         host, apart = self.server(label)[HOST], {node.name for node in self.cloud.second_cell}
         return [] if host in apart else sorted(self.cloud.hypervisors.keys() - apart - {host})
 
+    def forget_what_is_lost(self):
+        """No machine knows a newer flavor or a newer group's name, nor whose an unused network is."""
+        flavors = {each["id"] for each in self.api.get("compute", "/flavors")}
+        self.flavors = {label: flavor for label, flavor in self.flavors.items() if flavor in flavors}
+        groups = {each["name"] for each in self.api.get("network", "/security-groups")}
+        self.groups = {label: group for label, group in self.groups.items() if label in groups}
+        owners = {each["id"]: each["project_id"] for each in self.api.get("network", "/networks")}
+        self.networks = {label: n for label, n in self.networks.items() if owners.get(n) == self.owner(label).project}
+
     # VMs.
 
     def request_vm(self, host=None, project=None):

@@ -91,6 +91,7 @@ def _is_sure(host: Fact) -> bool:
 def _switch_off(work: Work, networks: Networks, row: schema.Subnet) -> None:
     work.change(Topic.CORRECTED, f"subnet {row.id} ({row.cidr}) has DHCP no more")
     networks.sql.update("subnets", {"id": row.id}, {"enable_dhcp": 0})
+    networks.settings[row.id].has_dhcp = False
 
 
 def _keep_stopped(work: Work, row: schema.Subnet) -> None:

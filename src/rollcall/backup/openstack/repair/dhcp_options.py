@@ -1,8 +1,5 @@
 """The DNS servers and routes that DHCP gives. neutron's agent replaces them with the database's when it starts."""
 
-from collections import defaultdict
-
-from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.networks import Networks, Subnet, options_of
 from rollcall.backup.openstack.repair.policy import Driver
 from rollcall.backup.openstack.repair.work import Topic, Work
@@ -16,24 +13,18 @@ def repair_options(work: Work, networks: Networks) -> None:
     """Comes after the newer subnets are added."""
     if Driver.OVS not in work.drivers:
         return
-    neutron = work.databases.one("neutron")
-    servers, routes = defaultdict[str, list[str]](list), defaultdict[str, set[tuple[str, str]]](set)
-    for server in sorted(neutron.rows(schema.NameServer), key=lambda row: int(row.order)):
-        servers[server.subnet_id].append(canonical_ip(server.address))
-    for route in neutron.rows(schema.SubnetRoute):
-        routes[route.subnet_id].add((route.destination, route.nexthop))
     for name, space in sorted(work.evidence.subnets.items()):
         served, options = space.as_reported("neutron_subnets") if space.live else "", options_of(space)
         for subnet in (each for each in networks.subnets.get(name, ()) if f"{each.id}=" in served):
             if subnet.id in options:
-                _correct(work, networks, subnet, options[subnet.id], servers[subnet.id], routes[subnet.id])
+                _correct(work, networks, subnet, options[subnet.id])
             else:
                 _keep_stopped(work, subnet, "its DNS servers and routes are not read")
 
 
-def _correct(
-    work: Work, networks: Networks, subnet: Subnet, seen: Options, servers: list[str], routes: set[tuple[str, str]]
-) -> None:
+def _correct(work: Work, networks: Networks, subnet: Subnet, seen: Options) -> None:
+    settings = networks.settings[subnet.id]
+    servers, routes = settings.dns, settings.routes
     own = {ip for _, ip in work.evidence.dhcp_servers.get(subnet.network, ())}
     named = [] if seen.dns is None else list(map(canonical_ip, seen.dns or [_NO_SERVER[subnet.range.version]]))
     if len(named) > 1 and set(named) <= own and named != servers:  # Several DHCP servers name each other by default.
@@ -49,6 +40,7 @@ def _correct(
     if named == servers and running == dumped:
         return
     work.change(Topic.CORRECTED, f"subnet {subnet.id} ({subnet.range}) has the DNS servers and routes that DHCP names")
+    settings.dns, settings.routes = named, routes - dumped | running
     sql, key = networks.sql, {"subnet_id": subnet.id}
     if named != servers:
         sql.delete("dnsnameservers", key)

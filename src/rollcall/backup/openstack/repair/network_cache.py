@@ -13,6 +13,7 @@ Entry = dict[str, object]
 
 
 def repair_caches(work: Work, ports: Ports) -> None:
+    _follow_floating_ips(work, ports)
     changed = ports.changed_vms & work.servers.keys()
     caches = (row for cell in work.databases.all("nova") for row in cell.rows(schema.InfoCache))
     before = {row.instance_uuid: row.network_info for row in caches if row.instance_uuid in changed}
@@ -24,6 +25,21 @@ def repair_caches(work: Work, ports: Ports) -> None:
         sql = work.writer(work.servers[vm].cell)
         sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": entries})
     _repair_unreported(work, ports)
+
+
+def _follow_floating_ips(work: Work, ports: Ports) -> None:
+    """Since 2025.1, nova refreshes its copy only when neutron tells it of a change."""
+    rows = [row for row in work.databases.one("neutron").rows(schema.FloatingIp) if row.fixed_port_id]
+    dumped = {(row.fixed_port_id, row.fixed_ip_address, row.floating_ip_address): row.router_id for row in rows}
+    if work.northbound:
+        now = {(each.port, each.inside, each.address) for each in work.northbound.floating_ips.values() if each.port}
+    else:
+        now = {each for each, router in dumped.items() if (router, each[2]) in ports.addresses.routed}
+    for port, inside, outside in sorted(now):
+        ports.floating.setdefault((port, inside), []).append(outside)
+    for port in {port for port, _, _ in now ^ dumped.keys()} & ports.rows.keys():
+        ports.renumbered.add(port)
+        ports.changed_vms.add(ports.rows[port].device_id)
 
 
 def _repair_unreported(work: Work, ports: Ports) -> None:
@@ -53,7 +69,7 @@ def _renumbered(ports: Ports, entry: Entry) -> Entry:
 
 def _subnets(ports: Ports, port: str) -> list[Entry]:
     held = ports.addresses.of_port.get(port, ())
-    return [_subnet(subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
+    return [_subnet(ports, port, subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
 
 
 def _entry(ports: Ports, port: Plugged, old: Entry) -> Entry:
@@ -83,16 +99,32 @@ def _entry(ports: Ports, port: Plugged, old: Entry) -> Entry:
     return new | old | {"address": port.row.mac_address, "network": about}
 
 
-def _subnet(subnet: Subnet, ips: list[str]) -> Entry:
-    def address(ip: str, kind: str) -> Entry:
-        return {"address": ip, "type": kind, "version": subnet.range.version, "meta": {}}
+def _subnet(ports: Ports, port: str, subnet: Subnet, ips: list[str]) -> Entry:
+    """nova tells the guest from this, in its metadata, whether to use DHCP, and else its DNS servers and routes."""
 
+    def address(ip: str, kind: str) -> Entry:
+        return {"address": ip, "type": kind, "version": 6 if ":" in ip else 4, "meta": {}}
+
+    def fixed(ip: str) -> Entry:
+        floating = [address(each, "floating") for each in ports.floating.get((port, ip), ())]
+        return address(ip, "fixed") | {"floating_ips": floating}
+
+    settings = ports.networks.settings[subnet.id]
+    meta: Entry = {"enable_dhcp": settings.has_dhcp}
+    if settings.ipv6_mode:
+        meta["ipv6_address_mode"] = settings.ipv6_mode
+    servers = (ip for _, ip in ports.work.evidence.dhcp_servers.get(subnet.network, ()) if ip in subnet)
+    if settings.has_dhcp and (server := min(servers, default=subnet.gateway)):  # Zed goes by this alone.
+        meta["dhcp_server"] = server
     return {
         "cidr": str(subnet.range),
         "version": subnet.range.version,
         "gateway": address(subnet.gateway, "gateway") if subnet.gateway else None,
-        "ips": [address(ip, "fixed") | {"floating_ips": []} for ip in ips],
-        "dns": [],
-        "routes": [],
-        "meta": {},
+        "ips": list(map(fixed, ips)),
+        "dns": [address(ip, "dns") for ip in settings.dns],
+        "routes": [
+            {"cidr": cidr, "gateway": address(hop, "gateway"), "interface": None, "meta": {}}
+            for cidr, hop in sorted(settings.routes)
+        ],
+        "meta": meta,
     }

@@ -3,7 +3,7 @@
 import dataclasses
 import ipaddress
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, count
 
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.sql import NOW, Columns, Raw, Writer
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, derived_id
 from rollcall.model import dhcp
+from rollcall.model.addresses import canonical_ip
 from rollcall.model.ids import subnet_id
 
 Range = ipaddress.IPv4Network | ipaddress.IPv6Network
@@ -53,6 +54,16 @@ class Subnet:
             return False
         own = ipaddress.ip_address(ip).packed[8:]
         return own[3:5] == _EUI_64 and bytes([own[0] ^ 2, *own[1:3], *own[5:]]).hex(":") == mac.lower()
+
+
+@dataclass(slots=True)
+class Settings:
+    """What a subnet's guests are told, as the repair has it so far."""
+
+    has_dhcp: bool = False
+    ipv6_mode: str = ""
+    dns: list[str] = field(default_factory=list)
+    routes: set[tuple[str, str]] = field(default_factory=set)
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,7 +116,13 @@ class Networks:
         self._dumped: dict[str, list[Subnet]] = defaultdict(list)  # By network.
         for subnet in chain.from_iterable(self.subnets.values()):
             self._dumped[subnet.network].append(subnet)
-        self._without_dhcp = {row.id for row in database.rows(schema.Subnet) if row.enable_dhcp == "0"}
+        self.settings = {
+            row.id: Settings(row.enable_dhcp != "0", row.ipv6_address_mode) for row in database.rows(schema.Subnet)
+        }
+        for server in sorted(database.rows(schema.NameServer), key=lambda row: int(row.order)):
+            self.settings.get(server.subnet_id, Settings()).dns.append(canonical_ip(server.address))
+        for route in database.rows(schema.SubnetRoute):
+            self.settings.get(route.subnet_id, Settings()).routes.add((route.destination, route.nexthop))
         self._next_hops = {(row.subnet_id, row.nexthop) for row in database.rows(schema.SubnetRoute)}
         self._pools: dict[str, list[schema.Pool]] = defaultdict(list)
         for pool in database.rows(schema.Pool):
@@ -155,8 +172,8 @@ class Networks:
         return [each.ip for each in held if each.claimed]
 
     def _switch_on(self, subnet: Subnet) -> None:
-        if subnet.id in self._without_dhcp:
-            self._without_dhcp.remove(subnet.id)
+        if not self.settings[subnet.id].has_dhcp:
+            self.settings[subnet.id].has_dhcp = True
             self.work.change(Topic.CORRECTED, f"subnet {subnet.id} ({subnet.range}) has DHCP")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 1})
 
@@ -407,7 +424,7 @@ class Networks:
 
     def _add_subnet(self, subnet: Subnet, ipv6_mode: str, *, has_dhcp: bool) -> None:
         self.subnets[subnet.space].append(subnet)
-        self.links[subnet.id] = subnet.ipam
+        self.links[subnet.id], self.settings[subnet.id] = subnet.ipam, Settings(has_dhcp, ipv6_mode)
         self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
         lost = "has lost its name and pools."
         if subnet.range.version == 6:

@@ -50,7 +50,8 @@ class Ports:
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.added: dict[str, schema.Port] = {}
         self.changed_vms: set[str] = set()
-        self.renumbered: set[str] = set()  # Unseen ports.
+        self.renumbered: set[str] = set()  # Ports whose addresses nova must copy anew, also if they are unseen.
+        self.floating: dict[tuple[str, str], list[str]] = {}  # By port and fixed address. `repair_caches` fills it.
         self._stand_ins: set[str] = set()
         self._unplugged: set[tuple[str, str]] = set()
 

@@ -7,7 +7,7 @@ from rollcall.model.tables import gathered
 
 
 def note_unconfirmed(work: Work) -> None:
-    if not work.northbound:  # That has every network, port and group.
+    if not work.northbound:  # That has every network, port and group. `OvnPorts` names the ports that it lacks.
         _of_neutron(work)
     _of_cinder(work)
 

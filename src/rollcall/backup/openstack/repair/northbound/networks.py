@@ -161,6 +161,7 @@ class OvnNetworks(Networks):
         if dumped and not served:
             self.work.change(Topic.CORRECTED, f"{about}, from ovn: it has DHCP no more, or was deleted")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 0})
+            self.settings[subnet.id].has_dhcp = False
         if not served or not (changes := served.unlike(dumped)):
             return
         self._switch_on(subnet)
@@ -172,9 +173,11 @@ class OvnNetworks(Networks):
                 why = "which may be neutron's default and not its own"
                 self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(served.dns)}, {why}.")
             none = [NO_SERVER[version]] * ((version == 6) in self._has_default_dns)
+            self.settings[subnet.id].dns = list(served.dns or none)
             for order, address in enumerate(served.dns or none):
                 self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})
         if "routes" in changes:
             self.sql.delete("subnetroutes", key)
+            self.settings[subnet.id].routes = set(changes["routes"])
             for destination, hop in sorted(changes["routes"]):
                 self.sql.insert("subnetroutes", {**key, "destination": destination, "nexthop": hop})

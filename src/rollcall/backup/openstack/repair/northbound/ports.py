@@ -31,6 +31,9 @@ class OvnPorts(Ports):
         for port in sorted(self.rows.keys() - self.running.ports.keys()):  # First: a newer one may have its MAC.
             self._not_in_ovn(self.rows[port])
         super().repair()
+        for port in sorted(self.rows.keys() - self.running.ports.keys()):
+            if self.rows[port].device_owner.startswith("compute:"):
+                self.work.note(Topic.UNCONFIRMED, f"port {port}")
 
     def delete_networks(self) -> None:
         """Those that OVN lacks, with neutron's own ports there. Comes when no router has one of them."""

@@ -37,6 +37,8 @@ class Routers:
         for floating, seen in sorted(running.floating_ips.items()):
             if changes := seen.unlike(recorded.floating_ips.get(floating)):
                 self._associate(floating, seen, changes)
+        for floating in sorted(self._floating - running.floating_ips.keys()):
+            self.work.note(Topic.UNCONFIRMED, f"floating IP {floating}, which leads nowhere")
 
     def _dissociate(self, floating: str) -> None:
         if seen := self.running.floating_ips.get(floating):
@@ -123,7 +125,8 @@ class Routers:
     def _insert_floating(self, floating: str, address: str, network: str, project: str) -> None:
         """OVN has nothing of the port that holds its address."""
         own = derived_id("port", floating)
-        self.work.change(Topic.ADDED, f"floating IP {floating} ({address}), from ovn, with the new port {own}")
+        self.work.change(Topic.ADDED, f"floating IP {floating} ({address}), from ovn")
+        self.work.note(Topic.LOST, f"Floating IP {floating} is given to project {project}, with the new port {own}.")
         port = schema.Port(own, network, self.running.about[floating].mac or mac_for(own), floating, wiring.FLOATING)
         self.ports.insert(port, "", "N/A")
         self.ports.bindings.write(own, UNBOUND)

@@ -1,0 +1,41 @@
+"""nova shows a VM's addresses from its own copy of the ports, and tells the guest from it how to set up its cards."""
+
+import json
+import re
+
+from tests.openstack.samples import section
+from tests.openstack.tenants import IDS, Tenants, dump_text
+from tests.openstack.test_dhcp_switched_off import V4_ID, server_ip
+from tests.openstack.test_kept_from_the_dump import BLUE
+from tests.openstack.test_understood import statements
+
+
+def cached(script, vm):
+    """The subnets of its card, by IP version."""
+    (update,) = statements(script, "UPDATE `nova`.`instance_info_caches` SET `network_info`", vm)
+    (card,) = json.loads(re.search(r"'(\[.*\])'", update)[1])
+    return {subnet["version"]: subnet for subnet in card["network"]["subnets"]}
+
+
+def told(subnet):
+    routes = [[route["cidr"], route["gateway"]["address"]] for route in subnet["routes"]]
+    return subnet["meta"].get("enable_dhcp"), [server["address"] for server in subnet["dns"]], routes
+
+
+def test_a_recovered_guest_is_told_to_use_dhcp(complete, repair):
+    route = ["10.9.0.0/16", "198.51.100.9"]
+    complete.serve(BLUE, **{V4_ID: {"dns": ["192.0.2.53"], "routes": [route]}})
+    subnets = cached(repair(complete)[0], complete.vm("diskless"))
+    assert told(subnets[4]) == (True, ["192.0.2.53"], [route])
+    assert subnets[4]["meta"]["dhcp_server"] == server_ip(complete, ".")
+    assert subnets[6]["meta"]["ipv6_address_mode"] == "dhcpv6-stateful"
+
+
+def test_under_ovn_it_has_the_floating_ips_that_lead_to_it_now(tmp_path, repair):
+    cloud = Tenants(tmp_path / "export")
+    script, report = repair(cloud, dump_text(), northbound=cloud.copy)
+    subnets = {name: cached(script, cloud.vm(name))[4] for name in ("steady", "holder", "newborn", "pioneer")}
+    assert [len(subnet["ips"][0]["floating_ips"]) for subnet in subnets.values()] == [0, 0, 1, 1]
+    assert told(subnets["newborn"]) == (True, ["192.0.2.99", "192.0.2.98"], [["10.6.0.0/24", "198.51.100.29"]])
+    assert IDS["made"] in "".join(section(report, "Not recovered"))
+    assert IDS["doomed"] in "".join(section(report, "Kept as in the dump"))
