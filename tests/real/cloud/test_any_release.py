@@ -198,8 +198,8 @@ def test_a_repair_is_written_for_this_release_and_under_ovn_only_on_the_operator
     word = ["--isolated=@ovn"] * (cloud.driver.name == "ovn")
     if word:
         assert "ovn-not-compared" in refusal(operator, scene)
-    script = (operator.export("repair", scene.dump, *word) / "repair.sql").read_text()
-    assert f"repair of openstack {cloud.release.name}," in script.lower()
+    repair = operator.export("repair", scene.dump, *word)
+    assert f"repair of openstack {cloud.release.name}," in (repair / "repair.sql").read_text().lower()
     cloud.restore(scene.dump)
-    cloud.database.execute(script)
+    operator.apply(repair, release=False)
     assert cloud.database.rows("host", f"FROM nova.instances WHERE uuid = '{scene.vms['newborn']}'") == [["hv2"]]
