@@ -23,8 +23,9 @@ def test_a_host_reports_those_that_its_daemons_files_name(machine, monkeypatch, 
     (tmp_path / "a.conf").write_text("[agent]\nextensions = qos")
     if settings is not None:
         (tmp_path / "b.ini").write_text(settings)
-    title = f"{L3} (python3 /usr/bin/{L3} --config-file={tmp_path}/a.conf --config-file {tmp_path}/b.ini)"
-    monkeypatch.setattr("rollcall.agent.machines.processes.everywhere", lambda wanted: [Process(os.getpid(), [title])])
+    title = f"{L3}: master process [/usr/bin/{L3} --config-file={tmp_path}/a.conf --config-file {tmp_path}/b.ini]"
+    found = [Process(os.getppid(), [title]), Process(os.getpid(), [f"{L3}: ServiceWrapper worker(0)"])]
+    monkeypatch.setattr("rollcall.agent.machines.processes.everywhere", lambda wanted: found)
     assert one(machine({"type": "daemons"}, legacy=[L3]).scan().whole, "hosts").get("extensions") == reported
 
 

@@ -48,13 +48,15 @@ def address(remote: str) -> str:
 
 
 def of(*daemons: str) -> list[int]:
-    """The processes among these that have mounts of their own, which root has made."""
-    contained = []
-    for each in processes.find(lambda each: not daemon_names.of_daemon(each).isdisjoint(daemons)):
-        with contextlib.suppress(OSError):
-            if _shares(each.pid, "user") and not _shares(each.pid, "mnt"):
-                contained.append(each.pid)
-    return contained
+    found = processes.find(lambda each: not daemon_names.of_daemon(each).isdisjoint(daemons))
+    return [each.pid for each in found if has_own_mounts(each.pid)]
+
+
+def has_own_mounts(pid: int) -> bool:
+    """Which root has made. Anyone can make a user namespace, with any files in it."""
+    with contextlib.suppress(OSError):
+        return _shares(pid, "user") and not _shares(pid, "mnt")
+    return False
 
 
 def _shares(pid: int, namespace: str) -> bool:

@@ -6,7 +6,7 @@ from itertools import pairwise
 from pathlib import Path
 from string import Template
 
-from rollcall.agent.machines import daemon_names
+from rollcall.agent.machines import daemon_names, processes
 from rollcall.agent.machines.processes import Process
 
 UNREADABLE = (configparser.Error, UnicodeError)
@@ -16,9 +16,15 @@ def seen_by(pid: int | str, path: Path | str) -> Path:
     return Path(f"/proc/{pid}/root{path}" if Path(path).is_absolute() else f"/proc/{pid}/cwd/{path}")
 
 
+def masters(daemon: str) -> list[Process]:
+    """Its processes but for their workers, whose titles name no files."""
+    found = {each.pid: each for each in processes.find(lambda each: daemon in daemon_names.of_daemon(each))}
+    return [each for pid, each in found.items() if found.keys().isdisjoint(processes.ancestors(pid))]
+
+
 def named_files(process: Process) -> list[str]:
     """And folders. A title that neutron has rewritten ends in a bracket."""
-    words = [word for each in daemon_names.words(process) for word in each.removesuffix(")").split("=", 1)]
+    words = [word for each in daemon_names.words(process) for word in each.rstrip(")]").split("=", 1)]
     return [value for option, value in pairwise(words) if option in ("--config-file", "--config-dir")]
 
 

@@ -6,7 +6,8 @@ import re
 from dataclasses import dataclass
 from pathlib import Path
 
-from rollcall.agent.machines import daemon_names, oslo, processes
+from rollcall.agent.machines import oslo, processes
+from rollcall.agent.machines.hypervisor import home
 from rollcall.agent.machines.hypervisor.disks import is_local_file
 from rollcall.model.ids import UUID
 
@@ -30,17 +31,17 @@ class View:
 
     def compute_id(self) -> str:
         """The id of its compute node, which it keeps in a file since 2023.1."""
-        for home in self.homes:
-            with contextlib.suppress(OSError, UnicodeError), self.path(f"{home}/compute_id").open() as file:
+        for folder in self.homes:
+            with contextlib.suppress(OSError, UnicodeError), self.path(f"{folder}/compute_id").open() as file:
                 if re.fullmatch(UUID, found := file.read(100).strip()):
                     return found
         return ""
 
 
 def views() -> list[View]:
-    """One for each nova-compute here, or else the agent's own, by nova's usual files."""
-    daemons = processes.find(lambda each: DAEMON in daemon_names.of_daemon(each))
-    return [view_of(each) for each in daemons or [processes.Process(os.getpid(), [DAEMON])]]
+    """One for each nova-compute here, or else libvirt's, by nova's usual files."""
+    stand_in = processes.Process(os.getpid() if home.pid == "self" else int(home.pid), [DAEMON])
+    return [view_of(each) for each in oslo.masters(DAEMON) or [stand_in]]
 
 
 def view_of(process: processes.Process) -> View:

@@ -121,8 +121,8 @@ class Dnsmasq(Source):
 
 def _neutrons_directory() -> Path:
     """Where packages have it, unless the DHCP agent is in a container."""
-    for pid in containers.of("neutron-dhcp-agent"):
-        files = oslo.named_files(Process(pid, processes.arguments_of(pid))) or ["/etc/neutron/neutron.conf"]
+    for process in (each for each in oslo.masters("neutron-dhcp-agent") if containers.has_own_mounts(each.pid)):
+        pid, files = process.pid, oslo.named_files(process) or ["/etc/neutron/neutron.conf"]
         with contextlib.suppress(*oslo.UNREADABLE):
             values = _DEFAULTS | oslo.section("DEFAULT", (oslo.seen_by(pid, file) for file in files))
             if folder := oslo.folder(values, "dhcp_confs"):

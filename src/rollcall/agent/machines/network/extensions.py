@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from urllib.parse import quote
 
-from rollcall.agent.machines import daemon_names, oslo, processes
+from rollcall.agent.machines import oslo
 
 ETC = Path("/etc")
 _OWN_FILES = {
@@ -31,7 +31,7 @@ def loaded(running: Collection[str]) -> str:
 
 
 def _of_running(daemon: str) -> Iterator[list[Path]]:
-    for process in processes.find(lambda each: daemon in daemon_names.of_daemon(each)):
+    for process in oslo.masters(daemon):
         yield [oslo.seen_by(process.pid, file) for file in oslo.named_files(process) or [f"{ETC}/neutron/neutron.conf"]]
 
 
