@@ -109,6 +109,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [verifying-the-repair](verifying-the-repair.md) | How is a repair checked before it acts? |
 | [restoring-side-by-side](restoring-side-by-side.md) | How is a dump loaded quickly, and never over a database? |
 | [whole-recovery](whole-recovery.md) | Where does the time go between the loss and the first new VM? |
+| [containers](containers.md) | How does an agent read a cloud that runs in containers? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
 | [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |

@@ -8,9 +8,20 @@
 
 `rollcall verify` restores the dump on a MariaDB of its own, applies the repair, dumps the result and compares that with a fresh export. It writes `verified.sql` only if neutron's records
 differ in nothing, or the operator has accepted each line. A line has both values, so a difference that changes needs accepting again. A VM that differs is locked in the same transaction.
-With `--northbound`, `repair.sql` stops at its first statement unless `verified.sql` has set a variable. Under Open vSwitch it can still be applied as it is, since the export's refusals guard it as in 0.4.0.
+`repair.sql` stops at its first statement unless `verified.sql` has set a variable. At first that held only under OVN, and under Open vSwitch a change between the export and its use went unseen.
 
-An acceptance is a file, as for `--delete`, and is recorded in `verified.sql`. We did not sign it with the operator's key: MariaDB applies the script, and would check nothing.
+## Signing
+
+At first an acceptance was only a file, since MariaDB applies the script and would check no signature. And a difference that was to be mended through the API had to be accepted, which
+made "I will mend this" and "let neutron undo this" the same line. The harm is done by a daemon and not by the SQL, so the check belongs where daemons are released.
+
+`verify` now signs a verdict with the operator's key. It lists what is accepted, and each other difference with the hosts whose daemons would act on it.
+
+| A difference that nobody has accepted | Outcome | Why |
+| --- | --- | --- |
+| On a host that the operator has isolated | The SQL is written, and the verdict keeps that host held | The rest of the cloud need not wait for one router |
+| On another host | Nothing is written | A hold does not outlast a reboot, and only isolation does |
+| In OVN, or in a row of no known host | Nothing is written | The operator starts neutron's server, and we cannot hold that back |
 
 ## Under OVN: neutron's sync, or our own comparison
 
@@ -35,3 +46,13 @@ and whether an operator's mending worked. It cannot find what the repair's own c
 
 Host, power, size, cards and volumes are compared, from the tables that a hard reboot reads. nova's own `_get_guest_xml` would compare everything, but it runs only on the hypervisor, in nova's Python, with a conductor
 on the scratch server. Agents have no way to run that, so `features.py` and `understood.py` still judge the rest of a domain.
+
+So `verify` has not replaced those lists, as it was meant to. We weighed three ways, and built none.
+
+| Way | Against it |
+| --- | --- |
+| Agents run nova's code on request | A new kind of order that runs private methods of five releases as root on every hypervisor, with each VM's records sent along |
+| `verify` runs it on the operator's machine | It needs the site's nova there, each host's `nova.conf` and capabilities, and every domain's whole XML in the store |
+| Lock each VM that has changed since the dump | It needs no list, and locks every newer VM |
+
+Both of the first would still need a list of what libvirt adds to nova's XML, which is most of `features.py`. That list names what is known, so a new element costs a needless lock and no harm.

@@ -13,7 +13,11 @@ A newer trunk was already noticed, by its bridge and its subports. Under OVN nei
 and the repair then names it and keeps that host's agent stopped. The policy is not restored under Open vSwitch. The dump lists each neutron agent's extensions,
 and any that we do not read, such as `fip_qos` or `local_ip`, keeps that agent stopped too.
 
-**Limits.** A flavor's `quota:vif_…` can look the same, which costs a needless refusal. An unread extension that was first switched on after the dump goes unnoticed.
+**An extension that is newer than the dump** went unnoticed at first. Each host now reports in `extensions` what its neutron agents' files name: those on a running one's command line,
+or a stopped one's in the usual places. An agent of the dump whose files cannot be read is kept stopped too. Our first reader also asked each worker, whose title names no file
+in newer releases, and the oracle's seed 100 was refused for that.
+
+**Limits.** A flavor's `quota:vif_…` can look the same, which costs a needless refusal.
 The reader is tested on a real switch with rules that the test sets, and not under neutron's QoS extension.
 
-**Tests.** tests/openstack/test_unread.py, tests/real/machines/test_pairs.py and tests/machines/test_dhcp_options.py.
+**Tests.** tests/openstack/test_unread.py, tests/machines/test_extensions.py, tests/real/machines/test_pairs.py and tests/machines/test_dhcp_options.py.

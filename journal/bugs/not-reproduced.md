@@ -18,5 +18,3 @@ None has a test or a known cause. All were noted by models, in the project's own
 
 | Kind | What | How it is known |
 | --- | --- | --- |
-| Harm | An agent extension of neutron that no source reads was first switched on after the dump. The repair does not notice | By reading |
-| Harm, perhaps | A q35 VM gained a `pcie-root-port` | [Seed 11 of OpenStack's oracle](../openstack-oracle.md) |
