@@ -37,7 +37,7 @@ def start_ceph(node, pool="volumes"):
     folder, fsid = Path(tempfile.mkdtemp(prefix="ceph", dir=node.folder)), uuid.uuid4()
     for part in ("mon", "osd", "mgr"):
         (folder / part).mkdir()
-    Path("/etc/ceph/ceph.conf").write_text(CONF.format(fsid=fsid, address=node.address, folder=folder))
+    node.path("/etc/ceph/ceph.conf").write_text(CONF.format(fsid=fsid, address=node.address, folder=folder))
     addresses = f"[v2:{node.address}:3300,v1:{node.address}:6789]"
     node.run("monmaptool", "--create", "--fsid", fsid, "--addv", "a", addresses, folder / "monmap")
     node.run("ceph-mon", "-i", "a", "--mkfs", "--monmap", folder / "monmap")
