@@ -79,7 +79,8 @@ def test_one_address_on_two_ports_of_a_network_is_one_conflict_with_a_plan_for_e
     assert {desk.read("ip", "10.0.0.10", name) for name in ("s", "half")} == {"unknown conflict"}
     assert (desk.read("scope", "cloud"), desk.read("scope", "subnet:s")) == ("open", "open")
     (item,) = items(desk)
-    assert [line.split()[-3] for line in item.commands[1:]] == ["v-port", "w-port"]
+    offers = [" ".join(line.split()[7:-2]) for line in item.commands[1:]]
+    assert offers == ["v-port --reversible", "w-port --reversible", "v-port", "w-port"]
     goal = requests.Goal(goal="resolve", ref=requests.Ref(kind="ip", id="10.0.0.10", within="half"), keep="w-port")
     (step,) = plans.draft(desk.world, goal).steps
     assert (step.host, step.action, step.rows["ips"][0][:2]) == ("a", "unassign", ("s", "10.0.0.10"))

@@ -116,7 +116,7 @@ def test_an_address_with_very_many_holders_gets_a_few_commands_and_a_whole_plan(
     clones = {host: [vm(f"{host}{n}", host, ip="10.0.0.5") for n in range(150)] for host in "ab"}
     desk = cloud(sw=registrar(n5="b99-port"), **clones)
     (item,) = queue.queue(desk.world)
-    assert item.title == "Address 10.0.0.5 has 300 holders" and len(item.commands) == 11
+    assert item.title == "Address 10.0.0.5 has 300 holders" and len(item.commands) == 1 + 2 * 10
     assert "--keep b99-port" in item.commands[1]
     ref = Ref(kind="ip", id="10.0.0.5", within="s")
     steps = plans.draft(desk.world, Goal(goal="resolve", ref=ref, keep="a7-port")).steps

@@ -263,7 +263,8 @@ def test_no_plan_asks_of_a_host_what_it_cannot_do():
     assert plans.draft(desk.world, requests.Goal(goal="resolve", ref=ref, keep="w-port")).steps
     desk.run(11)
     (item,) = (item for item in queue.queue(desk.world) if item.cause == "conflict")
-    assert [line.split()[-3] for line in item.commands if "--keep" in line] == ["w-port"]
+    offers = [" ".join(line.split()[7:-2]) for line in item.commands if "--keep" in line]
+    assert offers == ["v-port --reversible", "w-port --reversible", "w-port"]
 
 
 @pytest.mark.parametrize("heard", [False, True])

@@ -10,6 +10,7 @@ from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.machines.machine import DUE_SHARE
 from rollcall.drill.machine import effect as change_of
+from rollcall.model.actions import UNDONE_BY
 from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.places import Place
 from rollcall.model.protocol import agent as wire
@@ -217,8 +218,8 @@ class Agent(Process):
             self.sim.excuses.broke_off(command.order)
         if not self.actuator or (self.actuator == "unsure" and self.random.random() < 0.5):
             self.sim.promises.acting(self, command, act)
-            vm = command.order.resource if act.action in ("create", "delete", "stop") else ""
-            if act.action != "stop" or flat(act.rows) <= self.box.rows():  # It may have been deleted meanwhile.
+            vm = command.order.resource if act.action in ("create", "delete", "stop", "start") else ""
+            if act.action not in UNDONE_BY or flat(act.rows) <= self.box.rows():  # It may have gone meanwhile.
                 self.sim.truth.change(self.box, change_of(act.action, act.rows), vm)
                 self._has_run.add(vm)
         return self.core.acted(self.now, self.actuator, certain=self.actuator != "unsure")

@@ -24,6 +24,7 @@ from rollcall.client import Client
 from rollcall.client.plans import PlanFile
 from rollcall.common.config import ClientConfig, load
 from rollcall.common.display import clock
+from rollcall.model.actions import UNDONE_BY
 from rollcall.model.commands import command
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.requests import Apply
@@ -56,6 +57,18 @@ def totals(plan: Plan) -> list[str]:
         powers = [row_fields("vms", row)["power"] or "unknown" for row in step.rows.get("vms", ())]
         hosts.setdefault(step.action + "".join(f" a {power} VM" for power in powers), []).append(step.host)
     return [f"In all: {what}, {len(on):,} times; hosts: {len(set(on)):,}." for what, on in hosts.items()]
+
+
+def ways_back(plan: Plan) -> list[str]:
+    """How to undo its first steps, and which cannot be undone."""
+    lines = []
+    for step in (step for step in plan.steps if step.action in UNDONE_BY):
+        named = [step.resource] if step.rows else []
+        lines.append(f"To undo: {command('plan', UNDONE_BY[step.action], *named, '--host', step.host)}")
+    if len(lines) > LARGE_PLAN_STEPS:
+        lines[3:] = [f"And likewise for {len(lines) - 3:,} more."]
+    final = sorted({step.action for step in plan.steps} - UNDONE_BY.keys())
+    return lines + [f"Rollcall cannot undo: {', '.join(final)}."] * bool(final)
 
 
 def _confirm(steps: int, yes: bool, count: int | None) -> None:

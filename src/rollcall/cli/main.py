@@ -49,6 +49,7 @@ COMMANDS = {
         "list": "resources.list_resources",
         "search": "resources.search",
         "diff": "resources.diff",
+        "changes": "changes.changes",
         "console": "console.console",
     },
     "Decide": {

@@ -1,28 +1,34 @@
 """Drafting plans. Nothing here changes anything: see `approvals` for the steps that follow."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
+from msgspec.structs import replace
 
-from rollcall.cli.approvals import totals
+from rollcall.cli.approvals import totals, ways_back
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, print_table, say
 from rollcall.cli.decisions import Hosts
 from rollcall.cli.resources import IdArgument, SubnetOption, make_ref
 from rollcall.client.plans import PlanFile
 from rollcall.model import commands
-from rollcall.model.errors import BadInput
-from rollcall.model.requests import Goal, Like
+from rollcall.model.errors import BadInput, Refused, Unavailable
+from rollcall.model.requests import Goal, Kind, Like
 
 app = typer.Typer(help="Draft a plan that changes something live. Then `approve` and `apply` it.")
 
 STEPS_SHOWN = 50
 DEFAULT_OUT = Path("plan.json")
 Out = Annotated[Path, typer.Option("--out", metavar="FILE", help="Where to write the plan.")]
+Reversible = Annotated[
+    bool, typer.Option("--reversible", help="Only stop the other copies, or take the other links down.")
+]
+OnHosts = Annotated[list[str] | None, typer.Option("--host", help="Only its copy on this host. Repeatable.")]
 
 
 def _draft(goal: Goal, out: Path, config: Path | None, json: bool) -> None:
-    file = PlanFile(plan=connect(config).draft(goal))
+    file = PlanFile(plan=(client := connect(config)).draft(goal))
     file.save(out)
     if json:
         return print_json({"id": file.id, "file": out, "plan": file.plan})
@@ -33,8 +39,12 @@ def _draft(goal: Goal, out: Path, config: Path | None, json: bool) -> None:
     print_table(["step", "host", "action", "what"], ([n, step.host, step.action, step.summary] for n, step in shown))
     if len(file.plan.steps) > STEPS_SHOWN:
         say(f"The first {STEPS_SHOWN} of {len(file.plan.steps):,} steps. `approve` shows them all.")
-    for line in totals(file.plan):
+    for line in [*totals(file.plan), *ways_back(file.plan)]:
         say(line)
+    if goal.goal in ("resolve", "conflicts") and not goal.reversible:
+        with suppress(Refused, Unavailable):
+            first = client.draft(replace(goal, reversible=True)).steps[0]
+            say(f"To keep a way back, add --reversible. It would {first.summary}.", color="yellow")
     say(f"Wrote {out}. Nothing has been changed.")
     say(f"Next: {commands.command('approve', str(out))}")
 
@@ -44,12 +54,13 @@ def resolve(
     id: IdArgument,
     keep: Annotated[str, typer.Option(help="What stays: a vm's or a port's host, an ip's port, a volume's VM.")],
     subnet: SubnetOption = "",
+    reversible: Reversible = False,
     out: Out = DEFAULT_OUT,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Draft a plan that ends a conflict by removing every side but one."""
-    _draft(Goal(goal="resolve", ref=make_ref(kind, id, subnet), keep=keep), out, config, json)
+    _draft(Goal(goal="resolve", ref=make_ref(kind, id, subnet), keep=keep, reversible=reversible), out, config, json)
 
 
 @app.command()
@@ -62,18 +73,26 @@ def conflicts(
     hosts: Annotated[
         list[str] | None, typer.Option("--host", help="Only where all that would go is on these hosts. Repeatable.")
     ] = None,
+    reversible: Reversible = False,
     out: Out = DEFAULT_OUT,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """End every conflict of one class, such as stopped-duplicates, by removing all sides but one."""
-    _draft(Goal(goal="conflicts", like=like, keep=keep or "", hosts=hosts or []), out, config, json)
+    goal = Goal(goal="conflicts", like=like, keep=keep or "", hosts=hosts or [], reversible=reversible)
+    _draft(goal, out, config, json)
 
 
-def _on_vm(goal: Literal["stop", "delete"], help: str) -> None:
+def _on_one(goal: Literal["stop", "start", "delete", "link-down", "link-up"], kind: Kind, help: str) -> None:
     @app.command(goal, help=help)
-    def command(vm: str, out: Out = DEFAULT_OUT, config: ConfigOption = None, json: JsonOption = False) -> None:
-        _draft(Goal(goal=goal, ref=make_ref("vm", vm)), out, config, json)
+    def command(
+        id: Annotated[str, typer.Argument(metavar=kind.upper())],
+        hosts: OnHosts = None,
+        out: Out = DEFAULT_OUT,
+        config: ConfigOption = None,
+        json: JsonOption = False,
+    ) -> None:
+        _draft(Goal(goal=goal, ref=make_ref(kind, id), hosts=hosts or []), out, config, json)
 
 
 def _in_bulk(goal: Literal["leftovers", "hold", "unhold"], help: str) -> None:
@@ -91,8 +110,11 @@ def _in_bulk(goal: Literal["leftovers", "hold", "unhold"], help: str) -> None:
         _draft(Goal(goal=goal, ref=ref, hosts=hosts or []), out, config, json)
 
 
-_on_vm("stop", "Stop a VM. It keeps its addresses and volumes.")
-_on_vm("delete", "Delete a VM, with its ports, addresses and attachments.")
+_on_one("stop", "vm", "Stop a VM. It keeps its addresses and volumes.")
+_on_one("start", "vm", "Start a stopped VM, if no other copy runs and nothing else uses its volumes or addresses.")
+_on_one("link-down", "port", "Cut a VM's port off its network. It keeps its addresses.")
+_on_one("link-up", "port", "Connect a port again.")
+_on_one("delete", "vm", "Delete a VM, with its ports, addresses and attachments.")
 _in_bulk("leftovers", "Unbind the addresses and unexport the volumes that nothing holds.")
 _in_bulk("hold", "Hold old management daemons, without touching guests.")
 _in_bulk("unhold", "Let held management daemons run again.")

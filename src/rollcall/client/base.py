@@ -72,6 +72,7 @@ class BaseClient(ABC):
     queue_page = _Method(calls.queue_page)
     audit = _Method(calls.audit)
     diff = _Method(calls.diff)
+    changes = _Method(calls.changes)
     losses = _Method(calls.losses)
     write_off = _Method(calls.write_off)
     draft = _Method(calls.draft)

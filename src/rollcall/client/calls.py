@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput
+from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.replicas import Members
 from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Signed
@@ -150,6 +151,11 @@ def audit(kind: str = "", limit: int = 100) -> Call[list[views.AuditRecord]]:
 
 def diff(project: str = "", limit: int = 1000, offset: int = 0) -> Call[views.Diff]:
     return survey("diff", views.Diff, project=project, limit=limit, offset=offset)
+
+
+def changes(wanted: FeedQuery) -> Call[FeedPage]:
+    """`Refused` with the code `too-far-behind` or `history-replaced` means: begin again with no cursor."""
+    return survey("changes", FeedPage, **asdict(wanted))
 
 
 def losses() -> Call[views.Losses]:

@@ -5,9 +5,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from rollcall.model.actions import LINK_DOWN, ON_LINKS
 from rollcall.model.machine import Change, Why
 from rollcall.model.signed import Action
-from rollcall.model.tables import COLUMNS, Row, Tables
+from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
 
 _REGISTRAR = COLUMNS["subnets"].index("registrar")
 _POWER = COLUMNS["vms"].index("power")
@@ -78,9 +79,14 @@ def effect(action: Action, rows: Tables) -> Change:
     """What an action that an agent lets through does to its machine."""
     if action in ("create", "bind", "export"):
         return Change(added=rows)
-    if action == "stop":
-        running = rows.get("vms", [])
-        return Change({"vms": running}, {"vms": [(*vm[:_POWER], "stopped", *vm[_POWER + 1 :]) for vm in running]})
+    if action in ("stop", "start"):
+        vms, power = rows.get("vms", []), "stopped" if action == "stop" else "running"
+        return Change({"vms": vms}, {"vms": [(*vm[:_POWER], power, *vm[_POWER + 1 :]) for vm in vms]})
+    if action in ON_LINKS:
+        ports, link = rows.get("ports", []), {LINK_DOWN: "true" if action == "link-down" else ""}
+        return Change(
+            {"ports": ports}, {"ports": [make_row("ports", row_fields("ports", row) | link) for row in ports]}
+        )
     if action in ("hold", "unhold"):
         return Change()
     return Change(removed=rows, why=_CAUSES.get(action, ""))

@@ -2,27 +2,39 @@
 
 from collections.abc import Callable, Iterable, Mapping
 
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Row, Tables
 
 # find(table, column number, value) gives one host's current rows that have the value in that column.
 Find = Callable[[str, int, str], Iterable[Row]]
 
+# The actions that can be undone, each with the one that does it.
+UNDONE_BY: dict[Changing, Changing] = {"stop": "start", "link-down": "link-up", "hold": "unhold"}
+UNDONE_BY |= {undoing: action for action, undoing in UNDONE_BY.items()}
+ON_LINKS = ("link-down", "link-up")
+LINK_DOWN = "link_down"  # An attribute of a port. It keeps its addresses, but has no traffic, as with its cable pulled.
+
+
+def is_link_down(port: Row) -> bool:
+    return attribute(port, LINK_DOWN) == "true"
+
 
 def subject(action: Changing, target: Mapping[str, list[Row]], find: Find) -> Tables:
     """All that `action` would change on a host, sorted. Only the identifying columns of `target` are read.
 
-    `stop` changes its VM's power. `hold` and `unhold` touch no row. Every other action removes exactly these rows.
+    `stop` and `start` change a VM's power, and `link-down` and `link-up` a port's link. Their further rows are what
+    that puts into use or out of it. `hold` and `unhold` touch no row. Every other action removes exactly these rows.
     """
     found: Tables = {}
-    if action in ("stop", "delete"):
+    if action in ("stop", "start", "delete"):
         for vm, *_ in target.get("vms", ()):
             found["vms"] = list(find("vms", 0, vm))
-            if action == "delete":
+            if action != "stop":
                 found["ports"] = list(find("ports", 2, vm))
                 found["ips"] = [row for port in found["ports"] for row in find("ips", 2, port[0])]
                 found["attachments"] = list(find("attachments", 1, vm))
-    elif action == "unplug":
+    elif action in ("unplug", *ON_LINKS):
         for port, *_ in target.get("ports", ()):
             found = {"ports": list(find("ports", 0, port)), "ips": list(find("ips", 2, port))}
     elif action in _SINGLE_ROW:

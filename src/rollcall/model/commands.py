@@ -6,7 +6,8 @@ import shlex
 _ID_AT: dict[tuple[str, ...], int] = {
     **{(verb,): 2 for verb in ("explain", "get", "resolve")},
     **{(verb,): 1 for verb in ("seal", "search", "approve", "apply")},
-    **dict.fromkeys((("plan", "stop"), ("plan", "delete"), ("plan", "detach"), ("subnet", "add")), 2),
+    **{("plan", verb): 2 for verb in ("stop", "start", "link-down", "link-up", "delete", "detach")},
+    ("subnet", "add"): 2,
 }
 
 

@@ -224,15 +224,20 @@ class Goal(Request, frozen=True, kw_only=True):
 
     resolve: end the conflict on `ref`, keeping `keep` (a VM's or port's host, an address's port, a volume's VM).
     conflicts: end those of the class `like`, keeping the side that the rule `keep` names; only on `hosts`, if given.
-    stop, delete: a VM. detach: an attachment. hold, unhold: legacy daemons on `hosts`, or wherever that applies.
+    stop, start, delete: a VM. link-down, link-up: a port. detach: an attachment. Each only on `hosts`, if given.
+    hold, unhold: legacy daemons on `hosts`, or wherever that applies.
     leftovers: unbind addresses and unexport volumes that nothing holds; only in the subnet `ref`, if given.
     """
 
-    goal: Literal["resolve", "conflicts", "stop", "delete", "detach", "leftovers", "hold", "unhold"]
+    goal: Literal[
+        "resolve", "conflicts", "leftovers", "hold", "unhold",
+        "stop", "start", "link-down", "link-up", "delete", "detach",
+    ]  # fmt: skip
     ref: Ref | None = None
     keep: KnownOrEmpty = ""
     hosts: list[Known] = []
     like: Like | None = None
+    reversible: bool = False  # For conflicts: stop the other copies, or take the other links down. Remove nothing.
 
 
 class ChangeMembers(Request, frozen=True, kw_only=True):

@@ -10,6 +10,7 @@ from math import inf
 from typing import Literal, Protocol
 
 from rollcall.model import requests, views
+from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.replicas import Members
 
 Lane = Literal["status", "probe", "read", "survey", "export", "provision", "decide", "upload"]
@@ -39,6 +40,7 @@ class Service(Protocol):
         """The newest records, oldest first. An empty `kind` means all."""
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff: ...
+    async def changes(self, wanted: FeedQuery) -> FeedPage: ...
     async def losses(self) -> views.Losses:
         """What went with the hosts that are retired."""
 

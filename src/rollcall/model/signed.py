@@ -19,7 +19,10 @@ FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed t
 Creating = Literal["create", "bind", "export"]
 # These change something live. `unplug` removes a port, `unassign` takes an address off one, and `hold` and `unhold`
 # act on legacy daemons.
-Changing = Literal["stop", "delete", "detach", "unplug", "unassign", "unbind", "unexport", "hold", "unhold"]
+Changing = Literal[
+    "stop", "start", "link-down", "link-up", "hold", "unhold",
+    "delete", "detach", "unplug", "unassign", "unbind", "unexport",
+]  # fmt: skip
 Action = Creating | Changing
 
 

@@ -56,7 +56,7 @@ class Commands:
         self._running: _Job | None = None
         self._done: dict[str, int] = {}  # Order id: a hash of what it asked. For as long as the store is the same.
         self._failed: dict[str, Outcome] = {}  # For this session only: a later one may ask again.
-        self._untold: dict[str, Outcome] = {}  # Done, but the session ended before the store had saved that.
+        self._untold: dict[str, Outcome] = {}  # Done or uncertain, and not saved when its session ended.
         self._outcome_revision = 0  # The memory should soon be on disk up to here.
 
     @property
@@ -126,7 +126,8 @@ class Commands:
         self._failed.clear()
         sent = session.unsaved.report if session.unsaved else None
         for outcome in (*(sent.outcomes if sent else ()), *session.outcomes.values()):
-            if outcome.done:
+            is_create = outcome.command in self._fence.creates  # The memory tells of those.
+            if outcome.done or (outcome.reason.startswith(UNCERTAIN) and not is_create):
                 self._untold[outcome.command] = outcome
         for rejection in sent.rejections if sent else ():
             self._audit.add(rejection, now.steady)

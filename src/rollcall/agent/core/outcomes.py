@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from rollcall.agent.core.orders import is_creating
 from rollcall.agent.core.rows import Rows, identity
+from rollcall.model.actions import ON_LINKS, is_link_down
 from rollcall.model.machine import UNCERTAIN, Scan, Why
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.tables import COLUMNS, Tables
@@ -57,6 +58,8 @@ class Attempt:
         return [rows.has(table, row) for table, found in self.rows.items() for row in found]
 
     def _is_contradicted(self, rows: Rows) -> bool:
+        if self.order.action in ("start", *ON_LINKS):
+            return not self._is_complete(rows)
         if self.order.action != "create":
             return self.order.action in _FREEING and any(self._standing(rows))
         vms = (rows.find("vms", 0, vm) for vm in self._vms())
@@ -67,8 +70,11 @@ class Attempt:
         if is_creating(self.order):
             return all(rows.has_as_ordered(table, row) for table, found in self.rows.items() for row in found)
         here = [row for vm in self._vms() for row in rows.find("vms", 0, vm)]
-        if self.order.action == "stop":
-            return bool(here) and all(row[_POWER] == "stopped" for row in here)
+        if self.order.action in ("stop", "start"):
+            return {row[_POWER] == "stopped" for row in here} == {self.order.action == "stop"}
+        if self.order.action in ON_LINKS:
+            ports = (row for port in self.rows.get("ports", ()) for row in rows.find("ports", 0, port[0]))
+            return set(map(is_link_down, ports)) == {self.order.action == "link-down"}
         # Rows that went with a migrating VM were not removed.
         elsewhere = self.left == "migrated" or (self.lost_events and self.left is None)
         took_them = self._vms() and not here and (elsewhere or self.order.action != "delete")

@@ -23,7 +23,7 @@ DUE_SHARE = 0.8  # Of `poll_s`. The agent asks only once a second, so a scan tha
 LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
-    "hypervisor": ("delete", "detach", "stop", "unassign", "unplug"),
+    "hypervisor": ("delete", "detach", "link-down", "link-up", "start", "stop", "unassign", "unplug"),
     "switch": ("unassign", "unbind", "unplug"),
     "storage": ("unexport",),
 }

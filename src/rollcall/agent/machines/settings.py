@@ -1,6 +1,6 @@
 """The [machine] table of an agent's configuration."""
 
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Literal
 from xml.etree.ElementTree import Element
 
 import msgspec
@@ -13,7 +13,10 @@ AbsolutePath = Annotated[str, Meta(pattern="^/")]
 Command = Annotated[list[str], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=3600)]
 Amount = Annotated[int, Meta(ge=0, lt=10**12)]
-_ON_ROWS = tuple(action for kind in get_args(Action) for action in get_args(kind) if action not in ("hold", "unhold"))
+# A script must ask for any other. It might take an action that it does not know for a removal.
+_ON_ROWS: tuple[Action, ...] = (
+    "create", "bind", "export", "stop", "delete", "detach", "unplug", "unassign", "unbind", "unexport",
+)  # fmt: skip
 
 
 class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -9,6 +9,7 @@ from msgspec import Meta
 from rollcall.model import requests, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.replicas import Members
 from rollcall.model.requests import Id, Request, Text
 from rollcall.model.service import Lane, Service
@@ -165,6 +166,8 @@ ROUTES = (
     Route("GET", "/v1/diff", "What changed since the backup.",
           lambda c: c.relay.diff(c.query.project, c.query.limit, c.query.offset), views.Diff, "survey",
           query=DiffQuery),
+    Route("GET", "/v1/changes", "What has happened to VMs since the cursor. With none, every VM comes first.",
+          lambda c: c.relay.changes(c.query), FeedPage, "survey", query=FeedQuery),
     Route("GET", "/v1/losses", "What went with the hosts that are retired.",
           lambda c: c.relay.losses(), views.Losses, "survey"),
     Route("GET", "/v1/progress", "How far an applied plan has come.",

@@ -2,6 +2,7 @@
 
 from rollcall.model.protocol import log
 from rollcall.replica.ledger.apply import apply
+from rollcall.replica.rules import missing
 from rollcall.replica.rules.cover import proving
 from rollcall.replica.rules.world import World
 
@@ -10,4 +11,5 @@ def follow(world: World, entry: log.Entry) -> None:
     """The facts change first. The rules then bring their own notes up to date, which `apply` never reads."""
     apply(world, entry)
     proving.remember(world)
+    missing.remember(world)
     world.cover.keep_up()

@@ -81,10 +81,16 @@ def _named_since(facts: Facts, index: int, names: set[str]) -> dict[str, list[Ro
     return found
 
 
+def first_after(facts: Facts, table: str, index: int) -> int:
+    """The number of the first row that came after this log position."""
+    claims = facts.claims
+    return bisect_right(claims.report[table].cells, claims.notes.reports.last_by(index), hi=claims.length(table))
+
+
 def _changed_since(facts: Facts, table: str, index: int) -> Numbers:
     """The rows that have come or ended. Both are kept in the log's order, so a storm pays nothing for this."""
     claims, length = facts.claims, facts.claims.length(table)
-    first = bisect_right(claims.report[table].cells, claims.notes.reports.last_by(index), hi=length)
+    first = first_after(facts, table, index)
     ended = takewhile(lambda each: each[1].log_index > index, reversed(claims.notes.endings[table].items()))
     rows = np.concatenate([np.arange(first, length), np.fromiter((number for number, _ in ended), np.int64)])
     return np.asarray(rows[view(claims.status[table])[rows] != FORGOTTEN])

@@ -20,6 +20,7 @@ from rollcall.replica import native
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup.joins import Joins
+from rollcall.replica.facts.missing import Missing
 from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.reported import Notes
@@ -39,6 +40,7 @@ class Header(msgspec.Struct):
     troubled: dict[str, list[Key]]
     parts: dict[int, bytes]  # Of a backup that is not yet whole.
     proofs: Proofs
+    missing: Missing = msgspec.field(default_factory=Missing)
 
 
 def _from_origins(origins: Origins) -> dict[int, Provenance]:
@@ -64,7 +66,7 @@ def write(world: World, file: BinaryIO) -> None:
     sides = world.claims.columns, world.backup.columns
     counts = _encoder.encode([columns.seen.tolist() for columns in sides])
     header = _encoder.encode(
-        Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts, world.proofs)
+        Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts, world.proofs, world.missing)
     )
     pieces = memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))
     file.write(MAGIC)
@@ -114,7 +116,7 @@ def _load(file: BinaryIO) -> World:
     )
     header = _decoder.decode(frames.unpack(packed[1]))
     world = World(header.state, header.notes)
-    world.proofs = header.proofs
+    world.proofs, world.missing = header.proofs, header.missing
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())
     world.joins = Joins(world.backup.columns, world.state.backup.matches)

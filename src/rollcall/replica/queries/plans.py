@@ -4,22 +4,28 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
 
+from rollcall.model.actions import is_link_down
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import Goal
 from rollcall.model.signed import Changing
-from rollcall.model.tables import Key, unpack_attributes
+from rollcall.model.tables import Key, Row, unpack_attributes
 from rollcall.model.views import Plan, Step
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import census, conflicts, readings
 from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.steps import Move, Steps
+from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
 MAX_STEPS = 10_000
 _MAX_NAMED = 100
+_KINDS = {"resolve": tuple(readings.TABLE), "detach": ("attachment",), "link-down": ("port",), "link-up": ("port",)}
 _THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the rest)"
+FULL = "the plan is full: apply it, and draft again"
+CONTRARY = "the side to keep of one conflict is the side to go of another"
+_ONE_HOST = "Name one with --host."
 _LEFT_OUT = {
     "no-holder": "no host has the side to keep",
     "may-be-held": "the binding that would go may be in use",
@@ -43,7 +49,7 @@ def draft(world: World, goal: Goal) -> Plan:
 
 
 def _of_one(world: World, goal: Goal) -> Plan:
-    kinds = {"resolve": readings.TABLE.keys(), "detach": ("attachment",)}.get(goal.goal, ("vm",))
+    kinds = _KINDS.get(goal.goal, ("vm",))
     if not goal.ref or goal.ref.kind not in kinds:
         raise BadInput(f"{goal.goal} needs one of: {', '.join(kinds)}.")
     table, rows = readings.TABLE[goal.ref.kind], Lookups(world)
@@ -51,8 +57,15 @@ def _of_one(world: World, goal: Goal) -> Plan:
     title = f"{goal.goal} {goal.ref.kind} {' '.join(key)}" + (f", keeping {goal.keep}" if goal.keep else "")
     claims = [claim for claim in rows.current(table, key) if not goal.hosts or claim.source.host in goal.hosts]
     sides = _sides(rows, table, key, goal.keep) if goal.goal == "resolve" else {}
-    if sides:
+    if goal.goal == "start":
+        return _plan(world, title, _start(world, steps, key, claims, title))
+    moves: list[Move]
+    if sides and goal.reversible:
+        moves = steps.reversible(table, sides, goal.keep)
+    elif sides:
         moves = steps.removals(table, key, sides, goal.keep)
+    elif goal.goal == "link-down" or goal.goal == "link-up":
+        moves = [(goal.goal, claim) for claim in claims if is_link_down(claim.row) == (goal.goal == "link-up")]
     elif goal.goal == "stop":
         moves = [("stop", claim) for claim in claims if claim.row.power != "stopped"]
     else:
@@ -61,6 +74,25 @@ def _of_one(world: World, goal: Goal) -> Plan:
         _refuse_unknown(verdicts.judge(world, table, key), title)
     first = _keeping(steps.of(moves[:MAX_STEPS]), table, sides.get(goal.keep, []))
     return _plan(world, title + _THE_REST * (len(moves) > MAX_STEPS), first + steps.of(steps.unexports(first)))
+
+
+def _start(world: World, steps: Steps, key: Key, copies: list[Claim], title: str) -> list[Step]:
+    stopped = [copy for copy in copies if copy.row.power == "stopped"]
+    if not stopped:
+        _refuse_unknown(verdicts.judge(world, "vms", key), title)
+        return []
+    if stopped[1:]:
+        hosts = [copy.source.host for copy in stopped[:_MAX_NAMED]]
+        raise Refused("It has several stopped copies.", code="several-copies", evidence=hosts, next_step=_ONE_HOST)
+    step = steps.step("start", stopped[0])
+    if reason := starts.objection(world, step.rows):
+        next_step = "See `rollcall queue`. `plan stop --host` stops another copy, and `plan link-down` cuts off a port."
+        raise Refused(f"VM {key[0]} is not safe to start: {reason}.", code="may-be-in-use", next_step=next_step)
+    windows = starts.windows(world, step.rows)
+    if silent := windows.missing + windows.attested:
+        message = f"Nothing shows that VM {key[0]} or its volumes are not in use elsewhere. That needs: {silent[0]}."
+        raise Refused(message, code="state-unknown", next_step="See what `rollcall queue` says of that.")
+    return [step]
 
 
 def _refuse_unknown(verdict: verdicts.Verdict, title: str) -> None:
@@ -106,13 +138,15 @@ def _rule(goal: Goal) -> str:
     return rule
 
 
-def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | None) -> str:
+def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | None, reversible: bool) -> str:
     """Nobody looks at each conflict of a class. So the side that stays must be there now, and be beyond doubt."""
     sources = [claim.source for claims in cause.sides.values() for claim in claims]
     if not all(source.reachable and len(world.topology.sources[source.host]) == 1 for source in sources):
         return "a host that is involved does not answer, or is a clone"
     if keep is None:
         return "the rule names no single side"
+    if reversible:
+        return "" if steps.is_reversible(cause.table, cause.sides, keep) else "no step that can be undone would help"
     if cause.table == "ips":
         bare = (claims[0].row.port for claims in cause.sides.values() if all(c.role != "claim" for c in claims))
         if any(verdicts.judge(world, "ports", (port,)).state == "unknown" for port in bare):
@@ -122,35 +156,64 @@ def _obstacle(world: World, steps: Steps, cause: conflicts.Cause, keep: str | No
     return ""
 
 
-def can_keep(world: World, steps: Steps, causes: list[conflicts.Cause], rule: str) -> bool:
+def can_keep(world: World, steps: Steps, causes: list[conflicts.Cause], rule: str, reversible: bool = False) -> bool:
     """Whether a plan by this rule would end any of them."""
-    return any(not _obstacle(world, steps, cause, conflicts.kept_by(world, cause, rule)) for cause in causes)
+    return any(not _obstacle(world, steps, each, conflicts.kept_by(world, each, rule), reversible) for each in causes)
+
+
+class Batch:
+    """The steps for many conflicts. Two may be about the same port or VM, and what one keeps no other may touch."""
+
+    def __init__(self, steps: Steps) -> None:
+        self._steps, self._room = steps, MAX_STEPS
+        self._chosen: dict[tuple[Changing, int], Step] = {}  # By action and claim.
+        self._kept, self._touched = set[Row](), set[Row]()
+
+    def moves(self, cause: conflicts.Cause, keep: str, reversible: bool) -> list[Move]:
+        if reversible:
+            return self._steps.reversible(cause.table, cause.sides, keep)
+        return self._steps.removals(cause.table, cause.key, cause.sides, keep)
+
+    def add(self, cause: conflicts.Cause, keep: str, moves: list[Move]) -> str:
+        """Returns why not, if it adds nothing."""
+        own = _keeping(self._steps.of(moves[:MAX_STEPS]), cause.table, cause.sides[keep])
+        kept = {claim.row for claim in cause.sides[keep]}
+        touched = {row for step in own for rows in step.rows.values() for row in rows}
+        if kept & self._touched or touched & self._kept:
+            return CONTRARY
+        self._room -= len(moves) + sum(len(step.rows.get("attachments", ())) for step in own)  # Each may end an export.
+        if self._room < 0 and self._chosen:
+            return FULL
+        for (action, claim), step in zip(moves, own, strict=False):
+            self._chosen.setdefault((action, claim.number), step)
+        self._kept |= kept
+        self._touched |= touched
+        return ""
+
+    def steps(self) -> list[Step]:
+        chosen = list(self._chosen.values())
+        return chosen + self._steps.of(self._steps.unexports(chosen))
 
 
 def _of_a_class(world: World, goal: Goal) -> Plan:
     rule, rows, hosts = _rule(goal), Lookups(world), set(goal.hosts)
-    steps, chosen, covered, left_out = Steps(rows), list[Step](), 0, Counter[str]()
-    causes, room = [cause for cause in conflicts.lasting(rows) if cause.like == goal.like], MAX_STEPS
+    steps, covered, left_out = Steps(rows), 0, Counter[str]()
+    causes, batch = [cause for cause in conflicts.lasting(rows) if cause.like == goal.like], Batch(steps)
     for place, cause in enumerate(causes):
         keep = conflicts.kept_by(world, cause, rule)
-        obstacle = _obstacle(world, steps, cause, keep)
-        moves = [] if obstacle else steps.removals(cause.table, cause.key, cause.sides, keep or "")
+        obstacle = _obstacle(world, steps, cause, keep, goal.reversible)
+        moves = [] if obstacle else batch.moves(cause, keep or "", goal.reversible)
         if hosts and not hosts.issuperset(claim.source.host for _, claim in moves):
             obstacle = "a side that would go is on another host"
-        if obstacle:
-            left_out[obstacle] += 1
-            continue
-        own = _keeping(steps.of(moves[:MAX_STEPS]), cause.table, cause.sides[keep or ""])
-        room -= len(moves) + sum(len(step.rows.get("attachments", ())) for step in own)  # Each may end an export.
-        if room < 0 and chosen:
-            left_out["the plan is full: apply it, and draft again"] += len(causes) - place
+        obstacle = obstacle or batch.add(cause, keep or "", moves)
+        if obstacle == FULL:
+            left_out[FULL] += len(causes) - place
             break
-        chosen += own
-        covered += 1
-    chosen += steps.of(steps.unexports(chosen))
+        left_out.update([obstacle] if obstacle else [])
+        covered += not obstacle
     title = f"resolve {covered:,} of {len(causes):,} {goal.like}, keeping {conflicts.RULES[rule]}"
     notes = "; ".join(f"{count:,} left out because {why}" for why, count in left_out.items())
-    return _plan(world, f"{title} ({notes})" if notes else title, chosen)
+    return _plan(world, f"{title} ({notes})" if notes else title, batch.steps())
 
 
 def _legacy(world: World, goal: Goal) -> Plan:

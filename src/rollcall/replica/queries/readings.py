@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from rollcall.model import made_up
+from rollcall.model.actions import LINK_DOWN
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.requests import Kind, Ref
@@ -45,7 +46,7 @@ _MARKS = frozenset(
         "folders",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
-    | {"fittings", "extra_specs", "image_properties", "qos", "extensions"}
+    | {"fittings", "extra_specs", "image_properties", "qos", "extensions", LINK_DOWN}
     | made_up.MARKS
 )
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from functools import cached_property
 
-from rollcall.model.actions import subject
+from rollcall.model.actions import ON_LINKS, UNDONE_BY, is_link_down, subject
 from rollcall.model.errors import Refused
 from rollcall.model.rows import AttachmentRow
 from rollcall.model.signed import Changing
@@ -15,15 +15,20 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import conflicts, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import unbinding
+from rollcall.replica.rules.conflicts.troubles import power_of
 from rollcall.replica.rules.grants import grounds, proofs
 from rollcall.replica.rules.verdicts import unsure, verdicts
 
 Move = tuple[Changing, Claim]
 _BY_HAND = {"unassign": "Change the address in the guest or in its network service, or plan to delete one of the VMs."}
+_BY_HAND |= dict.fromkeys(("start", *ON_LINKS), "Do it by hand, or add it to the `actions` of that host's script.")
 _REMOVAL: dict[str, Changing] = {"vms": "delete", "ports": "unplug", "volumes": "detach", "attachments": "detach"}
 # By action: the table of its claim, the column that names the resource, and what it does to that row.
 _ACTIONS = {
     "stop": ("vms", 0, "stop VM {0} ({2})"),
+    "start": ("vms", 0, "start VM {0} ({2})"),
+    "link-down": ("ports", 0, "take down the link of port {0} of VM {2}"),
+    "link-up": ("ports", 0, "bring up the link of port {0} of VM {2}"),
     "delete": ("vms", 0, "delete the {6} VM {0} ({2}), with its ports,"),
     "unplug": ("ports", 0, "unplug port {0}"),
     "detach": ("attachments", 0, "detach volume {0} from VM {1}"),
@@ -35,6 +40,8 @@ _ACTIONS = {
 
 def is_beyond(action: Changing, claim: Claim) -> bool:
     """Whether its agent says that it cannot do that to this row, although it may to others."""
+    if action in ON_LINKS and (not claim.row.vm or "trunk_parent" in unpack_attributes(claim.row.attributes)):
+        return True  # Only a VM's card has a link.
     return (
         "cannot" in claim.row.attributes and action in unpack_attributes(claim.row.attributes).get("cannot", "").split()
     )
@@ -88,7 +95,7 @@ class Steps:
     def step(self, action: Changing, claim: Claim) -> Step:
         source, (table, column, summary) = claim.source, _ACTIONS[action]
         self._check_move(action, claim)
-        if action == "unplug" and "trunk" in unpack_attributes(claim.row.attributes).get("features", "").split():
+        if table == "ports" and "trunk" in unpack_attributes(claim.row.attributes).get("features", "").split():
             summary += ", with its trunk's subports,"
 
         def find(table: str, column: int, value: str) -> Iterable[Row]:
@@ -153,6 +160,40 @@ class Steps:
                 raise Refused(message, code="may-be-held", next_step=next_step)
         losers.sort(key=lambda claim: claim.role != "claim")  # A port is unbound only once it has lost the address.
         return [("unassign" if claim.role == "claim" else "unbind", claim) for claim in losers]
+
+    def is_idle(self, table: str, side: list[Claim]) -> bool:
+        """Whether this side of a conflict is stopped, or has its link down."""
+        if table == "vms":
+            return all(power_of(claim) == "stopped" for claim in side)
+        return all(grounds.is_cut_off(self._world, table, claim.row) for claim in side if claim.role == "claim")
+
+    def reversible(self, table: str, sides: conflicts.Sides, keep: str) -> list[Move]:
+        """What leaves only one side of a conflict in use. It removes nothing, and its hosts can undo it."""
+        if table not in ("vms", "ports", "ips"):
+            next_step = "`rollcall plan stop VM` keeps a VM from writing to it, and can be undone."
+            raise Refused("Rollcall cannot attach a volume again.", code="not-reversible", next_step=next_step)
+        self._check_kept(sides, keep)
+        if self.is_idle(table, sides[keep]):
+            message = f"The side {keep} is stopped or has its link down, so this would leave none in use."
+            raise Refused(message, code="kept-side-idle", next_step="Keep the other side.")
+        moves: list[Move] = []
+        for claim in (claim for side in sides if side != keep for claim in sides[side] if claim.role == "claim"):
+            if table == "vms":
+                moves += [("stop", claim)] if power_of(claim) != "stopped" else []
+            elif ports := self._rows.own(claim.source, "ports", (claim.row.port,)):
+                moves += [("link-down", ports[0])] if not is_link_down(ports[0].row) else []
+            else:
+                raise Refused(f"{claim.source.host} reports no port for it.", code="not-reversible")
+        for action, claim in moves:
+            self._check_move(action, claim)
+            self._check_move(UNDONE_BY[action], claim)
+        return moves
+
+    def is_reversible(self, table: str, sides: conflicts.Sides, keep: str) -> bool:
+        try:
+            return bool(self.reversible(table, sides, keep))
+        except Refused:
+            return False
 
     def _check_kept(self, sides: conflicts.Sides, keep: str) -> None:
         """Removing the other sides must leave something that is known to be there."""

@@ -6,6 +6,7 @@ from math import inf
 from rollcall.model.errors import Unavailable
 from rollcall.model.tables import Key
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.missing import Missing
 from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.state import State
@@ -32,6 +33,7 @@ class World(Facts):
         self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)
         self._lookalikes = Lookalikes(self)
         self.proofs = Proofs()
+        self.missing = Missing()
         self._judged = False
         self.spoiled = False  # A change failed half-way. Only the log can put that right.
 

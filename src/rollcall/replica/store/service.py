@@ -11,6 +11,7 @@ import msgspec
 
 from rollcall.model import requests, views
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
+from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.protocol.gateway import Turned
 from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
@@ -19,7 +20,7 @@ from rollcall.replica.decide.operator.hosts import retirable
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.requests import outcomes, released, terms
-from rollcall.replica.queries import diff, explain, losses, plans, provisions, queue, readings, search, status
+from rollcall.replica.queries import diff, explain, feed, losses, plans, provisions, queue, readings, search, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
@@ -207,6 +208,11 @@ class StoreService:
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
         return await self._surveys.ask(lambda world: diff.diff(world, project, limit, offset))
+
+    async def changes(self, wanted: FeedQuery) -> FeedPage:
+        if feed.is_brief(world := await self._readable_world(), wanted):
+            return feed.page(world, wanted)
+        return await self._surveys.ask(lambda world: feed.page(world, wanted))
 
     async def losses(self) -> views.Losses:
         return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))

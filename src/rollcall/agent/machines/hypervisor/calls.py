@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
-from xml.etree.ElementTree import Element, fromstring, tostring
+from xml.etree.ElementTree import Element, SubElement, fromstring, tostring
 
 import libvirt
 import msgspec
@@ -20,6 +20,7 @@ from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields, fields_of
+from rollcall.model.actions import ON_LINKS
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.made_up import MADE_UP
@@ -91,6 +92,12 @@ def _carry_out(call: Call) -> None:
         elif action == "unplug":
             for unplug in [_unplugging(connection, port) for port in fields_of(rows, "ports")]:
                 unplug()
+        elif action in ON_LINKS:
+            for port in fields_of(rows, "ports"):
+                _set_link(_existing(connection, port["vm"]), port, down=action == "link-down")
+        elif action == "start":
+            for vm, *_ in rows.get("vms", ()):
+                _start(_existing(connection, vm))
         else:
             end = partial(_stop, call.shutdown_s) if action == "stop" else partial(_delete, Path(call.state))
             for vm, *_ in rows.get("vms", ()):
@@ -134,6 +141,35 @@ def _reconnect(uri: str) -> libvirt.virConnect:
             return libvirt.open(uri)
         time.sleep(0.2)
     return libvirt.open(uri)
+
+
+def _start(handle: libvirt.virDomain) -> None:
+    try:
+        handle.create()
+    except libvirt.libvirtError as error:
+        if handle.isActive():  # This fails too if libvirt has gone away.
+            raise
+        raise ActionFailed(f"libvirt could not start it: {error}") from error
+
+
+def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
+    """It needs no consent of the guest's. The saved definition gets it too, so that it outlasts a restart."""
+    is_it = _test_for_card(handle, port, port["mac"] or mac_for(port["port"]))
+    if not handle.isActive() and handle.hasManagedSaveImage():
+        raise ActionFailed("the VM is suspended, and would resume with its link as it was; resume it first")
+    live, saved = (_interface_xml(is_it, handle.XMLDesc(flags)) for flags in _DEFINITIONS)
+    if not live or port.get("trunk_parent"):
+        raise ActionFailed(f"no card of the VM is port {port['port']} and nothing else")
+    for xml, flags in (
+        (handle.isActive() and live, libvirt.VIR_DOMAIN_AFFECT_LIVE),
+        (handle.isPersistent() and saved, libvirt.VIR_DOMAIN_AFFECT_CONFIG),
+    ):
+        if xml:
+            card = fromstring(xml)
+            card[:] = [each for each in card if each.tag != "link"]
+            if down:
+                SubElement(card, "link", state="down")
+            handle.updateDeviceFlags(tostring(card, encoding="unicode"), flags)
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:

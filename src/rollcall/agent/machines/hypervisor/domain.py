@@ -42,6 +42,7 @@ class Nic:
     is_filtered: bool = False  # and whether it is known to check them.
     kind: str = ""
     features: str = ""
+    is_down: bool = False  # Its link.
 
 
 @dataclass
@@ -200,6 +201,7 @@ def _nic(element: Element) -> Nic:
         filter=_attribute(element, "filterref/parameter[@name='IP']/..", "filter"),
         kind=element.get("type", ""),
         features=features.beyond(features.INTERFACE, element),
+        is_down=_attribute(element, "link", "state") == "down",
     )
 
 

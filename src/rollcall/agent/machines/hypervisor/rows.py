@@ -11,6 +11,7 @@ from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
+from rollcall.model.actions import LINK_DOWN
 from rollcall.model.ids import as_uuid, subnet_id
 from rollcall.model.made_up import UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
@@ -198,15 +199,16 @@ class Describer:
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
         ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
+        link = {LINK_DOWN: flag(nic.is_down)}
         if ordered is None:
-            reading.add("ports", fields | _add_addresses(reading, domain, nic, port, learned))
+            reading.add("ports", fields | link | _add_addresses(reading, domain, nic, port, learned))
             is_shown = port in around.bindings or (plug and any(mac == nic.mac for mac, _ in plug.allowed))
             if domain.manager == "nova" and not is_shown:
                 reading.about_host["needs_witness"] = port
             if not _is_filtered(nic, learned):
                 reading.say("unfiltered", learned.network or ANY_NETWORK)
         else:
-            reading.add("ports", ordered)
+            reading.add("ports", ordered | link)
             for address in domain.created["ips"]:
                 if address["port"] == port:
                     reading.add("ips", address)

@@ -3,10 +3,15 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.signed import Approval, contents
+from rollcall.model.tables import COLUMNS, Tables
 from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.world import World
+
+
+def _is_malformed(tables: Tables) -> bool:
+    return any(len(row) != len(COLUMNS.get(table, ())) + 1 for table, rows in tables.items() for row in rows)
 
 
 def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
@@ -17,6 +22,8 @@ def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
     if not steps or any((step.plan, step.step, step.steps) != (plan, n, len(steps)) for n, step in enumerate(steps)):
         message = "The approvals are not all the steps of one plan, in order."
         raise Refused(message, code="bad-plan", next_step="Draft and approve it with this release's `rollcall`.")
+    if any(_is_malformed(step.rows) for step in steps if step.action == "start"):
+        raise Refused("A step has a malformed row.", code="bad-plan", next_step="Draft it again.")
     if any(step.generation != state.epoch.generation for step in steps):
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
     if plan in state.plans.runs:

@@ -19,6 +19,7 @@ from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.plans import Run
+from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.grants.grounds import Grounds, needs_proof
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -75,7 +76,8 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
 
 
 def _guarded(world: World, step: Approval, effect: effects.StepSent) -> Ruling:
-    names = sorted({*news.names_in(step.rows), *news.names_in(step.kept)})
+    at_stake = starts.at_stake(world, step.rows) if step.action == "start" else ()
+    names = sorted({*news.names_in(step.rows), *news.names_in(step.kept), *at_stake})
     return Ruling([effect], names, news.presence(world, [step.host]), racks=None if needs_proof(step) else [])
 
 

@@ -63,6 +63,7 @@ class Claims(Reported):
         self.watched_keys, self.watched_parents = Watch(), Watch()
         self.unswept: dict[str, list[int]] = {}  # For the leader's `history.Sweeper`: rows to look at, the next last.
         self.numbering = 0  # How often the rows have been renumbered.
+        self.recast_ports: list[str] = []  # For `rules.missing`: those of the addresses of `recast_claim`.
         self.made_holds = 0  # How often an old row has become a witness.
         self.claimed = bytearray()  # For `Claimants`: new claims, as `Revealer.claims` gives them,
         self.unclaimed: set[tuple[int, int]] = set()  # and the subnets and sources of those that are no more.
@@ -341,6 +342,7 @@ class Claims(Reported):
     def recast_claim(self, claim: Claim, role: int) -> None:
         """A current claim on an address becomes a hold, or a claim again."""
         rows = np.array([claim.number])
+        self.recast_ports.append(claim.row.port)
         view(self.role)[rows] = role
         if role == CLAIM:
             self.note_claims(rows)

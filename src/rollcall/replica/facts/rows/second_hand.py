@@ -32,7 +32,7 @@ def is_outdated(claim: Claim[IpRow]) -> bool:
 
 def lessees(facts: Facts, entry: Claim[IpRow]) -> list[Claim[PortRow]]:
     """The ports for which this row counts, if it is an entry of DHCP's: its host has no better word on them."""
-    if entry.ending or entry.row.port or not (_servers(facts) and (mac := leased_to(entry.row.attributes))):
+    if entry.ending or entry.row.port or not (servers(facts) and (mac := leased_to(entry.row.attributes))):
         return []
     claims = facts.claims
     network = _own(claims, "subnets", entry.source, entry.row.subnet).get("network")
@@ -42,7 +42,7 @@ def lessees(facts: Facts, entry: Claim[IpRow]) -> list[Claim[PortRow]]:
 
 def may_have_lessees(facts: Facts, rows: Numbers) -> Numbers:
     """The places of all of these rows for which `lessees` finds a port, and perhaps of more."""
-    if not _servers(facts):
+    if not servers(facts):
         return rows[:0]
     named = np.flatnonzero((macs := facts.macs.of("ips", rows)) != np.uint64(BLANK))
     return named[np.unique(facts.macs.find("ports", macs[named]).at)]
@@ -51,10 +51,10 @@ def may_have_lessees(facts: Facts, rows: Numbers) -> Numbers:
 @contextlib.contextmanager
 def following(facts: Facts, source: Source) -> Iterator[None]:
     """Around every change of this source's rows."""
-    claims, was_needed = facts.claims, bool(_servers(facts))
+    claims, was_needed = facts.claims, bool(servers(facts))
     before = _served(facts, source)
     yield
-    if not (was_needed or _servers(facts)):
+    if not (was_needed or servers(facts)):
         return
     ports = claims.numbers_of("ports", source)
     if (after := _served(facts, source)) or before:
@@ -66,13 +66,13 @@ def following(facts: Facts, source: Source) -> Iterator[None]:
         _recast(facts, ports)
 
 
-def _servers(facts: Facts) -> Mapping[str, int]:
+def servers(facts: Facts) -> Mapping[str, int]:
     """The hosts with a DHCP server that knows ports only by their MACs."""
     return facts.topology.omitting["service-ports"]
 
 
 def _served(facts: Facts, source: Source) -> tuple[Numbers, Numbers] | None:
-    if source.host not in _servers(facts):
+    if source.host not in servers(facts):
         return None
     return facts.claims.numbers_of("subnets", source), facts.claims.numbers_of("ips", source)
 

@@ -4,6 +4,7 @@ from functools import cache, partial
 from itertools import islice, repeat
 from operator import itemgetter
 
+from rollcall.model.actions import is_link_down
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import QueueItem, ScopeView
@@ -18,6 +19,7 @@ from rollcall.replica.queries.queue.items import Line, blocking, command, make_i
 from rollcall.replica.queries.scopes import scope_of
 from rollcall.replica.queries.steps import Steps
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places, power_of
+from rollcall.replica.rules.grants import grounds
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -36,6 +38,12 @@ _CONFLICT_ADVICE = {
     "ips": "takes the address from the other side",
     "volumes": "detaches it from the other side",
 }
+_REVERSIBLY = "--reversible", "--out", "plan.json"
+
+
+def _reversible_advice(table: str) -> str:
+    does, undo = ("stops the other copy", "start") if table == "vms" else ("takes the other link down", "link-up")
+    return f"Begin with `--reversible`, which only {does}. `{command('plan', undo)}` undoes that. This item stays."
 
 
 def _id(cause: Cause) -> str:
@@ -95,15 +103,17 @@ class Troubles:
     def _group(self, like: Like, causes: list[Cause]) -> QueueItem:
         title, rules = conflicts.CLASSES[like]
         rules = tuple(rule for rule in rules if self._world.state.backup.id or rule not in ("backup", "other"))
+        gentle = [rule for rule in rules if plans.can_keep(self._world, self._steps, causes, rule, reversible=True)]
         rules = tuple(rule for rule in rules if plans.can_keep(self._world, self._steps, causes, rule))
         evidence = [f"Such as: {self._item(cause).title}." for cause in causes[:3]]
         commands = [command("queue", "--like", like)]
-        for rule in rules:
-            evidence.append(f"`--keep {rule}` keeps {conflicts.RULES[rule]}.")
-            commands.append(command("plan", "conflicts", like, "--keep", rule, "--out", "plan.json"))
+        evidence += [f"`--keep {rule}` keeps {conflicts.RULES[rule]}." for rule in dict.fromkeys([*gentle, *rules])]
+        commands += [command("plan", "conflicts", like, "--keep", rule, *_REVERSIBLY) for rule in gentle]
+        commands += [command("plan", "conflicts", like, "--keep", rule, "--out", "plan.json") for rule in rules]
         if rules:
             advice = _CONFLICT_ADVICE.get(causes[0].table, _CONFLICT_ADVICE["volumes"])
             evidence.append(f"`plan` only drafts. Once approved, for each of them it {advice}.")
+        evidence += [_reversible_advice(causes[0].table)] * bool(gentle)
         item = make_item(
             "moving" if like == "moves" else "conflict", "", f"{title}: {len(causes):,}", evidence, commands
         )
@@ -124,6 +134,8 @@ class Troubles:
             refusals = {side: self._steps.why_not(table, key, sides, side) for side in _first_sides(world, cause)}
             barred = {side: refusal for side, refusal in refusals.items() if refusal}
             offered = [side for side in refusals if side not in barred]
+            gentle = [side for side in refusals if self._steps.is_reversible(table, sides, side)]
+            commands += [command("resolve", *words, "--keep", side, *_REVERSIBLY) for side in gentle]
             commands += [command("resolve", *words, "--keep", side, "--out", "plan.json") for side in offered]
             if {each and each.code for each in refusals.values()} == {"may-be-shared"}:
                 vms = [vm for vm in refusals if self._steps.can_detach(sides[vm])]
@@ -133,6 +145,7 @@ class Troubles:
             title = _conflict_title(rows, table, key, len(sides))
             if offered and table in _CONFLICT_ADVICE:
                 evidence.append(f"`resolve` only drafts a plan. Once approved, it {_CONFLICT_ADVICE[table]}.")
+            evidence += [_reversible_advice(table)] * bool(gentle)
             if len(sides) > len(refusals):
                 evidence.append(f"The commands name {len(refusals)} of the sides. `--keep` takes any.")
         item = make_item("moving" if like == "moves" else "conflict", " ".join(words), title, evidence, commands)
@@ -197,10 +210,11 @@ def _describe(rows: Lookups, table: str, claim: Claim) -> str:
         return f"The registrar {host} binds it to {holder}."
     if table == "ips":
         vm = next((port.row.vm for port in rows.current("ports", (row.port,))), "")
-        return f"{host} has it on port {row.port}" + (f", of {_vm(rows, vm)}." if vm else ".")
+        down = " Its link is down." * grounds.is_cut_off(rows.world, table, row)
+        return f"{host} has it on port {row.port}" + (f", of {_vm(rows, vm)}." if vm else ".") + down
     if table == "volumes" and len(rows.current(table, row[:1])) < 2:
         return f"{host} has it attached to {_vm(rows, row.vm)}."
-    return f"{host} has it."
+    return f"{host} has it." + " Its link is down." * (table == "ports" and is_link_down(row))
 
 
 def _in_the_backup(world: World, table: str, key: Key) -> list[str]:

@@ -7,6 +7,7 @@ so it cannot tell that the duplicate has become the last copy, or that the lefto
 from functools import cached_property
 from typing import Any, NamedTuple
 
+from rollcall.model.actions import ON_LINKS, is_link_down
 from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
@@ -17,6 +18,7 @@ from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
+from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import unsure
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -63,7 +65,7 @@ def is_leftover(step: Approval) -> bool:
 
 
 def needs_proof(step: Approval) -> bool:
-    return bool(step.kept) or is_leftover(step)
+    return bool(step.kept) or is_leftover(step) or step.action == "start"
 
 
 def is_open_to_all(world: World, export: ExportRow) -> bool:
@@ -95,6 +97,12 @@ def _is_said_to_be_shared(world: World, volume: str) -> bool:
     return "multi" in (*marks, world.state.operator.volume_kinds.get(key[0]))
 
 
+def is_cut_off(world: World, table: str, row: Row) -> bool:
+    """Whether the link of this port, or of this address's port, is down on the row's host."""
+    ports = world.claims.current("ports", (row[2 if table == "ips" else 0],))
+    return any(is_link_down(port.row) for port in ports if port.source.host == _host(table, row))
+
+
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Any]:
     return [TYPED[table](row) for row in tables.get(table, ()) if len(row) > len(COLUMNS[table])]
 
@@ -117,6 +125,8 @@ class Grounds:
 
     def witnesses(self, step: Approval) -> Witnesses:
         world, cover = self._world, self._world.cover
+        if step.action == "start":
+            return Witnesses(starts.windows(world, step.rows), None)
         hosts, anywhere = {_host(table, row) for table, row in _kept(step)}, []
         for _, _, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
             if holders := world.claims.current("ports", (port,)):
@@ -150,7 +160,9 @@ class Grounds:
         return _among(row, [claim.row for claim in claims.current(table, claims.names.own(table, row_key(table, row)))])
 
     def busy_host(self, step: Approval) -> str:
-        """One on which another step may be removing the side that stays. Its outcome will show."""
+        """One on which another step may be removing the side that stays, or starting a rival."""
+        if step.action == "start":
+            return starts.starting_a_rival(self._world, step.rows)
         for table, row in _kept(step):
             for source in self._world.topology.sources.get(_host(table, row), ()):
                 if any(task.plan and _among(row, task.order.rows.get(table, [])) for task in source.tasks):
@@ -159,6 +171,8 @@ class Grounds:
 
     def objection(self, step: Approval, witnesses: Witnesses, *, repeated: bool) -> str:
         """Once the witnesses have answered. A step that is `repeated` may have ended its conflict already."""
+        if step.action == "start":
+            return starts.objection(self._world, step.rows)
         if step.kept:
             return self._to_duplicate(step, repeated)
         if self._tidies and (hosts := witnesses.windows.unfenced):
@@ -179,7 +193,9 @@ class Grounds:
             key = world.claims.names.own(table, row_key(table, row))
             if not self._stands(table, row):
                 return _GONE
-            if self._may_yet_go(table, row):
+            if step.action == "link-down" and is_cut_off(world, table, row):
+                return "the link of the side that was to stay is down"
+            if self._may_yet_go(step, table, row):
                 return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
@@ -206,14 +222,15 @@ class Grounds:
         hosts = [claim.source.host for claim in former if _is_lost_since(step, claim)]
         return reason or (f"a port that may need {row[1]} has left {hosts[0]} since the draft" if hosts else "")
 
-    def _may_yet_go(self, table: str, row: Row) -> bool:
+    def _may_yet_go(self, asking: Approval, table: str, row: Row) -> bool:
         """A step that has begun outlasts its approval. It is over only once the row has left its host."""
         world, key = self._world, row_key(table, row)
         own = (claim for claim in world.claims.find(table, key) if _among(row, [claim.row]))
         left = max((end.log_index for claim in own if (end := claim.ending) and end.why != "changed"), default=-1)
         runs = (run for run in world.state.plans.runs.values() if run.uncertain_since > left)
         steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
-        return any(_among(row, step.rows.get(table, [])) for step in steps)
+        harmless = {"start", *ON_LINKS} - {asking.action}
+        return any(_among(row, step.rows.get(table, [])) for step in steps if step.action not in harmless)
 
     def _to_unbind(self, step: Approval, row: IpRow) -> str:
         claims, port = self._world.claims, row[2]

@@ -1,0 +1,33 @@
+"""What the feed of changes needs that the rows' history does not tell. See `rules.missing`."""
+
+import msgspec
+
+from rollcall.model.rows import VmRow
+
+
+class Gap(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A time in which no host reports a VM."""
+
+    row: VmRow  # Its last, with no attribute but `unseen`.
+    since: int = 0  # 0: only the backup has it.
+    at: float = 0
+
+
+class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The end of a gap, by a proof or a return. With no gap, an address has begun or ceased to count."""
+
+    index: int
+    at: float
+    vm: str
+    gap: Gap | None = None
+
+
+class Missing(msgspec.Struct):
+    gaps: dict[str, Gap] = {}  # The open ones, oldest first.
+    turns: list[Turn] = []
+    premises: tuple[str, int, int] | None = None  # Of the backup. None: there is no feed.
+    began: int = 0  # When those last changed. Earlier rows may have had other ids or owners.
+    floor: int = 0  # Gaps and turns up to this index may have been dropped.
+    seeded: int = 0  # Since this index, the backup's VMs that no host reports have gaps too.
+    due: list[str] = []  # VMs to judge, the next last.
+    occasion: tuple[int, ...] = ()  # For which those were listed.

@@ -1,0 +1,102 @@
+"""A VM as it was at a recent log position. Every row tells where in the log it came, and where it ended."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+from operator import attrgetter
+
+from rollcall.model.feed import VmAddress, VmChange
+from rollcall.model.rows import IpRow, PortRow, VmRow
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.missing import Gap, Turn
+from rollcall.replica.facts.rows import second_hand
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.conflicts.troubles import power_of
+from rollcall.replica.rules.world import World
+
+_LIVELIEST_FIRST = ("running", "migrating-out", "paused", "migrating-in", "", "stopped")
+_Counts = Callable[[str, Claim], bool]
+_Address = tuple[str, str, str, bool]  # As `VmAddress`.
+
+
+class Past:
+    def __init__(self, world: World, since: int) -> None:
+        self._world, self._rows, turns = world, Lookups(world), world.missing.turns
+        self.turns = turns[bisect_left(turns, since, key=attrgetter("index")) :]
+        self._by_vm: dict[str, list[Turn]] = {}
+        for turn in self.turns:
+            self._by_vm.setdefault(turn.vm, []).append(turn)
+
+    def vm(self, vm: str, index: int, at: float) -> VmChange | None:
+        """None if the feed had not yet told of it then, or had called it deleted before."""
+
+        def stood(table: str, claim: Claim) -> bool:
+            has_ended = claim.ending and claim.ending.log_index <= index
+            return not has_ended and self._rows.provenance(table, claim).log_index <= index
+
+        change = VmChange(index=index, at=at, vm=vm, state="present")
+        if copies := [claim for claim in self._rows.find("vms", (vm,)) if stood("vms", claim)]:
+            first = min(copies, key=lambda copy: (_LIVELIEST_FIRST.index(power_of(copy)), copy.row))
+            change.hosts, change.power = sorted({copy.source.host for copy in copies}), power_of(first)
+            return self._fill(change, first.row, self._addresses(vm, stood))
+        gap, ended = self._gap(vm, index)
+        if not gap:
+            return None
+
+        def left(_: str, claim: Claim) -> bool:
+            return bool(claim.ending and claim.ending.log_index == gap.since)
+
+        change.state, change.left_at = "deleted" if ended == index else "unknown", gap.at
+        ports = self._world.backup.children("ports", vm)
+        listed = (address for port in ports for address in self._listed(port.port))
+        return self._fill(change, gap.row, self._addresses(vm, left) if gap.since else listed)
+
+    def _gap(self, vm: str, index: int) -> tuple[Gap | None, int]:
+        """With where it ended, if it has."""
+        notes = self._world.missing
+        if not 0 < notes.seeded <= index:  # A gap that began with the backup did not exist yet.
+            listed = sorted(self._world.backup.find("vms", (vm,)))
+            otherwise = Gap(listed[-1]) if listed else None
+        else:
+            otherwise = None
+        for turn in self._by_vm.get(vm, ()):
+            if turn.gap and turn.gap.since <= index <= turn.index:
+                return turn.gap, turn.index
+        gap = notes.gaps.get(vm)
+        return gap if gap and gap.since <= index else otherwise, 0
+
+    def _fill(self, change: VmChange, row: VmRow, addresses: Iterator[_Address]) -> VmChange:
+        row = VmRow._make(blanks.completed("vms", row, min(self._world.backup.find("vms", row[:1]), default=None)))
+        change.project, change.name = row.project, row.name
+        change.vcpus, change.ram_mb = int(row.vcpus or 0), int(row.ram_mb or 0)
+        reported_first = {address[:3]: address[3] for address in sorted(addresses, reverse=True)}
+        change.addresses = [
+            VmAddress(subnet=subnet, ip=ip, port=port, from_backup=from_backup)
+            for (subnet, ip, port), from_backup in reversed(reported_first.items())
+        ]
+        return change
+
+    def _addresses(self, vm: str, counts: _Counts) -> Iterator[_Address]:
+        claims = self._world.claims
+        for port in claims.children_of("ports", vm):
+            if not counts("ports", port):
+                continue
+            # With bindings, since a registrar that runs the VM has one row for both.
+            rows = claims.at("ips", (each[0] for each in claims.columns.look_up("ips", port.row[:1], True)))
+            own = [row for row in rows if row.source is port.source and row.role != "witness"]
+            for address in own + self._leased(port):
+                if counts("ips", address):
+                    yield address.row.subnet, address.row.ip, port.row.port, False
+            yield from self._listed(port.row.port) if unseen.hides_addresses(port.row) else ()
+
+    def _leased(self, port: Claim[PortRow]) -> list[Claim[IpRow]]:
+        world = self._world
+        if not second_hand.servers(world):
+            return []
+        entries = world.claims.at("ips", world.macs.find("ips", hash_keys([(port.row.mac,)])).rows.tolist())
+        return [each for each in entries if port.number in (p.number for p in second_hand.lessees(world, each))]
+
+    def _listed(self, port: str) -> list[_Address]:
+        return [(row.subnet, row.ip, port, True) for row in self._world.backup.children("ips", port)]

@@ -1,0 +1,128 @@
+"""Notes when a VM has left its last host, and when it is proven gone. Only then does the feed call it deleted.
+
+Every replica judges the same VMs after the same entries, so all give a deletion the same log position.
+"""
+
+from bisect import bisect_left
+from itertools import islice, takewhile
+from operator import attrgetter
+
+import numpy as np
+
+from rollcall.model.made_up import attribute
+from rollcall.model.rows import VmRow
+from rollcall.model.tables import pack_attributes
+from rollcall.replica.columns.column import Hashes, view
+from rollcall.replica.facts import clock, news
+from rollcall.replica.facts.missing import Gap, Missing, Turn
+from rollcall.replica.facts.rows.chains import Flags, within
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.reported import CURRENT
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+JUDGED_EACH_SECOND = 200
+MOST_GAPS = 500_000  # Of VMs that hosts have reported. The backup bounds its own.
+MOST_TURNS = 100_000
+REVIEW_S = 30  # With no news, open gaps are judged again this often.
+
+
+def remember(world: World) -> None:
+    """Call after each entry."""
+    state, notes, recast = world.state, world.missing, world.claims.recast_ports
+    if state.epoch.signed is None:
+        recast.clear()
+        world.missing = Missing() if notes.began or notes.gaps else notes
+        return
+    premises = (state.backup.id, state.backup.index, state.backup.renamed) if state.reports_count else None
+    if premises != notes.premises:
+        _begin(world, premises)
+    if not premises:
+        return recast.clear()
+    _note_departures(world)
+    if notes.gaps and state.fleet.changed_index == state.index:
+        _note_returns(world)
+    if recast:
+        vms = {port.row.vm for name in recast for port in world.claims.current("ports", (name,))}
+        notes.turns += [Turn(state.index, state.at, vm) for vm in sorted(vms)]
+        recast.clear()
+    if state.ticks and state.ticks[-1][0] == state.index and state.epoch.has_settled:
+        _judge_some(world)
+        _trim(world)
+    return None
+
+
+def _unclaimed(world: World, keys: Hashes) -> Flags:
+    claims = world.claims
+    return ~within(keys, view(claims.columns.keys["vms"])[view(claims.status["vms"]) == CURRENT])
+
+
+def _begin(world: World, premises: tuple[str, int, int] | None) -> None:
+    claims, gaps = world.claims, world.missing.gaps
+    gaps = {vm: gap for vm, gap in gaps.items() if gap.since and not claims.current("vms", (vm,))}
+    notes = world.missing
+    notes.gaps, notes.turns, notes.due, notes.occasion = gaps, [], [], ()
+    notes.premises, notes.began, notes.seeded = premises, world.state.index, 0
+    if premises and len(ended := np.fromiter(reversed(claims.notes.endings["vms"]), np.int64)):
+        _open(world, claims.at("vms", ended[_unclaimed(world, view(claims.columns.keys["vms"])[ended])].tolist()))
+
+
+def _open(world: World, newest_first: list[Claim[VmRow]]) -> None:
+    for claim in newest_first:
+        if end := claim.ending:
+            row = claim.row._replace(attributes=pack_attributes({"unseen": attribute(claim.row, "unseen")}))
+            world.missing.gaps.setdefault(row.vm, Gap(row, end.log_index, end.at))
+
+
+def _note_departures(world: World) -> None:
+    claims, index = world.claims, world.state.index
+    ended = takewhile(lambda each: each[1].log_index == index, reversed(claims.notes.endings["vms"].items()))
+    if left := [number for number, ending in ended if ending.why != "changed"]:
+        _open(world, [claim for claim in claims.at("vms", left) if not claims.current("vms", claim.row[:1])])
+
+
+def _note_returns(world: World) -> None:
+    claims = world.claims
+    if len(new := np.arange(news.first_after(world, "vms", world.state.index - 1), claims.length("vms"))):
+        for (vm,) in claims.columns.rows("vms", new[view(claims.status["vms"])[new] == CURRENT], 1):
+            if vm in world.missing.gaps:
+                _close(world, vm)
+
+
+def _close(world: World, vm: str) -> None:
+    world.missing.turns.append(Turn(world.state.index, world.state.at, vm, world.missing.gaps.pop(vm)))
+
+
+def _judge_some(world: World) -> None:
+    state, notes = world.state, world.missing
+    proven = max(world.proofs.of("vms").round, absences.proof_now(world, absences.anywhere(world, "vms")).round)
+    if proven and not notes.seeded:
+        notes.seeded, listed = state.index, world.backup.columns
+        rows = listed.rows("vms", np.flatnonzero(_unclaimed(world, view(listed.keys["vms"]))))
+        notes.gaps = {row[0]: Gap(VmRow._make((*row[:-1], ""))) for row in sorted(rows)} | notes.gaps
+    decided = state.audit.decisions[-1].index if state.audit.decisions else 0
+    occasion = proven, state.fleet.changed_index, decided, int(clock.now(state)) // REVIEW_S
+    if not notes.due and occasion != notes.occasion:
+        notes.occasion, notes.due = occasion, [vm for vm, gap in notes.gaps.items() if gap.since < proven]
+    for _ in range(min(len(notes.due), JUDGED_EACH_SECOND)):
+        if (vm := notes.due.pop()) in notes.gaps:
+            verdict = verdicts.judge(world, "vms", (vm,))
+            if verdict.state == "absent" or verdict.proven:
+                _close(world, vm)
+
+
+def _trim(world: World) -> None:
+    notes = world.missing
+    if len(notes.turns) > MOST_TURNS:
+        notes.floor = max(notes.floor, notes.turns[-MOST_TURNS].index)
+    if (excess := len(notes.gaps) - len(world.backup.columns.keys["vms"]) - MOST_GAPS) > 0:
+        for vm in list(islice((vm for vm, gap in notes.gaps.items() if gap.since), excess + MOST_GAPS // 10)):
+            del notes.gaps[vm]
+        notes.floor = world.state.index
+    del notes.turns[: bisect_left(notes.turns, oldest(world), key=attrgetter("index"))]
+
+
+def oldest(world: World) -> int:
+    """The first log position of which the feed can still tell."""
+    return max(world.missing.began, world.missing.floor, world.claims.notes.horizon)

@@ -1,0 +1,51 @@
+"""Steps that can be undone, on real libvirt."""
+
+import pytest
+
+from tests.machines.samples import NETWORK, SUBNET, Guest
+from tests.real.lab.nodes import CommandFailed, wait_for
+from tests.real.machines.cluster import Site
+from tests.real.machines.guests import virsh
+from tests.real.machines.test_agent import hypervisor
+from tests.real.machines.test_plain_libvirt import roll_call
+
+TWIN, ONE, TWO = Guest(11), Guest(12), Guest(13)
+IP = "10.1.0.77"
+
+
+def card(guest):
+    pinned = f"<filterref filter='site'><parameter name='IP' value='{IP}'/></filterref>"
+    wiring = f"<mac address='{guest.mac}'/><source bridge='br-front'/><model type='virtio'/>"
+    return f"<interface type='bridge'>{wiring}{pinned}</interface>"
+
+
+def links(node, guest):
+    """Now, and at its next start."""
+    return [virsh(node, "domif-getlink", guest.name, guest.mac, *how).split()[1] for how in ((), ("--config",))]
+
+
+def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
+    for node, guest in ((hv1, ONE), (hv2, TWO)):
+        node.run("ip", "link", "add", "br-front", "up", "type", "bridge")
+        virsh(node, "nwfilter-define", "/dev/stdin", input="<filter name='site' chain='root'/>")
+        for each, interface in ((TWIN, ""), (guest, card(guest))):
+            virsh(node, "define", "/dev/stdin", input=each.xml(version=None, interface=interface))
+            virsh(node, "start", each.name)
+    before = virsh(hv2, "dumpxml", "--inactive", TWO.name)
+    with Site(dict.fromkeys((hv1, hv2), hypervisor(networks={"br-front": NETWORK}))) as site:
+        roll_call(site)
+        site.carry_out("resolve", "vm", TWIN.vm, "--keep", "hv1", "--reversible")
+        assert [virsh(node, "domstate", TWIN.name).strip() for node in (hv1, hv2)] == ["running", "shut off"]
+        with pytest.raises(CommandFailed, match="its copy on hv1 is running"):
+            site.carry_out("plan", "start", TWIN.vm, "--host", "hv2")
+        site.carry_out("plan", "stop", TWIN.vm, "--host", "hv1")
+        site.carry_out("plan", "start", TWIN.vm, "--host", "hv2")
+        assert [virsh(node, "domstate", TWIN.name).strip() for node in (hv1, hv2)] == ["shut off", "running"]
+
+        claims = site.ask("explain", "ip", IP, "--subnet", SUBNET)["claims"]
+        ports = {claim["fields"]["host"]: claim["fields"]["port"] for claim in claims}
+        site.carry_out("resolve", "ip", IP, "--subnet", SUBNET, "--keep", ports["hv1"], "--reversible")
+        assert (links(hv1, ONE), links(hv2, TWO)) == (["up", "up"], ["down", "down"])
+        wait_for("the report", lambda: site.ask("get", "port", ports["hv2"])["fields"].get("link_down"))
+        site.carry_out("plan", "link-up", ports["hv2"])
+        assert links(hv2, TWO) == ["up", "up"] and virsh(hv2, "dumpxml", "--inactive", TWO.name) == before
