@@ -21,6 +21,8 @@ OWNERS = {
     "operator": ("facts/suspension", "ledger", "facts/fleet/sessions", "facts/rows/renaming"),
     "requests": ("facts/requests", "facts/eras", "ledger/jobs", "ledger/tasks"),
     "plans": ("ledger/plans",),
+    "handback": ("ledger/handback",),
+    "deeds": ("facts/state", "ledger/handback"),
     "news": ("facts/fleet/topology",),
     "audit": ("facts/audit", "facts/facts"),
 }

@@ -38,6 +38,7 @@ COMMANDS = {
         "verify": "verify.verify",
         "report": "report.report",
     },
+    "Hand back": {"compare": "compare.compare", "handback": "handback.handback"},
     "Look": {
         "status": "overview.status",
         "hosts": "overview.hosts",
@@ -77,7 +78,18 @@ COMMANDS = {
     },
     "Rehearse": {"drill": "drill.drill", "fleet": "drill.fleet"},
 }
-_WITH_SCRATCH_FILES = ("backup", "doctor", "export", "rebuild", "report", "snapshot", "standby", "verify")
+_WITH_SCRATCH_FILES = (
+    "backup",
+    "compare",
+    "doctor",
+    "export",
+    "handback",
+    "rebuild",
+    "report",
+    "snapshot",
+    "standby",
+    "verify",
+)
 _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for name, place in commands.items()}
 
 

@@ -6,19 +6,38 @@ from typing import Annotated
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
+from rollcall.model.errors import BadInput
 
 DEFAULT_OUT = Path("report.html")
 
 
 def report(
     out: Annotated[Path, typer.Option("--out", metavar="FILE", help="Where to write it.")] = DEFAULT_OUT,
+    project: Annotated[str, typer.Option(help="Write this customer's report instead.")] = "",
+    customers: Annotated[
+        Path | None, typer.Option(metavar="FOLDER", help="Write one for each customer who is concerned instead.")
+    ] = None,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Write the recovery report, one HTML file: what was found, what changed, what is unknown, what was decided."""
+    from rollcall.cli.recovery_report import customers as pages
     from rollcall.cli.recovery_report import write
 
-    index = write(connect(config), out)
+    if customers and (project or out != DEFAULT_OUT):
+        raise BadInput("--customers goes with neither --project nor --out")
+    if customers:
+        from rollcall.cli.compare import copy_of_the_ledger
+        from rollcall.replica.queries.accounts import accounts
+
+        pages.write_all(told := accounts(copy_of_the_ledger(connect(config))), customers)
+        out, index = customers, told.index
+    elif project:
+        told = connect(config).account(project)
+        pages.write(told.accounts[0], bool(told.deeds_dropped), out)
+        index = told.index
+    else:
+        index = write(connect(config), out)
     if json:
         print_json({"out": out, "index": index})
     else:

@@ -73,10 +73,12 @@ class BaseClient(ABC):
     audit = _Method(calls.audit)
     diff = _Method(calls.diff)
     changes = _Method(calls.changes)
+    account = _Method(calls.account)
     losses = _Method(calls.losses)
     write_off = _Method(calls.write_off)
     draft = _Method(calls.draft)
     progress = _Method(calls.progress)
+    handback = _Method(calls.handback)
     rebuild = _Method(calls.rebuild)
     backup_part = _Method(calls.backup_part)
 

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput
 from rollcall.model.feed import FeedPage, FeedQuery
+from rollcall.model.handback import Accounts, HandBack
 from rollcall.model.replicas import Members
 from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Signed
@@ -121,6 +122,11 @@ def progress(plan: str) -> Call[views.Progress]:
     return lookup("progress", views.Progress, plan=plan)
 
 
+def handback() -> Call[HandBack]:
+    """Only how far it has come: `rollcall.client.handback` has the procedure."""
+    return lookup("handback", HandBack)
+
+
 def search(text: str) -> Call[list[views.Reading]]:
     return survey("search", list[views.Reading], text=text)
 
@@ -156,6 +162,10 @@ def diff(project: str = "", limit: int = 1000, offset: int = 0) -> Call[views.Di
 def changes(wanted: FeedQuery) -> Call[FeedPage]:
     """`Refused` with the code `too-far-behind` or `history-replaced` means: begin again with no cursor."""
     return survey("changes", FeedPage, **asdict(wanted))
+
+
+def account(project: str) -> Call[Accounts]:
+    return survey("account", Accounts, project=project)
 
 
 def losses() -> Call[views.Losses]:

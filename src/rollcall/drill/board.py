@@ -27,6 +27,15 @@ class Field(IntEnum):
     REPORTED = 12
     ACKNOWLEDGED = 13
     CALLED = 14
+    # The machine's old management daemon, in a hand-back.
+    DAEMON = 15
+    HARMFUL = 16  # It stops a VM when it is next released.
+
+
+class Daemon(IntEnum):
+    NONE = 0
+    RUNNING = 1
+    HELD = 2
 
 
 class Board:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.model.actions import LINK_DOWN, ON_LINKS
 from rollcall.model.machine import Change, Why
-from rollcall.model.signed import Action
+from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
 
 _REGISTRAR = COLUMNS["subnets"].index("registrar")
@@ -87,7 +87,7 @@ def effect(action: Action, rows: Tables) -> Change:
         return Change(
             {"ports": ports}, {"ports": [make_row("ports", row_fields("ports", row) | link) for row in ports]}
         )
-    if action in ("hold", "unhold"):
+    if action in ON_DAEMONS:
         return Change()
     return Change(removed=rows, why=_CAUSES.get(action, ""))
 

@@ -26,6 +26,8 @@ def clear(out: Path, estate: Path | None) -> None:
     ]
     if (out / "operator.jsonl").exists():
         stale.append(out / "operator")
+    if (out / "handback" / "steps.jsonl").exists():
+        stale.append(out / "handback")
     if estate is None and (out / "estate").exists():
         if any((out / "estate").iterdir()) and not (out / "estate" / "planted.json").exists():
             raise BadInput(f"{out / 'estate'} is not a generated estate. Nothing was changed.", next_step="Use --out.")

@@ -1,8 +1,8 @@
 """A parent process: forks its share of a site's agents from preloaded code, and plays the events on their hosts.
 
 It runs no event loop and no thread, so forking stays safe. Each line on stdin is one step, and each is answered with
-a line on stdout: `zero` plays the events at 0, and `play ORIGIN` the rest, saying when each took effect. The first line
-says that all agents are forked.
+a line on stdout: `zero` plays the events at 0, and `play ORIGIN` the rest, saying when each took effect. `hit FAULT`
+plays one more. The first line says that all agents are forked.
 """
 
 import gc
@@ -81,6 +81,9 @@ class Player:
                 if isinstance(event, AgentFault) or event.host in self._machine_of:
                     played.setdefault(event.line, time.monotonic() - origin)
         return played
+
+    def hit(self, fault: str) -> None:
+        self._apply(msgspec.json.decode(fault, type=AgentFault))
 
     def _apply(self, event: HostEvent) -> None:
         if isinstance(event, HostChange):
@@ -173,6 +176,9 @@ def main() -> None:
     for line in sys.stdin:
         if line.startswith("zero"):
             player.play_zero()
+            print("done", flush=True)
+        elif line.startswith("hit"):
+            player.hit(line.removeprefix("hit"))
             print("done", flush=True)
         else:
             print(msgspec.json.encode(player.play(float(line.split()[1]))).decode(), flush=True)

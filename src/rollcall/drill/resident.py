@@ -18,16 +18,17 @@ from msgspec.structs import replace
 from rollcall.agent.driver import Agent, Route, Savers
 from rollcall.common.config import AgentConfig
 from rollcall.drill import sizing
-from rollcall.drill.board import Board, Field
+from rollcall.drill.board import Board, Daemon, Field
 from rollcall.drill.files import MachineFiles, Plan, SiteFiles
 from rollcall.drill.machine import Machine, Subnets, effect
 from rollcall.drill.recorder import Recorder
 from rollcall.drill.zombie import Zombie, lair
 from rollcall.model.machine import ActionFailed, Blind, Scan
 from rollcall.model.made_up import attribute
-from rollcall.model.signed import Action
-from rollcall.model.tables import Tables
+from rollcall.model.signed import ON_DAEMONS, Action
+from rollcall.model.tables import Tables, make_row, row_fields
 
+DAEMON = "old-daemon"
 WAKE = signal.SIGUSR1  # The board has changed.
 
 
@@ -57,9 +58,11 @@ class SimulatedHost:
         self._files, self._numbers = files, numbers
         self._journal = os.open(files.journal, os.O_RDONLY)
         self._offset = 0
+        self._daemon = 0.0  # As last scanned.
         self._needs_whole = True
 
     def stale(self) -> bool:
+        self._needs_whole |= self._daemon != self._numbers[Field.DAEMON]
         return self._needs_whole or bool(self._numbers[Field.BLIND]) or self._has_changed()
 
     def scan(self) -> Scan:
@@ -71,11 +74,15 @@ class SimulatedHost:
             entries, self._offset = self._files.read_journal(self._offset)
             age_s = self._files.quiet_s()
             changes = [replace(self.machine.apply(entry), age_s=age_s) for entry in entries]
-        whole = self.machine.whole() if self._needs_whole else None
+        was, self._daemon = self._daemon, self._numbers[Field.DAEMON]
+        whole = self.machine.whole() if self._needs_whole or was != self._daemon else None
+        if whole and self._daemon == Daemon.HELD:
+            whole["hosts"] = [make_row("hosts", row_fields("hosts", row) | {"held": DAEMON}) for row in whole["hosts"]]
         self._needs_whole = False
         self._numbers[Field.SCANNED] = self._offset
         changes = [change for change in changes if change.removed or change.added]
-        return Scan(whole, changes, gap_s=self._gap_s, recalls_s=math.inf)
+        legacy = [DAEMON] if self._daemon == Daemon.RUNNING else []
+        return Scan(whole, changes, legacy=legacy, gap_s=self._gap_s, recalls_s=math.inf)
 
     def act(self, action: Action, rows: Tables) -> None:
         if self._numbers[Field.BLIND]:
@@ -83,6 +90,12 @@ class SimulatedHost:
         if action in self._cannot:
             raise ActionFailed(f"the simulated machine cannot {action}")
         self._files.append(effect(action, rows))
+        if action in ON_DAEMONS and self._daemon:
+            self._numbers[Field.DAEMON] = Daemon.HELD if action == "hold" else Daemon.RUNNING
+        if action == "restart" and self._numbers[Field.HARMFUL]:
+            running = [row for row in self.machine.own_rows()["vms"] if row_fields("vms", row)["power"] == "running"]
+            self._files.append(effect("stop", {"vms": running[:1]}))
+            self._numbers[Field.HARMFUL] = False
 
     def _has_changed(self) -> bool:
         return os.lseek(self._journal, 0, os.SEEK_END) > self._offset

@@ -12,16 +12,17 @@ from typing import Any
 import pyarrow as pa
 import uvloop
 
+from rollcall.drill import handback, results, sizing, stage
 from rollcall.drill import out as output
-from rollcall.drill import results, sizing, stage
 from rollcall.drill.conductor import Conductor, Record
 from rollcall.drill.estate import Estate
+from rollcall.drill.events import Operator
 from rollcall.drill.files import SiteFiles
 from rollcall.drill.janitor import Janitor
 from rollcall.drill.members import Members
 from rollcall.drill.replicas import Replicas, free_addresses
 from rollcall.drill.site import Site
-from rollcall.drill.waiting import Say
+from rollcall.drill.waiting import Clock, Say
 from rollcall.replica.server import layout
 
 
@@ -45,6 +46,8 @@ class Finished:
 def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finished]:
     """Runs the drill and writes `out`, which `rollcall.drill.out.clear` has prepared. Leaving stops everything."""
     estate = Estate(folder, options.replicas)
+    if cast := handback.cast_of(folder):
+        estate.script.on_store.insert(0, Operator(0, ["standby", "--backup", str(folder.resolve() / "backup")]))
     with contextlib.ExitStack() as stack:
         addresses = stack.enter_context(free_addresses(options.replicas + estate.script.newcomers))
         janitor = stack.enter_context(Janitor())
@@ -65,7 +68,7 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
             return await conductor.run(), conductor.clock.origin
 
         record, origin = runner.run(conduct())
-        if not options.keep:
+        if not (options.keep or cast):
             replicas.stop()
             site.stop()
         record.timings |= {
@@ -77,6 +80,17 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
             "agent_processes": len(site.plan.processes),
         }
         timings = _write_up(out, site, record, origin)
+        if cast:
+            (clock := Clock()).origin, config = origin, cluster.client_config()
+            act = handback.LastAct(cast, config, out / handback.FOLDER, janitor, site, replicas, clock, say)
+            runner.run(act.run())
+            if not options.keep:
+                replicas.stop()
+                site.stop()
+            act.write_up()
+            site.files.copy_logs(out / "logs" / "agents.log")
+            timings["tracebacks"] = output.crashes(out / "logs")
+            output.write_timings(out, timings)
         yield Finished(timings, cluster.client_config(), lambda: runner.run(asyncio.sleep(10**9)))
 
 

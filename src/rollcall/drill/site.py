@@ -7,6 +7,7 @@ from collections.abc import Collection
 import msgspec
 
 from rollcall.drill.board import Board, Field
+from rollcall.drill.events import AgentFault
 from rollcall.drill.files import Plan, SiteFiles
 from rollcall.drill.janitor import Child, Janitor, pipe
 from rollcall.drill.waiting import DrillFailed, in_thread, last_lines
@@ -47,6 +48,11 @@ class Site:
 
         self._tell(f"play {origin!r}")
         return asyncio.create_task(finish())
+
+    async def hit(self, fault: AgentFault) -> None:
+        """One that is no event of the estate."""
+        self._tell(f"hit {msgspec.json.encode(fault).decode()}")
+        await self._answers()
 
     def unconnected(self) -> list[str]:
         """Agents that no gateway has spoken to, leaving out those that are cut off."""

@@ -20,6 +20,7 @@ Amount = Annotated[int, Meta(ge=1, lt=10**12)]
 Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
 MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
+WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # nova's slowest task that acts on guests runs every ten minutes.
 MAX_PARTS = 100_000
 # The classes of conflicts, and migrations that do not end.
 Like = Literal[
@@ -196,6 +197,25 @@ class Apply(Act, frozen=True, kw_only=True, omit_defaults=True):
     side_by_side: bool = False  # Let independent steps overlap.
 
 
+class Close(Act, frozen=True, kw_only=True):
+    """Closes provisioning, for a hand-back. In standby it needs a new generation, to reach the hosts that were left."""
+
+    generation: Signed | None = None
+
+
+class HandBack(Act, frozen=True, kw_only=True):
+    """Once provisioning has drained: the store releases the held daemons in batches, and returns to standby."""
+
+    permit: Signed  # Of a `Permit`.
+    watch_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_S)] = WATCH_S  # For each batch.
+    despite: After = 0  # The `index` of the stop that the operator has seen, if it has stopped.
+    stay: bool = False  # Do not return to standby.
+
+
+class Reopen(Act, frozen=True, kw_only=True):
+    """Gives up a hand-back. Daemons that were released stay so."""
+
+
 class Decision(Request, frozen=True, kw_only=True):
     id: Id  # Random, and the same on every retry.
     what: (
@@ -212,6 +232,9 @@ class Decision(Request, frozen=True, kw_only=True):
         | Match
         | VolumeKind
         | ReleaseVolumes
+        | Close
+        | HandBack
+        | Reopen
         | RollCall
         | Apply
     )

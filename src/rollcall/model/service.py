@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from math import inf
 from typing import Literal, Protocol
 
-from rollcall.model import requests, views
+from rollcall.model import handback, requests, views
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.replicas import Members
 
@@ -41,12 +41,14 @@ class Service(Protocol):
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff: ...
     async def changes(self, wanted: FeedQuery) -> FeedPage: ...
+    async def account(self, project: str) -> handback.Accounts: ...
     async def losses(self) -> views.Losses:
         """What went with the hosts that are retired."""
 
     async def write_off(self, what: requests.Retire) -> views.Losses:
         """What this decision would write off. It changes nothing, and is refused if the decision would be."""
 
+    async def handback(self) -> handback.HandBack: ...
     async def draft(self, goal: requests.Goal) -> views.Plan: ...
     async def progress(self, plan: str) -> views.Progress: ...
     def export(self) -> AsyncIterator[bytes]:

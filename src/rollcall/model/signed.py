@@ -13,6 +13,7 @@ from rollcall.model.tables import Tables
 
 MAX_GENERATION = 2**63 - 1
 MAX_HEARD_GENERATION = 2**62  # An agent's word counts up to here, so that no agent can use up the numbers above it.
+HOLDS_FOR_S = 86_400  # After a `Permit` has expired, so that its last batch can still be held again.
 FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed this recently.
 
 # These never replace anything, so they need no approval.
@@ -23,7 +24,10 @@ Changing = Literal[
     "stop", "start", "link-down", "link-up", "hold", "unhold",
     "delete", "detach", "unplug", "unassign", "unbind", "unexport",
 ]  # fmt: skip
-Action = Creating | Changing
+# Only a hand-back does this: it kills the held daemons, for their supervisor to start anew.
+Restarting = Literal["restart"]
+Action = Creating | Changing | Restarting
+ON_DAEMONS = ("hold", "unhold", "restart")
 
 
 class Signed(msgspec.Struct, frozen=True):
@@ -52,6 +56,20 @@ class Approval(msgspec.Struct, frozen=True, omit_defaults=True, tag="approval/1"
     kept: Tables = {}  # Of the side of a conflict that stays. The store sends the step only while that stands.
     steps: int = 0  # How many the plan has. The store takes all or none.
     drafted: int = 0  # The plan's log position.
+
+
+class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
+    """Permission for each agent to release its held daemons once, and to hold them again.
+
+    A later incident has a higher generation, so this is worth nothing there.
+    """
+
+    id: Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
+    store: str
+    generation: int
+    action: Literal["restart", "unhold"]
+    expires_at: float  # Unix time.
+    kept: list[str] = []  # Hosts that it does not cover.
 
 
 class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
@@ -100,6 +118,11 @@ def contents(signed: Signed, kind: type[Document]) -> Document:
         return msgspec.json.decode(signed.payload, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Forbidden(f"not a valid {kind.__name__.lower()}: {error}", code="bad-signature") from error
+
+
+def is_permit(signed: Signed) -> bool:
+    """By its own unchecked word."""
+    return signed.payload.startswith(b'{"type":"permit/')
 
 
 def verify(signed: Signed, kind: type[Document], key: Ed25519PublicKey) -> Document:

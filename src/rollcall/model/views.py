@@ -12,7 +12,7 @@ from rollcall.model.tables import Tables
 State = Literal["live", "unknown", "absent", "reserved"]
 ScopeState = Literal["blocked", "open", "complete"]
 HostStatus = Literal["silent", "blind", "declined", "clone", "connected", "reported", "covered", "retired"]
-Phase = Literal["empty", "observing", "standby", "rebuilding", "settled", "rolled-back"]
+Phase = Literal["empty", "observing", "standby", "rebuilding", "settled", "handing-back", "rolled-back"]
 MAX_FOUND = 100  # By one search.
 
 

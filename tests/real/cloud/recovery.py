@@ -4,6 +4,7 @@ import csv
 import json
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import tomli_w
@@ -103,6 +104,14 @@ class Operator:
             "the hosts to be fenced",
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
         )
+
+    def hand_back(self, *options):
+        arguments = "handback", "--no-compare", "--out", self.folder / "handback", *options
+        with ThreadPoolExecutor(1) as pool:
+            command = pool.submit(self.ask, *arguments)
+            while wait([command], 0.2).not_done:
+                self.cloud.start_killed_daemons()
+        return command.result()
 
     def export(self, name, dump, *options):
         """The repair's folder. The tables beside it are for whoever looks into a failure."""

@@ -40,7 +40,8 @@ def repair(cloud, scene, operator, arrived):
     cloud.restore(scene.dump)
     operator.apply(repair)
     cloud.start_control_plane()
-    cloud.start_daemons()
+    assert operator.hand_back("--watch", 20)["left"] == {}
+    assert operator.ask("status")["phase"] == "standby"
     return repair
 
 
@@ -92,3 +93,19 @@ def test_every_server_reboots_and_migrates(cloud, scene, truth, repair):
 
 def test_new_vms_boot(scene, truth, repair):
     checks.new_vms_boot(scene, truth)
+
+
+def test_in_a_second_incident_a_stale_record_costs_one_vm_and_its_host_is_held_again(cloud, scene, operator, repair):
+    """The database has a running VM of each hypervisor as stopped, and nova powers such a VM off."""
+    operator.run("rebuild")
+    operator.wait_for_hosts()
+    operator.hold()
+    before = {name: processes(node) for name, node in cloud.hypervisors.items()}
+    active = {vm for vm, server in scene.listed().items() if server["status"] == "ACTIVE"}
+    first, second = (min(active.intersection(before[name])) for name in ("hv1", "hv2"))
+    cloud.database.execute(f"UPDATE nova.instances SET vm_state = 'stopped' WHERE uuid IN ('{first}', '{second}')")
+    others = (f"--except={node.name}" for node in (cloud.network, cloud.storage))
+    with pytest.raises(CommandFailed, match=f"hv1: vm {first}: power running -> stopped"):
+        operator.hand_back("--watch", 400, *others)
+    assert all(host["fenced"] for host in operator.hosts().values())
+    assert processes(cloud.hypervisors["hv2"]) == before["hv2"]

@@ -104,6 +104,10 @@ class Node:
         service.wait()
         wait_for(f"{name} to end", lambda: not live.those(processes))
 
+    def has_ended(self, name):
+        """Its `nsenter` may outlast it: that stops itself when its child is suspended, and then collects nothing."""
+        return not live.below(self.services[name].pid)
+
     def log(self, name):
         return lab_folder() / "logs" / f"{self.name}-{name}.log"
 

@@ -120,6 +120,14 @@ class Cloud:
         for (node, program), mark in marks.items():
             self.wait_for_log(node, program, READY[program], mark)
 
+    def start_killed_daemons(self):
+        """As a service manager would."""
+        for node, program in self.daemons:
+            if node.has_ended(program):
+                node.stop(program)
+                self.start(node, program)
+                wait_for(f"{program} to start", lambda node=node, program=program: not node.has_ended(program))
+
     def log_size(self, node, program):
         return node.log(program).stat().st_size if node.log(program).exists() else 0
 

@@ -14,11 +14,13 @@ from rollcall.agent.core.fence import Fence, Trust
 from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
 from rollcall.agent.core.orders import Approvals, check_creating, for_actuator, is_creating
 from rollcall.agent.core.outcomes import Attempt
+from rollcall.agent.core.permits import Permits
 from rollcall.agent.core.rows import Rows
 from rollcall.agent.core.session import TOO_SLOW, Session
 from rollcall.model.errors import RollcallError
 from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
+from rollcall.model.signed import ON_DAEMONS, is_permit
 
 MAX_WAITING = 1024
 REMEMBERED_OUTCOMES = 16_384
@@ -50,6 +52,7 @@ class _Job:
 class Commands:
     def __init__(self, host: str, fence: Fence, approvals: Approvals, audit: Audit, effects: list[Effect]) -> None:
         self._host, self._fence, self._approvals, self._audit, self._effects = host, fence, approvals, audit, effects
+        self._permits = Permits(host, fence.operator)
         self._session: Session | None = None  # The one that it obeys.
         self._store = ""
         self._waiting: dict[str, _Job] = {}
@@ -178,12 +181,15 @@ class Commands:
             try:
                 if is_creating(order):
                     given = check_creating(order, self._host, rows)
+                elif order.approval and is_permit(order.approval):
+                    self._permits.spend(order.approval, order.action, self._store, job.session.generation, now.unix)
+                    given = {}
                 else:
                     given = self._approvals.spend(order, job.session.generation, rows, now.unix)
             except RollcallError as error:
                 self._refuse(job, f"{error.code}: {error.message}", now)
                 continue
-            if given or order.action in ("hold", "unhold"):
+            if given or order.action in ON_DAEMONS:
                 self._running, job.attempt = job, Attempt(order, given)
                 return Act(order.action, for_actuator(order, given, rows))
             self._effects.append(Judged(job.session.link, order, True, "already done"))

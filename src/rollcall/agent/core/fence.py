@@ -43,14 +43,14 @@ class Fence:
         self.synced = 0  # The revision on disk.
         self._generation_revision = 0
         self._latest_session = 0  # Of the remembered generation.
-        self._operator = operator
+        self.operator = operator
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
 
     def recall(self, signed: Signed | None) -> None:
         """A generation that this agent has obeyed, though its memory may be lost or older."""
         with suppress(Forbidden):  # It was enrolled with another site since.
-            if signed and (floor := verify(signed, Generation, self._operator)).number > self.generation:
+            if signed and (floor := verify(signed, Generation, self.operator)).number > self.generation:
                 self._floor, self._signed_floor = floor, signed
 
     @property
@@ -68,7 +68,7 @@ class Fence:
             rolled_back = asked is not None and _precedes(welcome.position, asked.position)
             return Decline("continuity") if rolled_back else Admit(Trust.OBSERVER)
         try:
-            offered = verify(welcome.generation, Generation, self._operator)
+            offered = verify(welcome.generation, Generation, self.operator)
         except Forbidden:
             return Decline("continuity" if _has_lost_history(welcome, asked) else "bad-signature")
         store = memory.store if memory and memory.generation == self.generation else self._floor.store

@@ -72,6 +72,20 @@ class Legacy:
         for process in self._find()[0]:
             _signal(process, signal.SIGCONT)
 
+    def restart(self) -> None:
+        """Kill the held daemons, so that no old order or half-done work goes on. Those that are a systemd service's
+        main process are started anew. Any other is left to its own supervisor, such as a container engine."""
+        held = [process for process in self._find()[0] if processes.is_stopped(process.pid)]
+        pids = {process.pid for process in held}
+        services = sorted(name for name in {processes.service_of(pid) for pid in pids} if name and _main(name) in pids)
+        for guest in processes.find(lambda each: each.program.startswith(("qemu-system", "qemu-kvm", "kvm"))):
+            if (service := processes.service_of(guest.pid)) in services:
+                raise ActionFailed(f"systemd may end process {guest.pid}, a guest, with {service}; use --resume")
+        for process in held:
+            _signal(process, signal.SIGKILL)
+        if services:
+            programs.run(["systemctl", "restart", "--no-block", "--", *(f"{name}.service" for name in services)], 10)
+
     def _name_of(self, process: Process) -> str:
         name = min(daemon_names.of_daemon(process) & self._names, default="")
         return name or (NEUTRON_API if NEUTRON_API in self._names and is_neutron_api(process) else "")
@@ -102,6 +116,13 @@ def _is_active(service: str) -> bool:
     except programs.ProgramFailed as error:
         return error.status not in _INACTIVE
     return True
+
+
+def _main(service: str) -> int:
+    """Its main process, or 0 if systemd does not say."""
+    with contextlib.suppress(programs.ProgramFailed, ValueError):
+        return int(programs.run(["systemctl", "show", "--value", "-p", "MainPID", "--", f"{service}.service"], 2))
+    return 0
 
 
 def _signal(process: Process, number: signal.Signals) -> None:

@@ -12,7 +12,7 @@ from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import REPORT_FORMAT, ActionFailed, Blind, Change, Scan
-from rollcall.model.signed import Action
+from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
@@ -107,9 +107,9 @@ class Machine:
             self._acted_at = time.monotonic()
 
     def _act(self, action: Action, rows: Tables) -> None:
-        able = [source for source in self._sources if source.offers(action, rows)]
+        able = [source for source in self._sources if source.offers(_for_sources(action), rows)]
         with programs.acting_on(self._host):
-            if action in ("hold", "unhold"):
+            if action in ON_DAEMONS:
                 self._act_on_legacy(action, able)
             elif able:
                 next((source for source in able if self._reports(source, rows)), able[0]).act(action, rows)
@@ -132,11 +132,13 @@ class Machine:
                 f"a source reports {named[0]}, and none can hold it; stop it, or give the source an `act` script with "
                 "`hold` and `unhold` among its `actions`"
             )
+        if action == "restart":  # First, so that a script's `unhold` wakes none of these.
+            self._legacy.restart()
         for script in scripts:
-            script.act(action, {})
+            script.act(_for_sources(action), {})
         if action == "hold":
             self._legacy.hold()
-        else:
+        elif action == "unhold":
             self._legacy.unhold()
 
     def _named_by_sources(self) -> list[str]:
@@ -168,6 +170,11 @@ class Machine:
         able = {action for source in self._sources for action in source.actions}
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})
+
+
+def _for_sources(action: Action) -> Action:
+    """A script has one way to end its own hold."""
+    return "unhold" if action == "restart" else action
 
 
 def _parts(readings: list[Reading]) -> Parts:

@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -84,7 +85,8 @@ def _by_sender(records: list[AuditRecord]) -> list[tuple[tuple[str, str], int]]:
     return senders.most_common()
 
 
-def _render(facts: dict[str, Any]) -> str:
+@cache
+def templates() -> jinja2.Environment:
     environment = jinja2.Environment(
         loader=jinja2.PackageLoader("rollcall.cli.recovery_report", "."),
         autoescape=True,
@@ -94,4 +96,8 @@ def _render(facts: dict[str, Any]) -> str:
         finalize=lambda value: f"{value:,}" if type(value) is int else plain(value) if type(value) is str else value,
     )
     environment.filters["clock"] = clock
-    return environment.get_template("report.html.jinja").render(facts, nouns=NOUNS, now=time.time())
+    return environment
+
+
+def _render(facts: dict[str, Any]) -> str:
+    return templates().get_template("report.html.jinja").render(facts, nouns=NOUNS, now=time.time())

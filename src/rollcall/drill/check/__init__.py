@@ -10,6 +10,7 @@ from rollcall.drill.check.dataplane import DataPlane
 from rollcall.drill.check.export import Export
 from rollcall.drill.check.files import PLAIN_BACKUP, Files, Unreadable
 from rollcall.drill.check.fleet import END, Fleet
+from rollcall.drill.check.handback import HandBack
 from rollcall.drill.check.harm import Harm
 from rollcall.drill.check.provisions import Provisions
 from rollcall.drill.check.reads import Reads
@@ -49,4 +50,4 @@ def check(estate: Path, out: Path) -> list[Verdict]:
         scopes.check_export(end, tally)
         harm.check_complete_scopes(end)
         outcome.check_figures(fleet, end, tally)
-    return list(tally.verdicts.values())
+    return [*tally.verdicts.values(), *(HandBack(estate, out).check() if (estate / "handback.json").exists() else ())]

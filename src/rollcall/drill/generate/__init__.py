@@ -102,6 +102,8 @@ class _Estate:
             "pending_columns": ["task_state"],
         }
         (self.directory / "planted.json").write_text(json.dumps(causes, indent=2) + "\n")
+        if self.stage.handback:
+            (self.directory / "handback.json").write_text(json.dumps(self.stage.handback, indent=2) + "\n")
 
     def write_live(self, hosts: Mask) -> None:
         extra = {

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from rollcall.drill.generate import chaos, churn
 from rollcall.drill.generate.clients import Clients
+from rollcall.drill.generate.cloud import LOCAL_SUBNETS
 from rollcall.drill.generate.planted import LEFTOVER_BINDINGS, LEFTOVER_EXPORTS, Planted
 from rollcall.drill.generate.presets import Options
 from rollcall.drill.generate.stage import Stage
@@ -109,6 +110,25 @@ def recovery(stage: Stage, planted: Planted, options: Options) -> None:
     planted.conflicts = [conflict | {"resolved": True} for conflict in planted.conflicts]
 
 
+def incident(stage: Stage, planted: Planted, options: Options) -> None:
+    """From standby through `leader-kill`. The drill then plays the way back."""
+    leader_kill(stage, planted, options)
+    stage.emit(SCAN_S + 1, fault="start_replica", disk="keep")
+    cloud = stage.cloud
+    guests = stage.cast(cloud.vm_live & (stage.vm_rack != cloud.dark_rack), 60)
+    deleted, stopped, *rest = (guest for guest in guests if guest.rows["vms"][0]["power"] == "running")
+    hosts = sorted({stage.name(guest.host) for guest in rest})
+    stage.handback = {
+        "format": 1,
+        "subnet": stage.subnet_id(cloud.clean_racks[0] * LOCAL_SUBNETS + 1),
+        "deleted": deleted.id,
+        "stopped": stopped.id,
+        "read": [guest.id for guest in rest],
+        "harmful": hosts[2],
+        "late": max(stage.name(each.host) for each in rest if cloud.host_rack[each.host] != cloud.clean_racks[0]),
+    }
+
+
 def chaos_script(stage: Stage, planted: Planted, options: Options) -> None:
     cloud, seconds = stage.cloud, options.seconds or 60
     quiet(stage, planted, options)
@@ -153,6 +173,7 @@ SCRIPTS: dict[str, Script] = {
     "restart": restart,
     "load": load,
     "recovery": recovery,
+    "incident": incident,
     "chaos": chaos_script,
     "members": members,
 }

@@ -42,6 +42,7 @@ class Stage:
         self.cloud, self.tables = cloud, Tables(cloud)
         self.random = random.Random(seed)
         self.events: list[Event] = []
+        self.handback: Event | None = None  # The cast of the last act, if there is one.
         self.registrars = {row["subnet"]: row["registrar"] for row in self.tables.subnet_rows}
         self.networks = {row["subnet"]: row["network"] for row in self.tables.subnet_rows}
         self.vm_rack = cloud.host_rack[cloud.vm_host]

@@ -6,7 +6,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.signed import Approval, Generation, Revocation, verify
+from rollcall.model.signed import Approval, Generation, Permit, Revocation, verify
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET
 from rollcall.replica.api.members import Membership
 from rollcall.replica.api.parts import Parts
@@ -50,6 +50,10 @@ class Checked(Proxy):
             verify(decision.what.generation, Generation, self._key)
         elif isinstance(decision.what, requests.Revoke) and decision.what.signed:
             verify(decision.what.signed, Revocation, self._key)
+        elif isinstance(decision.what, requests.Close) and decision.what.generation:
+            verify(decision.what.generation, Generation, self._key)
+        elif isinstance(decision.what, requests.HandBack):
+            verify(decision.what.permit, Permit, self._key)
         elif isinstance(decision.what, requests.Roster):
             self._verify_order(decision.what.order)
         elif isinstance(decision.what, requests.Apply):

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
-from rollcall.model import requests, views
+from rollcall.model import handback, requests, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.feed import FeedPage, FeedQuery
@@ -49,6 +49,10 @@ class DiffQuery(Request, frozen=True, kw_only=True):
     project: Text = ""
     limit: Limit = 1000
     offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
+
+
+class ProjectQuery(Request, frozen=True, kw_only=True):
+    project: Id
 
 
 class PlanQuery(Request, frozen=True, kw_only=True):
@@ -168,10 +172,14 @@ ROUTES = (
           query=DiffQuery),
     Route("GET", "/v1/changes", "What has happened to VMs since the cursor. With none, every VM comes first.",
           lambda c: c.relay.changes(c.query), FeedPage, "survey", query=FeedQuery),
+    Route("GET", "/v1/account", "For one customer: what changed, and what Rollcall did. It shows nothing of others.",
+          lambda c: c.relay.account(c.query.project), handback.Accounts, "survey", query=ProjectQuery),
     Route("GET", "/v1/losses", "What went with the hosts that are retired.",
           lambda c: c.relay.losses(), views.Losses, "survey"),
     Route("GET", "/v1/progress", "How far an applied plan has come.",
           lambda c: c.relay.progress(c.query.plan), views.Progress, "read", query=PlanQuery),
+    Route("GET", "/v1/handback", "How far the hand-back has come, and which hosts the last one left.",
+          lambda c: c.relay.handback(), handback.HandBack, "read"),
     Route("GET", "/v1/export", "Every table, from one log position, as a zstd-compressed tar stream.",
           _export, bytes, "export"),
     Route("GET", "/v1/snapshot", "The whole store, from one log position, for `rollcall snapshot restore`.",

@@ -1,6 +1,6 @@
 """The leader's rulings on what is under way: plans, orders, the operator's decisions, and its own housekeeping."""
 
-from rollcall.replica.decide import stand_ins
+from rollcall.replica.decide import batches, stand_ins
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.decide.plans.last_calls import LastCall
@@ -48,4 +48,4 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world)
+        return chores.urgent(world) or batches.advance(world)

@@ -13,6 +13,7 @@ from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
 from rollcall.model.views import Problem
 from rollcall.replica.facts.backup.state import Next
+from rollcall.replica.facts.deeds import Subject
 from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.requests.state import Phase
@@ -290,6 +291,7 @@ class StepSent(Message, frozen=True):
     plan: str
     place: int
     source: int
+    subjects: list[Subject]
 
 
 class PlanLapsed(Message, frozen=True):
@@ -300,6 +302,64 @@ class PlanLapsed(Message, frozen=True):
 class PlanEnded(Message, frozen=True):
     plan: str
     problem: Problem | None
+
+
+# The hand-back.
+
+
+class ProvisioningClosed(Message, frozen=True):
+    is_late: bool
+
+
+class ProvisioningReopened(Message, frozen=True):
+    pass
+
+
+class ReleaseBegan(Message, frozen=True):
+    permit: Signed
+    watch_s: float
+    hosts: list[str]
+    stays: bool
+
+
+class BatchBegan(Message, frozen=True):
+    kind: str
+    daemons: dict[str, list[str]]  # By host.
+
+
+class DaemonsOrdered(Message, frozen=True):
+    sources: list[int]
+    holds: bool  # Or else they are released.
+
+
+class BatchRan(Message, frozen=True):
+    """Its watch begins."""
+
+
+class BatchCalled(Message, frozen=True):
+    hosts: list[str] | None
+
+
+class BatchPassed(Message, frozen=True):
+    pass
+
+
+class ReleaseStopped(Message, frozen=True):
+    why: str
+    evidence: list[str]
+
+
+class ReleaseEnded(Message, frozen=True):
+    """With no return to standby."""
+
+
+class HandedBack(Message, frozen=True):
+    left: dict[str, str]
+
+
+OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchCalled | BatchPassed
+OfReleases = ReleaseBegan | ReleaseStopped | ReleaseEnded
+OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | HandedBack
 
 
 # History.
@@ -327,7 +387,7 @@ OfResources = (
 )
 OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
 OfJobs = Granted | OrderSent | CreateUnheard | Requeued | Doubted | Succeeded | Failed | Dismissed | JobAbandoned
-OfTheOperator = OfDecisions | OfTheOrder | OfTheBackup | OfStandby | OfHosts | OfResources
+OfTheOperator = OfHandBacks | OfDecisions | OfTheOrder | OfTheBackup | OfStandby | OfHosts | OfResources
 Effect = LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs
 
 

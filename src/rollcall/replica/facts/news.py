@@ -73,7 +73,7 @@ def _named_since(facts: Facts, index: int, names: set[str]) -> dict[str, list[Ro
     if names and facts.state.fleet.changed_index > index:
         columns, hashes = facts.claims.columns, set(map(hash_text, names))
         for table, places in _NAMING.items():
-            rows = _changed_since(facts, table, index)
+            rows = changed_since(facts, table, index)
             for place in places if len(rows) else ():
                 hits = rows[among(columns.hashes(table, place, rows), hashes)]
                 for row in columns.rows(table, hits) if len(hits) else ():
@@ -87,7 +87,7 @@ def first_after(facts: Facts, table: str, index: int) -> int:
     return bisect_right(claims.report[table].cells, claims.notes.reports.last_by(index), hi=claims.length(table))
 
 
-def _changed_since(facts: Facts, table: str, index: int) -> Numbers:
+def changed_since(facts: Facts, table: str, index: int) -> Numbers:
     """The rows that have come or ended. Both are kept in the log's order, so a storm pays nothing for this."""
     claims, length = facts.claims, facts.claims.length(table)
     first = first_after(facts, table, index)

@@ -4,6 +4,7 @@ import msgspec
 
 from rollcall.model import views
 from rollcall.model.signed import Approval, Signed, contents
+from rollcall.replica.facts.deeds import Deed, Subject
 
 
 class Run(msgspec.Struct):
@@ -18,9 +19,14 @@ class Run(msgspec.Struct):
     uncertain: list[Signed] = []  # Steps that may take effect after the plan has ended.
     began: int = 0  # The index at which it was applied.
     uncertain_since: int = 0
+    subjects: dict[int, list[Subject]] = {}  # Of each step that was sent and is not done.
 
     def step(self, place: int) -> Approval:
         return contents(self.approvals[place], Approval)
+
+    def deeds(self, place: int, at: float, *, certain: bool) -> list[Deed]:
+        step = self.step(place)
+        return [Deed(at, step.action, step.host, subject, certain) for subject in self.subjects.get(place, ())]
 
 
 class Plans(msgspec.Struct):

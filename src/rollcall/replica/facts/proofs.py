@@ -32,6 +32,7 @@ class Proofs(msgspec.Struct):
 class Evidence(msgspec.Struct):
     proved: int = 0  # The last call that the leader has found every hypervisor to have answered.
     lost: int = 0  # When a rollback was last accepted. The entries that were lost may have undone any proof.
+    given_up: int = 0  # When the cloud was last handed back. No proof outlasts that either.
     # By subnet: what has shown its registrar, or its reach, to be false. That lasts for the generation.
     untrusted_registrars: dict[str, str] = {}
     untrusted_reaches: dict[str, str] = {}

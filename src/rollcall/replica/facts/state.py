@@ -8,9 +8,11 @@ from msgspec import Struct, field
 from rollcall.model.rows import SubnetRow
 from rollcall.replica.facts.audit import Audit
 from rollcall.replica.facts.backup.state import BackupState
+from rollcall.replica.facts.deeds import Deed, Deeds
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.fleet.state import Fleet, Map
 from rollcall.replica.facts.gaps import Gaps
+from rollcall.replica.facts.handback import HandBack
 from rollcall.replica.facts.moves.state import Moves
 from rollcall.replica.facts.operator import Operator
 from rollcall.replica.facts.plans import Plans
@@ -44,6 +46,8 @@ class State(Struct):
     moves: Moves = field(default_factory=Moves)
     operator: Operator = field(default_factory=Operator)
     requests: Requests = field(default_factory=Requests)
+    handback: HandBack = field(default_factory=HandBack)
+    deeds: Deeds = field(default_factory=Deeds)
     plans: Plans = field(default_factory=Plans)
     audit: Audit = field(default_factory=Audit)
     news: News = field(default_factory=News)
@@ -57,6 +61,14 @@ class State(Struct):
         return self.standby.since > 0
 
     @property
+    def in_incident(self) -> bool:
+        return self.epoch.signed is not None and not self.handback.is_late
+
+    def note_deeds(self, deeds: list[Deed]) -> None:
+        """A host that was dark may tell of one after the hand-back."""
+        (self.deeds.present if self.in_incident else self.deeds.last).add(deeds)
+
+    @property
     def awaits_vouching(self) -> bool:
         return bool(self.gaps.unvouched)
 
@@ -64,6 +76,11 @@ class State(Struct):
     def recall_from(self) -> int:
         """No roll call up to this one proves anything gone, since something may have arrived from nowhere."""
         return max(self.operator.written_off, self.moves.waited)
+
+    @property
+    def may_order(self) -> bool:
+        """Whether a provision may go on. None does once the cloud's own daemons are being released."""
+        return self.reports_count and not self.handback.release
 
     @property
     def granting(self) -> bool:

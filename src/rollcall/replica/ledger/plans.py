@@ -10,6 +10,7 @@ from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.plans import Run
+from rollcall.replica.ledger import handback
 
 MAX_RUNS = 1000
 
@@ -26,12 +27,16 @@ def record(facts: Facts, effect: effects.OfPlans) -> None:
         case effects.StretchBegan(plan, waiting):
             plans.runs[plan].waiting, plans.runs[plan].carried_out = waiting, []
         case effects.StepSent(plan, place, source) if not plans.runs[plan].progress.problem:
+            plans.runs[plan].subjects[place] = effect.subjects
             _send(facts, plans.runs[plan], facts.state.fleet.sources[source], place)
         case effects.PlanLapsed(plan, message):
             _lapse(plans.runs[plan], message)
         case effects.PlanEnded(plan, problem):
             run = plans.runs[plan]
             run.progress.problem, run.progress.state = problem, "failed" if problem else "done"
+            for place in sorted(set(run.unheard)):
+                facts.state.note_deeds(run.deeds(place, facts.state.at, certain=False))
+            run.subjects = {}
             run.approvals, run.waiting, run.carried_out, run.unheard = [], {}, [], []
             plans.running.remove(plan)
 
@@ -60,8 +65,11 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
         insort(run.waiting.setdefault(source.host, []), place, key=neg)
         run.unheard.append(place)
     elif outcome.done:
+        handback.note_step(facts, source.host, task.order.action)
         run.progress.done += 1
         run.carried_out.append(place)
+        facts.state.note_deeds(run.deeds(place, facts.state.at, certain=True))
+        run.subjects.pop(place, None)
         run.unheard = [other for other in run.unheard if other != place]
     elif outcome.reason.startswith(UNCERTAIN):
         run.unheard.append(place)

@@ -4,7 +4,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.ledger import backup, decisions, hosts, jobs, order, plans, resources, standby, trimming
+from rollcall.replica.ledger import backup, decisions, handback, hosts, jobs, order, plans, resources, standby, trimming
 
 
 def take(facts: Facts, judged: entries.Judged) -> None:
@@ -37,6 +37,8 @@ def _record(facts: Facts, effect: effects.Effect) -> None:
         hosts.record(facts, effect)
     elif isinstance(effect, effects.OfResources):
         resources.record(facts, effect)
+    elif isinstance(effect, effects.OfHandBacks):
+        handback.record(facts, effect)
     elif isinstance(effect, effects.OfSweeps):
         trimming.record(facts, effect)
     elif isinstance(effect, effects.Proved):

@@ -12,7 +12,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Said
-from rollcall.replica.ledger import jobs, plans
+from rollcall.replica.ledger import handback, jobs, plans
 
 
 def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> None:
@@ -27,6 +27,8 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
         source.tasks.remove(task)
         if task.plan:
             plans.settle(facts, source, task, outcome)
+        elif not task.vm:
+            handback.settle(facts, source, task, outcome)
         else:
             forgotten = task.session < report.creates_from or (restarted and task.intent == "saved" and not outcome)
             _note(
@@ -52,7 +54,7 @@ def abandon(facts: Facts, source: Source) -> None:
     for task in source.tasks:
         if task.plan:
             plans.abandon(facts, task, problem)
-        else:
+        elif task.vm:
             jobs.record(
                 facts, effects.Failed(task.vm, problem) if task.order.action == "create" else effects.Requeued(task.vm)
             )

@@ -10,6 +10,7 @@ from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 from rollcall.model.views import HostView, Phase, ReplicaView, Status
 from rollcall.replica.decide.planner import is_covered, is_settled
 from rollcall.replica.facts.fleet.topology import unsure_of
+from rollcall.replica.queries import handback
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.cover.controllers import free_controllers
 from rollcall.replica.rules.cover.roll import NEVER, host_status, is_fenced
@@ -165,6 +166,8 @@ def _phase(world: World) -> Phase:
         return "rolled-back" if state.gaps.rolled_back else "empty"
     if state.stands_by:
         return "standby"
+    if state.handback.closed:
+        return "handing-back"
     return "observing" if not state.epoch.signed else "settled" if is_settled(world) else "rebuilding"
 
 
@@ -193,6 +196,8 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
         )
     if state.epoch.signed and state.backup.missing:
         notices.append(f"{len(state.backup.missing)} parts of the backup are to come. If it stopped, run it again.")
+    if state.handback.release:  # The rest would ask to hold what is being released.
+        return notices
     if state.reports_count and needs_roster(world):
         notices.append(
             "Nothing proves the list of hosts whole. Check `rollcall hosts`, then run `rollcall roster confirm`."
@@ -263,5 +268,6 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         waits=_waits(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
+        + handback.notices(world)
         + _notices(world, counts),
     )

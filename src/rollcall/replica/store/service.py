@@ -12,6 +12,7 @@ import msgspec
 from rollcall.model import requests, views
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.feed import FeedPage, FeedQuery
+from rollcall.model.handback import Accounts, HandBack
 from rollcall.model.protocol.gateway import Turned
 from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
@@ -20,7 +21,20 @@ from rollcall.replica.decide.operator.hosts import retirable
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.requests import outcomes, released, terms
-from rollcall.replica.queries import diff, explain, feed, losses, plans, provisions, queue, readings, search, status
+from rollcall.replica.queries import (
+    diff,
+    explain,
+    feed,
+    handback,
+    losses,
+    plans,
+    provisions,
+    queue,
+    readings,
+    search,
+    status,
+)
+from rollcall.replica.queries.accounts import accounts
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
@@ -214,6 +228,9 @@ class StoreService:
             return feed.page(world, wanted)
         return await self._surveys.ask(lambda world: feed.page(world, wanted))
 
+    async def account(self, project: str) -> Accounts:
+        return await self._surveys.ask(lambda world: accounts(world, project))
+
     async def losses(self) -> views.Losses:
         return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))
 
@@ -221,6 +238,9 @@ class StoreService:
         return await self._surveys.ask(
             lambda world: losses.losses(world, losses.to_be_retired(world, retirable(world, what)), what.racks)
         )
+
+    async def handback(self) -> HandBack:
+        return handback.progress(await self._world())
 
     async def draft(self, goal: requests.Goal) -> views.Plan:
         return await self._surveys.ask(lambda world: plans.draft(world, goal))

@@ -26,6 +26,8 @@ def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
         raise Refused("A step has a malformed row.", code="bad-plan", next_step="Draft it again.")
     if any(step.generation != state.epoch.generation for step in steps):
         raise Refused("The plan is of another generation.", code="plan-lapsed", next_step="Draft it again.")
+    if (release := state.handback.release) and not (release.stop or release.is_over):
+        raise Refused("Daemons are being released.", code="handing-back", next_step="Wait, or cancel the hand-back.")
     if plan in state.plans.runs:
         raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
     ruling.effects.append(effects.PlanBegan(plan, what.approvals, what.side_by_side))

@@ -6,7 +6,7 @@ from functools import partial
 from rollcall.model import requests
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import Problem
-from rollcall.replica.decide.operator import lateness, standby, volumes
+from rollcall.replica.decide.operator import handback, lateness, standby, volumes
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.common import Result
@@ -80,6 +80,12 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
             return volumes.set_kind(world, what, ruling)
         case requests.ReleaseVolumes():
             return volumes.release(world, what, ruling)
+        case requests.Close():
+            return handback.close(world, what, pending.secret, ruling)
+        case requests.HandBack():
+            return handback.release(world, what, ruling)
+        case requests.Reopen():
+            return handback.reopen(world, ruling)
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:

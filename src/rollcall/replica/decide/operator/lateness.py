@@ -67,6 +67,8 @@ def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], lis
         rivals.append(_ROSTER)
     if isinstance(what, requests.Match):
         subjects = ["match"]
+    if isinstance(what, requests.Close | requests.HandBack | requests.Reopen):
+        subjects = ["hand-back"]
     if isinstance(what, requests.Epoch):
         subjects = [EPOCH]
     return subjects, rivals

@@ -59,6 +59,9 @@ def check(world: World, order: requests.Rebuild) -> None:
     lateness.check(state, order.after, [lateness.ORDER])
     if state.epoch.signed and order.standby:
         raise Refused("The rebuild is under way, so the store keeps its backup.", code="already-ordered")
+    if state.handback.closed:
+        next_step = "Finish it with `rollcall handback`, or give it up with `rollcall handback --cancel`."
+        raise Refused("A hand-back is under way. Nothing was changed.", code="handing-back", next_step=next_step)
     if _changes_backup(world, order):
         _check_backup(world, order)
     standby.check(world, order, _changes_backup(world, order))
@@ -81,7 +84,7 @@ def begin(world: World, order: requests.Rebuild, secret: bytes, ruling: Ruling) 
     generation, backup = state.epoch.generation if state.epoch.signed else 0, state.backup.id
     ruling.effects.append(effects.Spoke([lateness.ORDER]))
     if signed := _new_generation(world, order):
-        generation = _advance(world, signed, secret, ruling)
+        generation = advance(world, signed, secret, ruling)
     if other_backup := _changes_backup(world, order):
         backup = order.backup
     ruling.effects.append(effects.Ordered(order.backup_epoch, not state.epoch.ordered, backup if order.trust else None))
@@ -124,7 +127,7 @@ def _checked_generation(world: World, signed: Signed, above: int = 0) -> Generat
     return generation
 
 
-def _advance(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> int:
+def advance(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> int:
     number = _checked_generation(world, signed).number
     ruling.effects += effects.Spoke([lateness.EPOCH]), effects.Advanced(number, signed, secret)
     return number
@@ -135,7 +138,7 @@ def set_epoch(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> Re
     if not state.epoch.signed:
         need_rebuild(world)
     if (generation.number, generation.store) != (state.epoch.generation, state.store):
-        return f"Advanced the epoch to generation {_advance(world, signed, secret, ruling)}", 0
+        return f"Advanced the epoch to generation {advance(world, signed, secret, ruling)}", 0
     ruling.effects.append(effects.Renewed(signed))
     return f"Renewed generation {generation.number}", 0
 

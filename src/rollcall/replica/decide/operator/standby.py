@@ -8,7 +8,7 @@ from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.world import World
 
-ALLOWED = requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match
+ALLOWED = requests.Close, requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match
 FEWEST_ROWS = 10  # A table with fewer can halve in a day.
 
 

@@ -19,6 +19,7 @@ from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.plans import Run
+from rollcall.replica.rules import customers
 from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.grants.grounds import Grounds, needs_proof
 from rollcall.replica.rules.verdicts import verdicts
@@ -58,7 +59,8 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
         found = _prove(world, run, call, grounds, place, ruling)
         if isinstance(found, Source):
             call.waits_since = None
-            sent.append(_guarded(world, run.step(place), effects.StepSent(run.progress.plan, place, found.id)))
+            subjects = customers.touched(world, (step := run.step(place)).rows)
+            sent.append(_guarded(world, step, effects.StepSent(run.progress.plan, place, found.id, subjects)))
             continue
         if sent:  # They go first, as if this step had not been looked at yet.
             break

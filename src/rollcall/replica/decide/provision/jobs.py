@@ -102,7 +102,7 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tu
 
 def _issue(world: World, job: Job, host: str) -> list[Effect]:
     source = proofs.commandable(world, host, "host")
-    if isinstance(source, Source) and world.state.reports_count and job.generation == world.state.epoch.generation:
+    if isinstance(source, Source) and world.state.may_order and job.generation == world.state.epoch.generation:
         return [effects.OrderSent(job.request.vm, source.id)]
     return _requeue(world, job)
 
@@ -123,7 +123,7 @@ def _give_leave(world: World, job: Job) -> list[Effect]:
     """A create may have waited long at its agent. If the grant no longer holds, a new session drops it."""
     for source in world.topology.sources.get(job.host, ()):
         if any(task.vm == job.request.vm and task.asks and task.session == source.session for task in source.tasks):
-            if world.state.reports_count and made.may_begin(world, job):
+            if world.state.may_order and made.may_begin(world, job):
                 return [effects.LeaveGiven(job.request.vm, source.id)]
             return [effects.SessionEnded(source.id, source.session)]
     return []

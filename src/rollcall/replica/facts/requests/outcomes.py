@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from rollcall.model.request_ids import era_of, port_for
 from rollcall.model.requests import Provision
+from rollcall.model.rows import VmRow
 from rollcall.model.views import AuditRecord, Outcome, Problem, Provisioned
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts.deeds import Deed, Subject
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.requests import released, terms
@@ -111,6 +113,15 @@ def succeed(facts: Facts, job: Job, host: str, ip: str) -> None:
     for forgotten in remember(facts.state.requests.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(facts.state, forgotten)
     _conclude(facts, job, None)
+    _note_deed(facts, job)
+
+
+def _note_deed(facts: Facts, job: Job) -> None:
+    """A request that names no project has been given its volume's."""
+    request = job.request
+    ordered = (VmRow._make(row).project for _, order in job.orders for row in order.rows.get("vms", ()))
+    made = Subject(next(ordered, request.project), "vm", request.vm, request.name, job.ip)
+    facts.state.note_deeds([Deed(facts.state.at, "create", job.host, made)])
 
 
 def fail(facts: Facts, job: Job, problem: Problem) -> None:

@@ -2,6 +2,7 @@
 
 from rollcall.model.requests import QueueQuery
 from rollcall.model.views import QueueItem, QueuePage
+from rollcall.replica.queries.queue.handback import handback_items
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
 from rollcall.replica.queries.queue.lookalikes import lookalike_items
@@ -26,6 +27,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list
         troubles.look_up_holders()
     if not like and not id.startswith(_TROUBLES):
         items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
+        items += handback_items(world)
         items += provision_items(world)
         if world.state.reports_count:
             items += [*trace_items(world, scopes), *lookalike_items(world, scopes), *leftover_items(world)]

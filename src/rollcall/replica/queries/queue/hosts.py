@@ -125,7 +125,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
         return "displaced", ""
     if source and source.reachable and source.unfit:
         return "unfit", ""
-    if source and source.reachable and world.state.epoch.signed and (source.legacy or not source.obeys):
+    fences = world.state.epoch.signed and not world.state.handback.release
+    if source and source.reachable and fences and (source.legacy or not source.obeys):
         return "legacy" if source.legacy else "stale-generation", ""
     return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
 

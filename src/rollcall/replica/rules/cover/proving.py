@@ -15,7 +15,7 @@ def remember(world: World) -> None:
     What it waits for does not depend on how far keys are judged, so every replica looks at the same entries.
     """
     state = world.state
-    if state.evidence.lost == state.index:
+    if state.index in (state.evidence.lost, state.evidence.given_up):
         world.proofs = Proofs()
     decided = state.audit.decisions[-1].index if state.audit.decisions else 0
     news = _has_answers(world) or (decided == state.index and (state.epoch.has_settled or not state.granting))

@@ -62,7 +62,7 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
         return "confirm"
     if job.phase is not Phase.UNHEARD:
         return ""
-    can_order = isinstance(proofs.commandable(world, job.host, "hypervisor"), Source) and world.state.reports_count
+    can_order = isinstance(proofs.commandable(world, job.host, "hypervisor"), Source) and world.state.may_order
     if can_order and _awaits_start(world, job):
         return "order-again"
     if not _is_nowhere(world, job):

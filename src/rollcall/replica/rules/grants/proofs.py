@@ -56,6 +56,11 @@ def open_for_business(world: World) -> Obstacle | None:
     return Obstacle(code, f"Provisioning is closed: {verdicts.why_not_counting(world)}", next_step, passing=passing)
 
 
+def _closed(world: World) -> Obstacle | None:
+    message, next_step = "Provisioning is closed: the cloud is being handed back", "Ask its own control plane."
+    return Obstacle("handing-back", message, next_step) if world.state.handback.closed else None
+
+
 def foreign_backup(world: World) -> Obstacle | None:
     """Not for `apply`: the VMs that it samples depend on when a replica compacted."""
     if not foreign.once_reported(world):
@@ -501,7 +506,7 @@ class Grant(NamedTuple):
 def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     """All that does not depend on the choice of host and address."""
     request = job.request
-    if obstacle := open_for_business(world) or check_vm_id(world, job):
+    if obstacle := _closed(world) or open_for_business(world) or check_vm_id(world, job):
         return [obstacle]
     subnet = world.topology.subnet(request.subnet)
     if not subnet:

@@ -1,0 +1,57 @@
+# Handing the cloud back
+
+## The problem
+
+An independent tester (a model) used 0.4.0 as a hosting company would. It could fence a cloud but not give it back. No command closed
+provisioning. Checking the reloaded database meant `rebuild --replace-backup`, which erased the incident's baseline. Of 36 VMs whose
+running copy the tester had deleted, `diff --project` listed none. OpenStack's checklist ended with "kill the held daemons", on all hosts
+at once and with nobody watching.
+
+## Who drives the batches
+
+| Option | For | Against |
+| --- | --- | --- |
+| The command, with an `unhold` plan for each batch | No new state in the ledger | If the command dies, a released batch runs unwatched. An approval dies with its agent's process, so holding again needs the key at that very moment |
+| **The leader, under one signature** | It goes on through any crash | A new signed document, and eleven effects |
+
+The first was ruled out on paper and not built. A `Permit` names the store and the generation, so a later incident's agent refuses it. It does
+not name the agent's process, since agents may restart during a hand-back that lasts hours. The price: within the same generation and
+day, a restarted agent would take it a second time. The store never sends it again after a stop.
+
+## Releasing is killing
+
+SIGCONT lets a daemon go on with an order from before the loss. So the default is SIGKILL, as the checklist always said. Who starts it anew?
+
+- Running its old command line was ruled out: the agent would have to reproduce its user, environment and namespaces.
+- `systemctl restart` of the daemon's control group is wrong where that group is the container engine's. The agent restarts a service only if the daemon is its main process, and refuses if a guest runs inside it.
+- Anything else is left to its supervisor. The store does not assume that there is one: the watch begins when the daemon is reported running. With no supervisor, the first batch, of one host, stops the hand-back.
+
+The systemd path is tested against a stand-in only. The labs have no systemd.
+
+## What counts as a change
+
+Any row of the batch's hosts that came or ended after the batch began, but for the host's own row and its cables. The ledger already keeps
+both in the log's order, so no baseline is saved, a new leader needs no memory, and a VM that stopped and started between two scans counts.
+Watching every host was ruled out: among 120,000 VMs some guest always shuts itself down. Only neutron's server, which acts from afar, has all hosts watched.
+
+A watch that ends in silence proves nothing, and the daemon may be the cause. So a batch passes only with a roll call at its end.
+
+## Dark hosts
+
+Waiting for them would keep a store out of standby for as long as a rack is down. Releasing them unasked when they return is wrong too: the reloaded
+database has not seen their VMs. So they are left held and named. A standby has no generation and cannot command, so a later `handback`
+signs a new one, with provisioning closed in the same entry. That also fences a host that was dark throughout, which would otherwise obey the old controller for ever.
+
+## Comparing on a copy
+
+Uploading the second database needs either the log, which "changes nothing" forbids, or a second way to send hundreds of megabytes to one replica.
+The snapshot route existed. So the command loads a snapshot, replaces its backup by the ordinary entries, and calls `diff`. Made-up ids are joined by the same code as ever.
+
+`diff` alone would call too much equal. A host that never reported, and that the new database leaves out, has no row on either side. So silent and unsure hosts,
+and an unproven list of hosts, are findings of their own. It would also call too much different: an address that the store holds reserved is not a fault in a database that keeps it.
+
+## Customers' reports
+
+A diff cannot show a deleted duplicate, since the VM is as in the backup. So each step is recorded with its owner when it is sent, and becomes a deed with its outcome.
+`diff --project` leaks: an address that passed between two customers shows the former port to the new owner, and nothing to the former. Each side of a
+difference now goes only to its own owner, with a fixed list of columns.

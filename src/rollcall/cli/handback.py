@@ -1,0 +1,176 @@
+"""`rollcall handback`."""
+
+import math
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from rollcall.cli import compare
+from rollcall.cli.common import (
+    ConfigOption,
+    ExactIdsOption,
+    Exit,
+    JsonOption,
+    UncheckedOption,
+    WhyOption,
+    connect,
+    print_json,
+    print_problem,
+    say,
+)
+from rollcall.client import Client
+from rollcall.client import handback as procedure
+from rollcall.model import requests
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.handback import HandBack
+
+if TYPE_CHECKING:
+    from rollcall.backup import Backup
+
+DEFAULT_OUT = Path("handback")
+HOLDING_S = 60.0
+_MOST_NAMED = 50
+_STANDING_BY = "No incident is open. Give each backup from now on to `rollcall standby`."
+
+
+def handback(
+    backup: Annotated[
+        list[Path] | None,
+        typer.Option(metavar="PATH", help="Of your reloaded database. Nothing is released unless it matches."),
+    ] = None,
+    accept: Annotated[int, typer.Option(min=0, metavar="N", help="Go on despite N findings of `compare`.")] = 0,
+    no_compare: Annotated[bool, typer.Option("--no-compare", help="Release without a --backup.")] = False,
+    out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
+    watch: Annotated[
+        float, typer.Option(min=0, max=requests.MAX_WATCH_S, metavar="SECONDS", help="How long to watch each batch.")
+    ] = requests.WATCH_S,
+    kept: Annotated[list[str] | None, typer.Option("--except", metavar="HOST", help="Leave its daemons held.")] = None,
+    resume: Annotated[bool, typer.Option("--resume", help="Let the daemons go on, and do not kill them.")] = False,
+    again: Annotated[bool, typer.Option("--again", help="Go on after a batch was held again.")] = False,
+    stay: Annotated[bool, typer.Option("--stay", help="Do not return to standby yet.")] = False,
+    cancel: Annotated[bool, typer.Option("--cancel", help="Give up, and reopen provisioning.")] = False,
+    why: WhyOption = "",
+    unchecked: UncheckedOption = False,
+    exact_ids: ExactIdsOption = False,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Close provisioning, drain it and export. With --backup, also release the held daemons and return to standby.
+
+    It goes in growing batches of hosts, and holds a batch again at its first change. Safe to run again."""
+    if (backup and no_compare) or (accept and not backup) or math.isnan(watch):
+        raise BadInput("give --backup or --no-compare, --accept only with --backup, and --watch as a number")
+    client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
+    progress, releases, show = client.handback(), bool(backup or no_compare), _Lines()
+    if cancel:
+        client.decide(requests.Reopen(), why)
+        return (
+            print_json(client.handback()) if json else say("Cancelled. `rollcall plan hold` holds what was released.")
+        )
+    if _has_work(client, progress, releases, again):
+        progress = _close_and_export(client, out, why, show)
+        if reloaded:
+            _gate(client, progress, reloaded, accept, json)
+        if releases:
+            despite = progress.stop.index if progress.stop else 0
+            procedure.release(
+                client, watch_s=watch, resume=resume, kept=kept or (), stay=stay, despite=despite, why=why
+            )
+    progress = procedure.wait(client, lambda each: each.stage != "releasing", math.inf, show)
+    if progress.stop:
+        progress = procedure.wait(client, lambda each: not each.unheld, HOLDING_S)
+    if json:
+        print_json(progress)
+    return _conclude(progress, stderr=json)
+
+
+def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -> bool:
+    if progress.stage == "open" and not progress.in_incident:
+        hosts = client.hosts() if releases and progress.left else ()
+        return any(each.host in progress.left and each.status in ("reported", "covered") for each in hosts)
+    return again and releases if progress.stop else progress.stage != "releasing"
+
+
+def _close_and_export(client: Client, out: Path, why: str, show: procedure.OnProgress) -> HandBack:
+    """Once more if a silent host has come back meanwhile, and may have finished a VM."""
+    while (progress := procedure.close(client, why, show=show)).in_incident and progress.stage == "closed":
+        _write_records(client, out)
+        if client.handback().unsettled == progress.unsettled:
+            break
+    return progress
+
+
+def _write_records(client: Client, out: Path) -> None:
+    """Now, since standby's next backup takes the place of the incident's."""
+    from rollcall.cli.recovery_report import customers
+    from rollcall.export.archive import unpack
+    from rollcall.export.staging import staged_file
+    from rollcall.replica.queries import accounts, diff
+
+    unpack(client.export(), out / "export")
+    copy = compare.copy_of_the_ledger(client)
+    changes, told = diff.diff(copy, "", sys.maxsize).differences, accounts.accounts(copy)
+    with staged_file(out / "changes.jsonl", b'{"kind":') as staged:
+        staged.write_bytes(msgspec.json.Encoder().encode_lines(changes))
+    customers.write_all(told, out / "customers")
+    say(
+        f"Wrote {out}: the export, {len(changes):,} changes and {len(told.accounts):,} customers' reports.", stderr=True
+    )
+
+
+def _gate(client: Client, progress: HandBack, reloaded: "Backup", accept: int, json: bool) -> None:
+    from rollcall.replica.queries import comparison
+
+    if (found := comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks)).count <= accept:
+        return
+    if not json:
+        compare.show(found, _MOST_NAMED)
+    if not progress.in_incident and progress.stage == "closed":  # It came from standby only for this.
+        client.decide(requests.Reopen(), "the database does not match")
+    raise Refused(
+        f"{found.count:,} things are not shown to be as the database has them. Nothing was released.",
+        code="database-differs",
+        next_step=f"Mend the database, or add --accept {found.count}.",
+    )
+
+
+class _Lines:
+    """Says each thing once."""
+
+    def __init__(self) -> None:
+        self._last = ""
+
+    def __call__(self, progress: HandBack) -> None:
+        line = "Provisioning is closed, and is draining." if progress.stage == "draining" else self._last
+        if progress.batch and not progress.stop:
+            left_s = progress.watch_left_s
+            doing = "Releasing" if left_s is None else f"Watching, for under {int(left_s // 60) + 1} min more,"
+            line = f"{doing} a batch of {len(progress.batch):,}, from {progress.batch[0]}."
+            line += f" Passed: {progress.released:,}. To come: {progress.waiting:,}."
+        if line != self._last:
+            say(line, stderr=True)
+        self._last = line
+
+
+def _conclude(progress: HandBack, *, stderr: bool) -> None:
+    if stop := progress.stop:
+        evidence = [*stop.evidence, *(f"{host} is NOT yet held again." for host in progress.unheld[:_MOST_NAMED])]
+        held = f"{len(progress.batch) - len(progress.unheld):,} of its {len(progress.batch):,} hosts are held again"
+        next_step = "Mend the cause, then run this with --again."
+        print_problem("stopped", f"The hand-back has stopped: {stop.why}. {held}.", evidence, next_step)
+        raise typer.Exit(Exit.FAILED)
+    lines = [f"VM {vm} may or may not have been made. See `rollcall queue`." for vm in progress.unsettled]
+    if progress.stage == "open":
+        lines.append("The hand-back was cancelled." if progress.in_incident else _STANDING_BY)
+    elif progress.stage == "released":
+        lines.append("The daemons are released. Run this without --stay to return to standby.")
+    else:
+        lines.append("Provisioning is closed and has drained. No daemon has been released.")
+        lines.append("Next: reload your database and back it up, then `rollcall handback --backup BACKUP`.")
+    lines += [f"Left for later: {host}, as {why}." for host, why in progress.left.items()]
+    lines += ["Run this again when they are back. `rollcall queue` says when."] * bool(progress.left)
+    for line in lines:
+        say(line, stderr=stderr)

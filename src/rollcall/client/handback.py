@@ -1,0 +1,68 @@
+"""The hand-back, from the operator's side. The store does the work, so every step here is safe to repeat."""
+
+import contextlib
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from rollcall.client import Client
+from rollcall.client.rebuild import new_generation, operator_key, wait_settled
+from rollcall.model import requests
+from rollcall.model.errors import Unavailable
+from rollcall.model.handback import HandBack
+from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, sign
+
+POLL_S = 0.2
+PERMIT_S = 86_400
+OnProgress = Callable[[HandBack], None]
+
+
+def wait(
+    client: Client, done: Callable[[HandBack], bool], timeout_s: float, show: OnProgress | None = None
+) -> HandBack:
+    """Through elections and outages. After `timeout_s` it returns what it last heard."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with contextlib.suppress(Unavailable):
+            if done(progress := client.handback()):
+                return progress
+            if show:
+                show(progress)
+        time.sleep(POLL_S)
+    return client.handback()
+
+
+def close(client: Client, why: str = "", timeout_s: float = 600, show: OnProgress | None = None) -> HandBack:
+    """Close provisioning, and wait until it has drained and every host that can has answered a roll call since."""
+    status, key = client.status(allow_stale=False), operator_key(client.config)
+    if (progress := client.handback()).stage == "open":
+        generation = None if progress.in_incident else new_generation(status, key)
+        client.decide(requests.Close(generation=generation), why, after=status.index)
+    if status.generation_signed_at and time.time() - status.generation_signed_at > FRESH_FOR_S / 2:
+        renewed = sign(Generation(status.generation, status.store, time.time()), key)
+        client.decide(requests.Epoch(generation=renewed), "so that agents with no memory obey the hand-back")
+    if (progress := wait(client, lambda each: not each.draining, timeout_s, show)).draining:
+        message = f"provisioning is closed, but has not drained after {timeout_s:g} s"
+        raise Unavailable(message, code="not-drained", evidence=progress.draining, next_step="Run it again.")
+    wait_settled(client, timeout_s=timeout_s, answered=client.decide(requests.RollCall(), "for the hand-back").index)
+    return progress
+
+
+def release(
+    client: Client,
+    *,
+    watch_s: float = requests.WATCH_S,
+    resume: bool = False,
+    kept: Sequence[str] = (),
+    stay: bool = False,
+    despite: int = 0,
+    why: str = "",
+) -> None:
+    """Sign the release. From here on the store needs nobody, unless a batch goes wrong."""
+    status, expires_at = client.status(allow_stale=False), time.time() + PERMIT_S
+    permit = Permit(
+        secrets.token_hex(16), status.store, status.generation, "unhold" if resume else "restart", expires_at, [*kept]
+    )
+    signed = sign(permit, operator_key(client.config))
+    what = requests.HandBack(permit=signed, watch_s=watch_s, despite=despite, stay=stay)
+    client.decide(what, why, after=status.index)

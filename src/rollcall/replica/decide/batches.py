@@ -1,0 +1,133 @@
+"""Releasing held daemons in growing batches of hosts, and holding a batch again at its first change.
+
+The leader does this, so no batch goes unwatched for want of the operator's command. A batch passes once its daemons
+have run for the whole watch, and each of its hosts has then answered a roll call. Silence is never taken for calm.
+"""
+
+from collections.abc import Iterable
+
+from rollcall.model.signed import Permit, contents
+from rollcall.replica.facts import clock, effects, news
+from rollcall.replica.facts.effects import Effect, Ruling
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.handback import Batch, Release
+from rollcall.replica.rules import handing_back
+from rollcall.replica.rules.handing_back import MAX_EVIDENCE, obedient
+from rollcall.replica.rules.world import World
+
+GROWTH, LARGEST = 4, 1024
+PATIENCE_S = 120.0  # For a daemon to start, and for a host to answer.
+HOLD_AGAIN_S = 5.0
+# In a container, dnsmasq and keepalived may end with these. So only one network node's go at a time.
+_SERVING = frozenset({"neutron-dhcp-agent", "neutron-l3-agent"})
+_KINDS = ("switch", "storage", "hypervisor")  # A hypervisor's daemons need the others'.
+
+
+def _kind(world: World, host: str) -> str:
+    return known.kind if (known := world.topology.hosts.get(host)) and known.kind in _KINDS else _KINDS[-1]
+
+
+def in_order(world: World, hosts: Iterable[str]) -> list[str]:
+    return sorted(hosts, key=lambda host: (_KINDS.index(_kind(world, host)), host))
+
+
+def advance(world: World) -> Ruling | None:
+    state, release = world.state, world.state.handback.release
+    if not release or release.is_over:
+        return None
+    is_signed = state.reports_count and contents(release.permit, Permit).generation == state.epoch.generation
+    if release.stop:
+        return _hold_again(world, release.batch) if release.batch and is_signed else None
+    if not is_signed:
+        return _stop(world, "the store was restored, or has a new generation", [])
+    return _watch(world, release, release.batch) if release.batch else _next_batch(world, release)
+
+
+def _next_batch(world: World, release: Release) -> Ruling | None:
+    if ready := [host for host in release.waiting if obedient(world, host)]:
+        kind, owed = _kind(world, ready[0]), handing_back.owed(world)
+        size = min(GROWTH * release.sizes.get(kind, 0), LARGEST) or 1
+        hosts = [host for host in ready if _kind(world, host) == kind][:size]
+        serving = [host for host in hosts if kind == "switch" and not _SERVING.isdisjoint(owed.get(host, ()))]
+        hosts = [host for host in hosts if host not in serving[1:]]
+        return Ruling([effects.BatchBegan(kind, {host: owed.get(host, []) for host in hosts})])
+    if release.waiting and clock.now(world.state) < release.since + PATIENCE_S:
+        return None
+    return Ruling([effects.ReleaseEnded()] if release.stays else to_standby(world))
+
+
+def to_standby(world: World) -> list[Effect]:
+    left = handing_back.left(world)
+    what = "Returned to standby" + f". Left for later: {', '.join(left)}" * bool(left)
+    return [effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
+
+
+def _watch(world: World, release: Release, batch: Batch) -> Ruling | None:
+    watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
+    if world.state.fleet.changed_index > batch.began and (found := handing_back.changes(world, watched, batch.began)):
+        return _stop(world, "something changed while the batch was watched", found)
+    if batch.failed:
+        return _stop(world, "a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
+    if not batch.is_running:
+        if due := [source for source in _idle(world, batch) if source.host not in batch.released]:
+            return _order(world, due, holds=False)
+        return _once(world, _not_running(world, batch), waited_s, effects.BatchRan())
+    if not batch.called:
+        return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s else None
+    silent = [f"{host}: it does not answer" for host in batch.hosts if not _has_answered(world, host, batch.called)]
+    if watched is None and not world.cover.progress().answered(batch.called - 1):
+        silent.append("not every host has answered the roll call")
+    record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
+    return _once(world, silent or _not_running(world, batch), waited_s, effects.BatchPassed(), record)
+
+
+def _once(world: World, lacking: list[str], waited_s: float, *then: Effect) -> Ruling | None:
+    if not lacking:
+        return Ruling(list(then))
+    return _stop(world, "not all of the batch's daemons are seen to run", lacking) if waited_s > PATIENCE_S else None
+
+
+def _has_answered(world: World, host: str, called: int) -> bool:
+    source = world.topology.agent(host)
+    return bool(source and source.reachable and max(source.round, source.session) >= called)
+
+
+def _not_running(world: World, batch: Batch) -> list[str]:
+    found = []
+    for host in batch.hosts:
+        source = world.topology.agent(host)
+        if not source or host not in batch.released:
+            found.append(f"{host}: it does not answer")
+        elif names := [name for name in world.state.handback.owed.get(host, ()) if name not in source.legacy]:
+            found.append(f"{host}: nothing has started {', '.join(names)} anew. Start it, and add --resume")
+    return found
+
+
+def _idle(world: World, batch: Batch) -> list[Source]:
+    return [source for host in batch.hosts if (source := obedient(world, host)) and not source.tasks]
+
+
+def _order(world: World, sources: list[Source], *, holds: bool) -> Ruling:
+    present = news.presence(world, [source.host for source in sources])
+    return Ruling([effects.DaemonsOrdered([source.id for source in sources], holds)], hosts=present)
+
+
+def _hold_again(world: World, batch: Batch) -> Ruling | None:
+    """For as long as the stop stands, since a supervisor may start a daemon late, and a silent host may return."""
+    before = clock.now(world.state) - HOLD_AGAIN_S
+    idle = ((source, batch.held_at.get(source.host)) for source in _idle(world, batch))
+    due = [source for source, at in idle if at is None or (source.legacy and at < before)]
+    return _order(world, due, holds=True) if due else None
+
+
+def recall(world: World) -> list[Effect]:
+    """A new session drops the orders that an agent has not begun."""
+    sources = world.state.fleet.sources.values()
+    busy = (each for each in sources if any(task.session == each.session for task in each.tasks))
+    return [effects.SessionEnded(source.id, source.session) for source in busy]
+
+
+def _stop(world: World, why: str, evidence: list[str]) -> Ruling:
+    evidence = evidence[:MAX_EVIDENCE]
+    record = effects.Audited("decision", "store", f"Stopped the hand-back: {why}", "; ".join(evidence))
+    return Ruling([effects.ReleaseStopped(why, evidence), *recall(world), record])

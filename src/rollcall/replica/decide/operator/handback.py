@@ -1,0 +1,58 @@
+"""The operator's part of a hand-back: closing provisioning, signing the release, and giving up."""
+
+from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.model.signed import Permit, contents
+from rollcall.replica.decide import batches
+from rollcall.replica.decide.operator import order
+from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.rules import handing_back
+from rollcall.replica.rules.world import World
+
+
+def close(world: World, what: requests.Close, secret: bytes, ruling: Ruling) -> Result:
+    state = world.state
+    if state.handback.closed:
+        return "Provisioning was closed already", 0
+    if not state.epoch.signed and state.handback.left and what.generation:
+        number = order.advance(world, what.generation, secret, ruling)
+        ruling.effects.append(effects.ProvisioningClosed(is_late=True))
+        return f"Began a hand-back in generation {number}, for the hosts that the last one left", 0
+    need_rebuild(world)
+    ruling.effects.append(effects.ProvisioningClosed(is_late=False))
+    return "Closed provisioning, for the hand-back", 0
+
+
+def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
+    need_rebuild(world)
+    state, back, permit = world.state, world.state.handback, contents(what.permit, Permit)
+    if (permit.generation, permit.store) != (state.epoch.generation, state.store):
+        raise Refused("That was signed for another generation.", code="wrong-generation", next_step="Run it again.")
+    if not back.closed or handing_back.draining(world):
+        message = "Provisioning is not yet closed and drained."
+        raise Refused(message, code="not-drained", next_step="Run `rollcall handback`.")
+    if back.release and (stop := back.release.stop) and stop.index != what.despite:
+        next_step = "Mend the cause, then run `rollcall handback` with --again."
+        raise Refused(f"It has stopped: {stop.why}.", code="stopped", evidence=stop.evidence, next_step=next_step)
+    if back.release and not (back.release.stop or back.release.is_over):
+        raise Refused("The daemons are being released already.", code="handing-back")
+    if unknown := [host for host in permit.kept if host not in world.topology.hosts]:
+        raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
+    ready = (host for host in handing_back.owed(world) if handing_back.obedient(world, host))
+    hosts = batches.in_order(world, set(ready) - set(permit.kept))
+    ruling.effects += batches.recall(world)
+    ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
+    ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay))
+    kept = f", but not of {', '.join(permit.kept)}" * bool(permit.kept)
+    return f"Signed the hand-back: {permit.action} the held daemons of {len(hosts):,} hosts{kept}", len(hosts)
+
+
+def reopen(world: World, ruling: Ruling) -> Result:
+    back = world.state.handback
+    if not back.closed:
+        raise Refused("No hand-back is under way.", code="nothing-to-do")
+    ruling.effects += batches.recall(world)
+    ruling.effects += batches.to_standby(world) if back.is_late else [effects.ProvisioningReopened()]
+    return "Cancelled the hand-back", 0

@@ -1,0 +1,40 @@
+"""What is stored of giving the cloud back to its own control plane. Times are by `clock`."""
+
+import msgspec
+
+from rollcall.model.handback import Stop
+from rollcall.model.signed import Signed
+
+
+class Batch(msgspec.Struct):
+    hosts: list[str]
+    began: int
+    since: float  # When it began, its daemons all ran, or its last roll call was made: whichever came last.
+    is_running: bool = False
+    called: int = 0  # The roll call at the end of its watch.
+    released: set[str] = set()  # By their agents' word.
+    failed: dict[str, str] = {}
+    held_at: dict[str, float] = {}  # When each was last ordered to hold again.
+
+
+class Release(msgspec.Struct):
+    """All that is done under one signature."""
+
+    permit: Signed
+    watch_s: float
+    waiting: list[str]  # In their order.
+    since: float  # When the last batch passed.
+    sizes: dict[str, int] = {}  # Of the last batch of each kind of host.
+    batch: Batch | None = None
+    stop: Stop | None = None
+    stays: bool = False  # The store does not return to standby at the end.
+    is_over: bool = False
+
+
+class HandBack(msgspec.Struct):
+    closed: int = 0  # Since when provisioning has been.
+    is_late: bool = False  # It began in standby, for hosts that the last one left.
+    release: Release | None = None
+    released: int = 0
+    owed: dict[str, list[str]] = {}  # By host: daemons that were held, until a batch of it has passed.
+    left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.

@@ -1,0 +1,84 @@
+"""Recording a hand-back's course."""
+
+from rollcall.model.handback import Stop
+from rollcall.model.protocol.agent import Order, Outcome
+from rollcall.model.signed import Permit, contents
+from rollcall.replica.facts import clock, effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet.state import Source, Task
+from rollcall.replica.facts.handback import Batch, HandBack, Release
+from rollcall.replica.ledger import order
+
+
+def record(facts: Facts, effect: effects.OfHandBacks) -> None:
+    state, back = facts.state, facts.state.handback
+    match effect:
+        case effects.ProvisioningClosed(is_late):
+            back.closed, back.is_late = state.index, is_late
+        case effects.ProvisioningReopened():
+            state.handback = HandBack(owed=back.owed)
+        case effects.ReleaseBegan(permit, watch_s, hosts, stays):
+            back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays)
+            state.operator.sealed = {}  # The control plane gives out addresses from now on.
+        case effects.HandedBack(left):
+            state.handback = HandBack(owed=back.owed, left=left)
+            if not back.is_late:
+                state.deeds.end_incident()
+            order.give_up_the_generation(facts)
+        case _ if back.release:
+            _of_the_release(facts, back.release, effect)
+
+
+def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
+    state, back, batch, now = facts.state, facts.state.handback, release.batch, clock.now(facts.state)
+    match effect:
+        case effects.BatchBegan(kind, daemons):
+            release.batch, release.sizes[kind] = Batch(list(daemons), state.index, now), len(daemons)
+            release.waiting = [host for host in release.waiting if host not in daemons]
+            back.owed |= daemons
+        case effects.DaemonsOrdered(sources, holds) if batch:
+            for source in map(state.fleet.sources.__getitem__, sources):
+                _send(facts, release, source, holds)
+                batch.held_at |= {source.host: now} if holds else {}
+        case effects.BatchRan() if batch:
+            batch.is_running, batch.since = True, now
+        case effects.BatchCalled(watched) if batch:
+            batch.called, batch.since = state.index, now
+            sessions.call(facts, watched)
+        case effects.BatchPassed() if batch:
+            release.batch, release.since, back.released = None, now, back.released + len(batch.hosts)
+            for host in batch.hosts:
+                back.owed.pop(host, None)
+        case effects.ReleaseStopped(why, evidence):
+            release.stop = Stop(index=state.index, why=why, evidence=evidence)
+        case effects.ReleaseEnded():
+            release.is_over, release.waiting = True, []
+
+
+def _send(facts: Facts, release: Release, source: Source, holds: bool) -> None:
+    """A release has the same id however often it is sent, so an agent that has done it only says so again."""
+    permit = contents(release.permit, Permit)
+    id = f"{permit.id}.hold.{facts.state.index}" if holds else permit.id
+    sent = Order(id, "hold" if holds else permit.action, source.host, {}, release.permit)
+    source.tasks.append(Task(sent, source.session))
+    facts.changed(source)
+
+
+def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) -> None:
+    """With no outcome, the leader orders it again."""
+    release = facts.state.handback.release
+    if not (outcome and release and (batch := release.batch)) or task.order.approval != release.permit:
+        return
+    if not outcome.done:
+        batch.failed[source.host] = outcome.reason[:300]
+    elif task.order.action != "hold":
+        batch.released.add(source.host)
+
+
+def note_step(facts: Facts, host: str, action: str) -> None:
+    """A script need not report what it holds, so the store remembers where a plan has held daemons."""
+    if action == "hold":
+        facts.state.handback.owed.setdefault(host, [])
+    elif action == "unhold":
+        facts.state.handback.owed.pop(host, None)

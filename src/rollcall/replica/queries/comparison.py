@@ -1,0 +1,105 @@
+"""Another database against what runs: `diff`, on a private copy of the ledger whose backup is replaced."""
+
+import sys
+from collections import Counter
+
+import msgspec
+
+from rollcall.model.protocol import log
+from rollcall.model.tables import Key
+from rollcall.model.views import Difference
+from rollcall.replica.control.follow import follow
+from rollcall.replica.decide.planner import is_settled
+from rollcall.replica.decide.rulings import together
+from rollcall.replica.facts import effects, entries
+from rollcall.replica.queries import census, diff, readings
+from rollcall.replica.rules.world import World
+
+
+class Comparison(msgspec.Struct):
+    """`created`: it runs, and the database lacks it. `gone`: the database has it, and it is proven not to run."""
+
+    index: int
+    totals: dict[str, dict[str, int]]  # kind -> change -> count
+    differences: list[Difference]
+
+    @property
+    def count(self) -> int:
+        return sum(sum(by.values()) for by in self.totals.values())
+
+
+def compare(copy: World, parts: list[bytes]) -> Comparison:
+    """It uses the copy up."""
+    index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
+    _replace_backup(copy, parts)
+    found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy)]
+    for each in diff.diff(copy, "", sys.maxsize).differences:
+        table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
+        if each.change == "lost":
+            if not copy.backup.find(table, key):
+                continue
+            each.change = "gone"
+        if each.change != "gone" or (table, key) not in reserved:
+            found.append(each)
+    totals: dict[str, dict[str, int]] = {}
+    for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
+        totals.setdefault(kind, {})[change] = count
+    return Comparison(index, totals, sorted(found, key=lambda each: each.change == "unknown"))
+
+
+def _reserved(world: World) -> set[tuple[str, Key]]:
+    """Nothing runs with these, but the store holds them too, so a database that does is right."""
+    found = (census.take(world, table, census.RESERVED) for table in ("ips", "attachments"))
+    return {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))}
+
+
+def _replace_backup(copy: World, parts: list[bytes]) -> None:
+    def commit(entry: entries.Entry) -> None:
+        follow(copy, log.Entry(copy.state.index + 1, copy.state.term, "data", entries.encode(entry, copy.state.at)))
+
+    def rule(*decided: effects.Effect) -> None:
+        commit(together(copy, [effects.Ruling(list(decided))]))
+
+    rule(effects.BackupDropped([], {}), effects.BackupNamed("compared", len(parts), ""))
+    for number, part in enumerate(parts):
+        commit(entries.BackupPart("compared", number, part))
+    rule(effects.Renamed(list(map(str, copy.state.backup.unrenamed))))
+
+
+def _unknown(host: str, why: str) -> Difference:
+    return Difference(kind="host", id=host, project="", change="unknown", after={"why": why})
+
+
+def _unseen(world: World) -> dict[str, Difference]:
+    """Wherever something may run that neither side lists."""
+    topology = world.topology
+    whys = dict.fromkeys(topology.unsure, "its agent cannot see everything")
+    whys |= {host: "it does not answer" for host in topology.hosts if not topology.answers(host)}
+    if not is_settled(world):
+        whys["*"] = "reports are still coming in"
+    elif world.state.in_incident and not world.cover.hosts_whole():
+        whys["*"] = "nothing proves the list of hosts whole: see `rollcall roster confirm`"
+    return {host: _unknown(host, why) for host, why in sorted(whys.items())}
+
+
+def _of_hosts(copy: World, unseen: dict[str, Difference]) -> list[Difference]:
+    known, topology = copy.state.map, copy.topology
+    absent = (host for host in known.backup_hosts if not (topology.answers(host) or host in known.retired))
+    lacking = (host for host in topology.sources if topology.answers(host) and host not in known.backup_hosts)
+    return [
+        *(_unknown(host, "it has no agent") for host in sorted(absent) if host not in unseen),
+        *(Difference(kind="host", id=host, project="", change="created") for host in sorted(lacking)),
+    ]
+
+
+def _of_subnets(copy: World) -> list[Difference]:
+    known, found = copy.state.map, []
+    for name in sorted({*filter(known.reported_subnets.get, known.reported_subnets), *known.added_subnets}):
+        ranges = {row.cidr for row in known.reported_subnets.get(name) or [known.added_subnets[name]]}
+        after, listed = {"cidr": " ".join(sorted(ranges))}, known.backup_subnets.get(name)
+        if not listed:
+            found.append(Difference(kind="subnet", id=name, project="", change="created", after=after))
+        elif ranges != {listed.cidr}:
+            before = {"cidr": listed.cidr}
+            found.append(Difference(kind="subnet", id=name, project="", change="changed", before=before, after=after))
+    return found

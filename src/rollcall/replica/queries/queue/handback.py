@@ -1,0 +1,20 @@
+"""The items about a hand-back that has stopped, or has left hosts behind."""
+
+from collections.abc import Iterator
+
+from rollcall.model.views import QueueItem
+from rollcall.replica.queries import handback
+from rollcall.replica.queries.queue.items import command, make_item, some
+from rollcall.replica.rules.world import World
+
+
+def handback_items(world: World) -> Iterator[QueueItem]:
+    if (release := world.state.handback.release) and (stop := release.stop):
+        title = f"The hand-back has stopped: {stop.why}"
+        yield make_item("handback-stopped", "", title, stop.evidence, [command("handback")])
+    if left := handback.left_behind(world):
+        back = [host for host in left if world.topology.answers(host)]
+        evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]
+        evidence += [f"{host}: {why}." for host, why in list(left.items())[:10]]
+        title = f"Hosts that the hand-back left: {len(left):,}"
+        yield make_item("not-handed-back", "", title, evidence, [command("handback")] * bool(back))

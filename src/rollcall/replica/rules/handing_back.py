@@ -1,0 +1,95 @@
+"""Where a hand-back stands: what it must wait for, whom it owes a release, and what a batch has changed."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from rollcall.model.machine import NEUTRON_SERVERS
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, unpack_attributes
+from rollcall.replica.columns.column import view
+from rollcall.replica.facts import news
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.handback import Batch
+from rollcall.replica.facts.requests.state import Job, Phase
+from rollcall.replica.rules.world import World
+
+MAX_EVIDENCE = 50
+# A host's own row changes with every release. Its cables are no daemon's doing.
+_WATCHED = [table for table in COLUMNS if table not in ("hosts", "links")]
+_IDENTIFYING = KEY_WIDTH | {"ips": 3, "exports": 3}
+
+
+def _is_stuck(world: World, job: Job) -> bool:
+    return job.in_doubt or (job.phase is Phase.ORDERED and not world.topology.answers(job.orders[0][0]))
+
+
+def unsettled(world: World) -> list[str]:
+    return [vm for vm, job in world.state.requests.jobs.items() if _is_stuck(world, job)]
+
+
+def draining(world: World) -> list[str]:
+    """What will end by itself."""
+    state = world.state
+    runs = (state.plans.runs[plan] for plan in state.plans.running)
+    plans = [run.progress.plan for run in runs if all(map(world.topology.answers, run.under_way.values()))]
+    vms = [vm for vm, job in state.requests.jobs.items() if not _is_stuck(world, job)]
+    return [*(f"plan {plan}" for plan in plans), *(f"VM {vm}" for vm in vms)]
+
+
+def owed(world: World) -> dict[str, list[str]]:
+    """By host: the daemons that must run again, as far as their names are known."""
+    state, found = world.state, dict[str, list[str]]()
+    for host, sources in world.topology.sources.items():
+        rows = filter(None, (state.map.reported_hosts.get(source.id) for source in sources))
+        held = {name for row in rows for name in unpack_attributes(row.attributes).get("held", "").split()}
+        if sources and (held or host in state.handback.owed):
+            found[host] = sorted(held.union(state.handback.owed.get(host, ())))
+    return found
+
+
+def obedient(world: World, host: str) -> Source | None:
+    source = world.topology.agent(host)
+    return source if source and source.reachable and source.obeys else None
+
+
+def left(world: World) -> dict[str, str]:
+    """Whom a return to standby now would leave, and why. One that never heard of this generation obeys an older one."""
+    state, back, found = world.state, world.state.handback, dict[str, str]()
+    for host in world.topology.hosts:
+        source = world.topology.agent(host)
+        last = source.last_report if source and (source.obeys or source.unfit) else None
+        if not (last and last.generation == state.epoch.generation) and (host in back.left or not back.is_late):
+            found[host] = back.left[host] if back.is_late else "it was never fenced"
+    return dict(sorted((found | dict.fromkeys(owed(world), "its daemons are held")).items()))
+
+
+def watched(world: World, batch: Batch) -> list[str] | None:
+    """None: every host, since neutron's server changes their networks from afar."""
+    owing = world.state.handback.owed
+    return None if any(name in NEUTRON_SERVERS for host in batch.hosts for name in owing.get(host, ())) else batch.hosts
+
+
+def changes(world: World, hosts: Collection[str] | None, since: int) -> list[str]:
+    """In words, what these hosts have reported after this log position. Something that has changed back counts."""
+    claims, found = world.claims, list[str]()
+    ids = [source.id for host in hosts or () for source in world.topology.sources.get(host, ())]
+    for table in _WATCHED:
+        rows = news.changed_since(world, table, since)
+        rows = rows if hosts is None else rows[np.isin(view(claims.source[table])[rows], ids)]
+        histories: dict[tuple[str, Row], list[Row | None]] = {}
+        for claim in claims.at(table, np.unique(rows).tolist()):
+            is_new = claims.provenance(table, claim).log_index > since
+            histories.setdefault((claim.source.host, claim.row[: _IDENTIFYING[table]]), [None] * is_new).append(
+                claim.row
+            )
+        for (host, key), history in list(histories.items())[:MAX_EVIDENCE]:
+            found.append(f"{host}: {table.removesuffix('s')} {' '.join(key)}: {_in_words(table, *history[:2])}"[:600])
+    return found[:MAX_EVIDENCE]
+
+
+def _in_words(table: str, old: Row | None, new: Row | None = None) -> str:
+    if not (old and new):
+        return "is gone" if old else "is new"
+    before, after = row_fields(table, old), row_fields(table, new)
+    names = (name for name in before | after if before.get(name) != after.get(name))
+    return ", ".join(f"{name} {before.get(name) or '(none)'} -> {after.get(name) or '(none)'}" for name in names)

@@ -1,0 +1,82 @@
+"""A desk whose hosts have old daemons, and whose agents carry out a hand-back's orders."""
+
+from itertools import count
+
+from rollcall.model import requests
+from rollcall.model.protocol import agent
+from rollcall.model.signed import Generation, Permit, sign
+from rollcall.replica.queries import handback
+from tests.ledger.desk import KEY, Desk, host_row, rows, vm
+
+SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
+DAEMON = "nova-compute"
+
+
+class Incident(Desk):
+    def __init__(self, hypervisors=6, others=None, dark=()):
+        self.daemons = {f"hv{n:02}": DAEMON for n in range(hypervisors)} | (others or {})
+        super().__init__(rows(hosts=[host_row(host) for host in (*self.daemons, *dark)], subnets=[SUBNET]))
+        self.held, self.acts, self.deaf, self.dead = set(self.daemons), [], set(), set()
+        self._own, self._permits = {}, count()
+        for host in self.daemons:
+            self.connect(host)
+            self.tell(host, vm(f"on-{host}", host) if host.startswith("hv") else {})
+        self.settle()
+
+    def tell(self, host, added=None, removed=None, **extra):
+        name, old = self.daemons.get(host, ""), self._own.get(host, {})
+        new = self._own[host] = rows(hosts=[host_row(host) | {"held": name * (host in self.held)}])
+        if new != old:
+            added, removed = (added or {}) | new, (removed or {}) | old
+        runs = name and host not in self.held | self.dead
+        self.report(host, added, removed, legacy=[name] if runs else [], obeys=bool(self.state.epoch.signed), **extra)
+
+    def stop_vm(self, host):
+        sides = ({"vms": vm(f"on-{host}", host, power)["vms"]} for power in ("stopped", "running"))
+        self.tell(host, *sides)
+
+    def work(self, seconds):
+        """A second at a time."""
+        for _ in range(seconds):
+            self.now += 1
+            self.run(0.05, obey=False)
+            for host in sorted(self.connections.keys() - self.deaf):
+                if (source := self.source(host)).session and not source.sequence:
+                    self.tell(host)
+                for task in [task for task in source.tasks if task.session == source.session]:
+                    self._obey(host, task.order)
+
+    def _obey(self, host, order):
+        self.acts.append((order.action, host))
+        if not order.rows:
+            (self.held.add if order.action == "hold" else self.held.discard)(host)
+        sides = (order.rows, {}) if order.action == "create" else ({}, order.rows)
+        self.tell(host, *sides, outcomes=[agent.Outcome(order.id, True)])
+
+    def work_until(self, condition):
+        for _ in range(600):
+            if condition(self.progress):
+                return self.progress
+            self.work(1)
+        raise AssertionError(self.progress)
+
+    @property
+    def progress(self):
+        return handback.progress(self.world)
+
+    def next_generation(self):
+        return sign(Generation(self.state.epoch.highest_generation + 1, self.state.store, 0), KEY)
+
+    def release(self, kept=(), watch_s=5, **terms):
+        state = self.state
+        permit = Permit(f"p{next(self._permits)}", state.store, state.epoch.generation, "restart", 1e12, list(kept))
+        return self.decide(requests.HandBack(permit=sign(permit, KEY), watch_s=watch_s, **terms))
+
+    def hand_back(self, **terms):
+        self.decide(requests.Close())
+        return self.release(**terms)
+
+    def finish(self):
+        self.work_until(lambda progress: progress.stage != "releasing")
+        self.work(3)
+        return self.progress

@@ -1,0 +1,84 @@
+"""A reloaded database against what runs."""
+
+import io
+
+import pytest
+
+from rollcall.model import blocks, requests
+from rollcall.replica.formats import snapshot
+from rollcall.replica.queries import diff
+from rollcall.replica.queries.comparison import compare
+from tests.handback.incident import SUBNET
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.sim.truth import merged
+
+SITE = rows(hosts=[host_row("a"), host_row("b")], subnets=[SUBNET])
+OLD, NEW, GONE = vm("old", "a", ip="10.0.0.5"), vm("new", "b", ip="10.0.0.6"), vm("gone", "a", ip="10.0.0.7")
+
+
+@pytest.fixture
+def desk():
+    desk = Desk(merged(SITE, OLD, GONE))
+    desk.join("a", OLD, rows(subnets=[SUBNET]))
+    desk.join("b", NEW)
+    desk.settle()
+    return desk
+
+
+def findings(desk, *parts):
+    snapshot.write(desk.world, file := io.BytesIO())
+    file.seek(0)
+    found = compare(snapshot.read(file), blocks.encode(merged(*parts)))
+    assert found.count == len(found.differences)
+    return {f"{each.kind} {each.id}": each.change for each in found.differences}
+
+
+def test_a_current_database_is_equal_and_the_incidents_baseline_stays(desk):
+    before = diff.diff(desk.world, "", 100)
+    assert findings(desk, SITE, OLD, NEW) == {}
+    assert before.differences and diff.diff(desk.world, "", 100) == before
+
+
+def test_each_kind_of_difference_is_found(desk):
+    found = findings(desk, SITE, vm("old", "a", "stopped", ip="10.0.0.5"), GONE, vm("invented", "b"))
+    expected = {"vm old": "changed", "vm new": "created", "ip 10.0.0.6": "created", "vm gone": "gone"}
+    assert found.items() >= (expected | {"vm invented": "gone"}).items()
+
+
+def test_an_address_that_the_store_holds_reserved_may_be_kept_or_dropped(desk):
+    assert findings(desk, SITE, OLD, NEW, {"ips": GONE["ips"]}) == {}
+
+
+def test_a_missing_host_and_a_missing_or_resized_subnet_are_differences(desk):
+    desk.decide(requests.AddSubnet(subnet="added", network="m", cidr="10.9.0.0/24"))
+    site = rows(hosts=[host_row("a")], subnets=[SUBNET | {"cidr": "10.0.0.0/25"}])
+    assert findings(desk, site, OLD, NEW) == {"host b": "created", "subnet added": "created", "subnet s": "changed"}
+
+
+def test_what_a_silent_host_had_is_not_called_equal(desk):
+    desk.cut("b")
+    found = findings(desk, SITE, OLD, NEW)
+    assert set(found.values()) == {"unknown"} and {"host b", "vm new"} <= found.keys()
+
+
+def test_a_host_that_was_never_heard_is_unknown_though_the_database_leaves_it_out():
+    desk = Desk(merged(SITE, NEW))
+    desk.join("a", OLD)
+    desk.settle()
+    assert findings(desk, rows(hosts=[host_row("a")]), OLD) == {"host b": "unknown"}
+
+
+def test_nothing_is_equal_while_a_host_may_be_missing():
+    desk = Desk(SITE, roster=False)
+    desk.join("a", OLD)
+    desk.join("b")
+    desk.settle()
+    assert findings(desk, SITE, OLD) == {"host *": "unknown"}
+
+
+def test_what_went_with_a_retired_host_differs_only_if_the_database_has_it(desk):
+    desk.cut("b")
+    desk.decide(requests.Retire(hosts=["b"]))
+    desk.run(2)
+    assert findings(desk, SITE, OLD) == {}
+    assert findings(desk, SITE, OLD, NEW)["vm new"] == "gone"

@@ -1,0 +1,55 @@
+"""What an agent makes of a hand-back's signature, whatever the store says."""
+
+import pytest
+from msgspec.structs import replace
+
+from rollcall.model.protocol.agent import Order
+from rollcall.model.signed import Permit, sign
+from tests.agent.fakes import DAY, OPERATOR, TODAY, Store
+from tests.agent.test_guards import STRANGER, ask, started
+
+
+def order(world, id="release", does="restart", key=OPERATOR, **changes):
+    permit = Permit("p", world.agents[0].core.fence.memory.store, 100, "restart", TODAY + 600)
+    return Order(id, does, "hv", {}, sign(replace(permit, **changes), key))
+
+
+@pytest.mark.parametrize(
+    ("changes", "code"),
+    [
+        ({"key": STRANGER}, "bad-signature"),
+        ({"generation": 99}, "wrong-generation"),
+        ({"store": "another"}, "wrong-generation"),
+        ({"kept": ["hv"]}, "wrong-host"),
+        ({"does": "unhold"}, "wrong-action"),
+        ({"does": "delete"}, "wrong-action"),
+        ({"expires_at": TODAY - 1}, "approval-expired"),
+        ({"does": "hold", "expires_at": TODAY - DAY - 1}, "approval-expired"),
+    ],
+)
+def test_every_field_counts(changes, code):
+    world, agent = started()
+    assert ask(world, agent, order(world, **changes)) == code
+    assert not agent.machine.acts
+
+
+def test_no_daemon_is_restarted_without_one():
+    world, agent = started()
+    assert ask(world, agent, Order("bug", "restart", "hv", {})) == "not-approved"
+    assert not agent.machine.acts
+
+
+def test_it_releases_once_and_holds_as_often_as_needed():
+    world, agent = started()
+    assert ask(world, agent, order(world)) == ask(world, agent, order(world, "hold", "hold")) == ""
+    assert ask(world, agent, order(world, "replay")) == "approval-used"
+    assert ask(world, agent, order(world, "late", "hold", expires_at=TODAY - 1)) == ""
+    assert [action for action, _ in agent.machine.acts] == ["restart", "hold", "hold"]
+
+
+def test_it_is_worth_nothing_in_a_later_incident_even_to_a_new_agent_process():
+    world, agent = started()
+    earlier = order(world)
+    world, agent = started(agent.disk, Store(number=101))
+    assert ask(world, agent, earlier) == "wrong-generation"
+    assert ask(world, agent, order(world, "fresh", generation=101)) == ""
