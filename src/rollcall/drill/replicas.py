@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
@@ -14,6 +15,7 @@ from pathlib import Path
 
 import psutil
 
+from rollcall.agent.machines.processes import is_stopped
 from rollcall.common import config
 from rollcall.common.config import Peer, ServerConfig
 from rollcall.drill import stall
@@ -94,7 +96,7 @@ class Replicas:
         for number, child in self._running.items():
             data = self._data(number)
             shutil.rmtree(data.with_name("old"), ignore_errors=True)
-            signal_group(child.pid, signal.SIGSTOP)
+            _stand_still(child.pid)
             shutil.copytree(data, data.with_name("old"), ignore=shutil.ignore_patterns("*.sock", "scratch"))
             if not self._is_paused(number):
                 signal_group(child.pid, signal.SIGCONT)
@@ -271,6 +273,18 @@ class Replicas:
 
     def _log(self, number: int) -> Path:
         return self._logs / f"replica-{number}.log"
+
+
+def _stand_still(pid: int) -> None:
+    """SIGSTOP only begins that. A thread first ends its call, which may be to rename or remove a file."""
+    signal_group(pid, signal.SIGSTOP)
+    deadline = time.monotonic() + _DYING_S
+    while time.monotonic() < deadline:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if all(is_stopped(process.pid) for process in _family(pid)):
+                return
+        time.sleep(0.001)
+    raise DrillFailed(f"a replica still runs {_DYING_S} s after SIGSTOP")
 
 
 def _family(pid: int) -> list[psutil.Process]:
