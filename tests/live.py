@@ -34,6 +34,15 @@ def below(pid, holds=bool):
     return those(psutil.Process(pid).children(recursive=True), holds)
 
 
+def everywhere(holds):
+    """Not by `process_iter`, which takes a process for the one that had its number at the last call."""
+    found = []
+    for pid in psutil.pids():
+        with contextlib.suppress(*_GONE):
+            found.append(psutil.Process(pid))
+    return those(found, holds)
+
+
 def send(processes, number=signal.SIGKILL):
     for process in processes:
         with contextlib.suppress(*_GONE):

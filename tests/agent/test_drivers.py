@@ -41,11 +41,11 @@ from rollcall.model.protocol.agent import (
 from rollcall.model.protocol.gateway import MAX_FRAME_BYTES, Attach, Closed, FromGateway, Opened, Turned
 from rollcall.model.signed import Generation, sign
 from tests.agent.fakes import Machine, Store, bindings, flat, guest
+from tests.ports import own_ports
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as taken:
-        return f"127.0.0.1:{taken.getsockname()[1]}"
+    return "{}:{}".format(*own_ports())
 
 
 async def until(condition, timeout_s=30):

@@ -1,9 +1,6 @@
 """The real API, its TLS and its link to the store, in front of scripted services, on a loop in a background thread."""
 
 import asyncio
-import ipaddress
-import itertools
-import os
 import threading
 import time
 from contextlib import ExitStack, contextmanager
@@ -25,15 +22,14 @@ from rollcall.replica.api.proxy import Proxy, StoreLink
 from rollcall.replica.api.server import serve
 from rollcall.replica.log.admin import socket_address
 from rollcall.replica.server import layout
+from tests.ports import own_ports
 
-_ports = itertools.cycle(range(17_000, 30_000, 50))
 ERA = "era0123456789abcdef"
 
 
 def make_site(directory, size=3, **options):
-    """On a loopback address of this process's own, and below the ephemeral ports, so no other test can take them."""
-    host = str(ipaddress.ip_address("127.64.0.0") + os.getpid())
-    return layout.init(directory, layout.place([host] * size, next(_ports)), **options)
+    host, port = own_ports()
+    return layout.init(directory, layout.place([host] * size, port), **options)
 
 
 def status(**changes):

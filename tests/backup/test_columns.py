@@ -6,7 +6,7 @@ import itertools
 
 import pyarrow as pa
 import pytest
-from hypothesis import given, settings
+from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from rollcall.backup import columns, read_backup, read_rows, read_table, sheet
@@ -49,7 +49,9 @@ def files(draw):
     return table, names, rows, style
 
 
-@settings(max_examples=300, deadline=None, derandomize=True, database=None)
+@settings(
+    max_examples=300, deadline=None, derandomize=True, database=None, suppress_health_check=[HealthCheck.too_slow]
+)
 @given(files(), st.sampled_from([1, 40, 1 << 20]))
 def test_rows_are_those_of_make_row(tmp_path_factory, file, piece_bytes):
     table, names, rows, style = file

@@ -11,7 +11,6 @@ import zipfile
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-import psutil
 import pytest
 
 from rollcall.agent.bundle import build, install
@@ -53,7 +52,7 @@ class Cloud:
         def is_ours(arguments):
             return len(arguments) == 4 and arguments[2].startswith(str(self.folder / under))
 
-        found = live.those(psutil.process_iter(), lambda each: is_ours(each.cmdline()))
+        found = live.everywhere(lambda each: is_ours(each.cmdline()))
         pids = {each.pid for each in found}  # A fork looks like its agent until it runs the scan's program.
         return live.those(found, lambda each: each.ppid() not in pids)
 

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 from playwright.sync_api import Error, expect
 
+from tests.api.scripted import eventually
 from tests.cli.test_real_cluster import Cluster
 
 
@@ -15,6 +16,7 @@ from tests.cli.test_real_cluster import Cluster
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("cluster")) as running:
         running.rebuild()
+        eventually(lambda: "3 of 3 working" in running.run("status"), 60)
         yield running
 
 

@@ -22,12 +22,12 @@ from rollcall.common.net import pki, tls
 from rollcall.common.net.link import frame
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import AGENTS
-from rollcall.drill.replicas import free_addresses
 from rollcall.gateway.driver import Gateway
 from rollcall.model import requests
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol import agent
 from rollcall.model.signed import Revocation, sign
+from tests.agent.test_drivers import free_address
 from tests.faults.rig import until
 
 
@@ -96,9 +96,8 @@ def starter(rig, folder, role):
         return running.kill
 
     def start_gateway(address):
-        with free_addresses(1) as (spare,):
-            own = GatewayConfig(credentials=folder / "credentials", stores=[address], listen_agents=spare.agents)
-            (running := Gateway(own)).start()
+        own = GatewayConfig(credentials=folder / "credentials", stores=[address], listen_agents=free_address())
+        (running := Gateway(own)).start()
         return running.stop
 
     replica = rig.cluster.replicas[0]

@@ -36,16 +36,16 @@ def answers(cloud, replica):
     asked = [{"kind": "vm", "id": vm} for vm in ("web", "gone", "twin", MADE["vm"], OPEN["vm"])]
     asked += [{"kind": "ip", "id": f"10.1.0.{number}", "within": "s"} for number in range(5, 10)]
     asked += [{"kind": "volume", "id": "v"}, {"kind": "attachment", "id": "web", "within": "v"}]
-    explained = [cloud.get(replica, "explain", **query)[1] for query in asked]
-    status = cloud.get(replica, "status")[1]
-    outcomes = [cloud.post(replica, "provision", **wish)[1] for wish in (MADE, REFUSED)]
+    explained = [cloud.read(replica, "explain", **query) for query in asked]
+    status = cloud.read(replica, "status")
+    outcomes = [cloud.write(replica, "provision", **wish) for wish in (MADE, REFUSED)]
     return {
         "status": {name: status[name] for name in _STATUS},
         "states": [(each["reading"]["id"], each["reading"]["state"], each["reading"]["host"]) for each in explained],
         "claims": [[{name: claim[name] for name in _CLAIM} for claim in each["claims"]] for each in explained],
         "outcomes": [(each["outcome"], each["ip"], (each["problem"] or {}).get("code")) for each in outcomes],
-        "decided": cloud.post(replica, "decide", **DECISION)[1]["summary"],
-        "audit": [(each["index"], each["kind"], each["what"]) for each in cloud.get(replica, "audit")[1]],
+        "decided": cloud.write(replica, "decide", **DECISION)["summary"],
+        "audit": [(each["index"], each["kind"], each["what"]) for each in cloud.read(replica, "audit")],
     }
 
 
@@ -59,7 +59,7 @@ def _live(cloud):
     cloud.add_agents(machines)
     cloud.rebuild({table: WEB[table] + rows for table, rows in in_backup(GONE).items()} | {"subnets": [SUBNET]})
     roll_call(cloud)
-    assert [cloud.post(0, "provision", **wish)[1]["outcome"] for wish in (MADE, REFUSED)] == ["created", "refused"]
+    assert [cloud.write(0, "provision", **wish)["outcome"] for wish in (MADE, REFUSED)] == ["created", "refused"]
     cloud.post(0, "decide", **DECISION)
     cloud.cli("plan", "leftovers", "--out", "applied.json")
     cloud.cli("approve", "applied.json", "--yes")

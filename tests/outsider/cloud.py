@@ -147,6 +147,11 @@ class Cloud:
         config.write_text(text)
         self.spawn(host, "agent", "--config", f"agents/{host}/agent.toml", source=source)
 
+    def silence(self, host):
+        """Kills its agent, and waits for the store to notice. Until then, the next agent would seem to be back."""
+        self.kill(host)
+        until(lambda: (host, "silent") in [(each["host"], each["status"]) for each in self.read(0, "hosts")])
+
     def advance(self):
         """After a restore, the operator also confirms again the list of hosts that the store had."""
         self.cli("epoch", "advance")
@@ -229,6 +234,21 @@ class Cloud:
         with contextlib.closing(self.connect(replica)) as connection:
             return ask(connection, f"/v1/{route}", body)
 
+    def read(self, replica, route, **query):
+        """The answer to a `get`. Like `write`, it waits out an election, so it is not for what has a time limit."""
+        return _answered(lambda: self.get(replica, route, **query))
+
+    def write(self, replica, route, **body):
+        """The answer to a `post`. Its id makes it safe to repeat."""
+        return _answered(lambda: self.post(replica, route, **body))
+
+    def give_up_on(self, wish, seconds):
+        """Asks for a VM, and hangs up that long after the request has been sent."""
+        with contextlib.closing(self.connect(0)) as connection:
+            connection.connect()
+            connection.sock.settimeout(seconds)
+            ask(connection, "/v1/provision", wish)
+
     def tracebacks(self):
         logs = {path.name: path.read_text(errors="replace") for path in self.folder.glob("*.log")}
         return [
@@ -241,6 +261,16 @@ def _unknowable(line):
     lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
     begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)
     return (found := lost or begun) and (*found.groups(), ("old", "empty") if lost else ("old", "keep"))
+
+
+def _answered(call):
+    """Repeats it as docs/api.md tells every caller to."""
+    deadline = time.monotonic() + 60
+    while (reply := call())[0] in (0, 429, 503):
+        if time.monotonic() > deadline:
+            raise TimeoutError(reply)  # An AssertionError could pass for a known bug.
+        time.sleep(0.1)
+    return reply[1]
 
 
 def ask(connection, path, body=None, headers=()):

@@ -49,7 +49,7 @@ def change(cloud, host, tables, *changes):
 
 
 def verdict(cloud, kind, id, within=""):
-    answer = cloud.get(0, "read", kind=kind, id=id, within=within)[1]
+    answer = cloud.read(0, "read", kind=kind, id=id, within=within)
     return answer["reason"] or answer["state"]
 
 

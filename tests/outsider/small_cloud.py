@@ -50,7 +50,7 @@ def rebuilt(folder, machines, backup, dark=(), racks=()):
 
 
 def decide(cloud, act, **terms):
-    return cloud.post(0, "decide", id=uuid.uuid4().hex, what={"act": act} | terms)[1]
+    return cloud.write(0, "decide", id=uuid.uuid4().hex, what={"act": act} | terms)
 
 
 def roll_call(cloud):

@@ -37,6 +37,10 @@ def count(cloud, replica, turn):
     return cloud.get(replica, "list", kind="volume", project=f"turn{turn}", limit=1)[1].get("total")
 
 
+def counted(cloud, replica, turn):
+    return cloud.read(replica, "list", kind="volume", project=f"turn{turn}", limit=1)["total"]
+
+
 def shown(cloud, replica):
     return {cells["volume"]: cells["note"] for cells in map(dict, cloud.export(replica)["volumes"])}
 
@@ -81,7 +85,7 @@ def test_a_report_that_was_shown_outlives_its_agent_its_proposer_and_the_leader(
             for number in behind:
                 cloud.signal(number, signal.SIGCONT)
             cloud.ready(holder, *behind)
-            assert [count(cloud, number, 0) for number in behind] == [len(reported)] * len(behind)
+            assert [counted(cloud, number, 0) for number in behind] == [len(reported)] * len(behind)
             restart_empty(cloud, doomed)
             load.goes_on()
         load.judge()
@@ -118,12 +122,12 @@ def test_a_report_on_its_way_shows_whole_or_not_at_all_and_holds_nobody_up(tmp_p
                     cloud.kill(number)
                 cloud.ready(holder, *behind)
                 load.goes_on()
-                (seen,) = {count(cloud, number, turn) for number in (holder, *behind)}
+                (seen,) = {counted(cloud, number, turn) for number in (holder, *behind)}
                 assert seen in (0, 3000)
-                assert all(count(cloud, number, earlier) == 3000 for number in behind for earlier in range(turn))
+                assert all(counted(cloud, number, earlier) == 3000 for number in behind for earlier in range(turn))
                 kept.append(bool(seen))
                 restart_empty(cloud, doomed)
-                assert {count(cloud, number, turn) for number in doomed} == {seen}
+                assert {counted(cloud, number, turn) for number in doomed} == {seen}
             report_through(cloud, holder)
             until(lambda: count(cloud, holder, turn) == 3000)
             until(lambda: cloud.hosts_are("covered"))

@@ -17,4 +17,4 @@ def test_hosts_that_were_blind_before_the_order_and_see_again_report(tmp_path):
                 del machine["unreadable"]
         cloud.start_agent("restarts")
         cloud.rebuild({})
-        assert [cloud.get(0, "read", kind="vm", id=host)[1]["state"] for host in tables] == ["live", "live"]
+        assert [cloud.read(0, "read", kind="vm", id=host)["state"] for host in tables] == ["live", "live"]

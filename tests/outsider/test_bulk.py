@@ -93,7 +93,7 @@ class Model:
 
 
 def compare(cloud, replica, expected, projects):
-    export, diff = cloud.export(replica), cloud.get(replica, "diff", limit=1)[1]
+    export, diff = cloud.export(replica), cloud.read(replica, "diff", limit=1)
     for table, kind in TABLES.items():
         rows = {key_of(table, cells): cells for cells in map(dict, export[table])}
         assert len(rows) == len(export[table]), "a resource has two rows"
@@ -105,14 +105,15 @@ def compare(cloud, replica, expected, projects):
         changes = Counter((projects[key], f"{kind} {each[1]}") for key, each in expected[table].items() if each[1])
         assert all(diff["projects"][project][change] == count for (project, change), count in changes.items())
         for state in ("live", "unknown"):
-            total = cloud.get(replica, "list", kind=kind, state=state, limit=1)[1]["total"]
+            total = cloud.read(replica, "list", kind=kind, state=state, limit=1)["total"]
             assert total == sum(each[0] == state for each in expected[table].values())
         for key in Random(replica).sample(sorted(expected[table]), 30):
-            reading = cloud.get(replica, "read", kind=kind, id=key[-1], within=key[0] if key[1:] else "")[1]
+            reading = cloud.read(replica, "read", kind=kind, id=key[-1], within=key[0] if key[1:] else "")
             assert reading["state"] == expected[table][key][0]
     return export
 
 
+@pytest.mark.timeout(1200)  # It takes three minutes beside the rest of the suite, and once took over ten.
 def test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts(tmp_path):
     model = Model(int(os.environ.get("ROLLCALL_SEED", "901087")))
     for host, count in SIZES.items():
@@ -173,7 +174,7 @@ def test_a_backup_arrives_whole_although_a_replica_fails_during_its_upload(tmp_p
         victim = (cloud.leader() + (who == "follower")) % 3
         other = (victim + 1) % 3
         cloud.spawn("rebuild", "rebuild", *ORDER)
-        status = until(lambda: (status := cloud.get(other, "status")[1])["backup_parts"] and status)
+        status = until(lambda: (status := cloud.read(other, "status"))["backup_parts"] and status)
         cloud.signal(victim, how)
         began = time.monotonic()
         assert status["backup_missing"], "the upload was over before the fault"
@@ -242,7 +243,7 @@ def test_rows_ended_in_bulk_disturb_no_other_host(tmp_path):
         cloud.rebuild({"subnets": [SUBNETS[0], registrar]})
 
         def total(state):
-            return cloud.get(0, "list", kind="ip", subnet="v4", state=state, limit=1)[1]["total"]
+            return cloud.read(0, "list", kind="ip", subnet="v4", state=state, limit=1)["total"]
 
         assert total("live") == len(ips)
         with Load(cloud, [("load", "11.1")]) as load:
@@ -250,7 +251,7 @@ def test_rows_ended_in_bulk_disturb_no_other_host(tmp_path):
                 tables.clear()
             until(lambda: cloud.get(0, "read", kind="ip", id=first, within="v4")[1].get("state") == "reserved")
             cloud.kill("retired")
-            until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+            until(lambda: cloud.read(0, "status")["hosts"].get("silent"))
             cloud.cli("retire", "--host", "retired")
             load.goes_on()
             cloud.cli("call")

@@ -70,7 +70,7 @@ def test_an_address_that_the_moved_host_hides_is_not_given_out(tmp_path):
             with cloud.editing("moved") as tables:
                 tables["hosts"] = [{"host": "moved", "unsure": "ips", "unsure_why": "a port's addresses are hidden"}]
             roll_call(cloud)
-            assert any(item["cause"] == "unsure" for item in cloud.get(0, "queue")[1])
+            assert any(item["cause"] == "unsure" for item in cloud.read(0, "queue"))
         assert provision(cloud, subnet="only-r2", ip="10.2.0.7", host="b")["outcome"] == "refused"
 
 

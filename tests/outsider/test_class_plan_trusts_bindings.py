@@ -43,7 +43,7 @@ def test_the_binding_of_a_vm_on_a_dark_host_is_not_stale(tmp_path, reported):
         begin(cloud, "ab" if reported else "a", "b" if reported else "dark")
         if reported:
             cloud.kill("b")
-            wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent") == 2)
+            wait(lambda: cloud.read(0, "status")["hosts"].get("silent") == 2)
         carry_out(cloud, "stale-bindings")
         assert cloud.tables("sw")["ips"], cloud.get(0, "read", kind="ip", id="10.2.0.5", within="reg")
 

@@ -28,7 +28,7 @@ def revoke(cloud, serial):
     """Returns how many revocations the reading client remembers after its next contact."""
 
     def counts():
-        return [len(cloud.get(number, "revocations")[1]) for number in cloud.replicas]
+        return [len(cloud.read(number, "revocations")) for number in cloud.replicas]
 
     before = counts()
     cloud.cli("revoke", serial)

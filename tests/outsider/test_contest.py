@@ -144,7 +144,7 @@ def judge_requests(contest):
         if not (known := [call for call in tried if call.answer.get("outcome") in FINAL]):
             known = tried
         wishes = list({str(call.asked): call.asked for call in known}.values())
-        now = [(wish, cloud.post(number % len(cloud.replicas), "provision", **wish)[1]) for wish in wishes]
+        now = [(wish, cloud.write(number % len(cloud.replicas), "provision", **wish)) for wish in wishes]
         ((terms, final),) = [(wish, answer) for wish, answer in now if answer.get("code") != "request-reused"]
         assert final["outcome"] in FINAL, (final, calls)
         for call in calls:

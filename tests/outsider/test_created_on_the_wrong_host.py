@@ -1,9 +1,8 @@
 """See journal/bugs/created-on-the-wrong-host.md. With `ROLLCALL_CONTROL=1` the store is restarted, but not restored."""
 
-import contextlib
 import uuid
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
@@ -17,15 +16,14 @@ def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            cloud.kill("sw")
+            cloud.silence("sw")
             config = tmp_path / "agents/sw/agent.toml"
             config.write_text(config.read_text().replace("act = [", SLOWLY).replace("touch ", f"cd {tmp_path}; touch "))
             cloud.start_agent("sw")
             settle(cloud, 3)
             cloud.kill("b")  # So `a` is chosen.
             settle(cloud, 2)
-            with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
-                ask(connection, "/v1/provision", wish)
+            cloud.give_up_on(wish, 1)
             until((tmp_path / "binding").exists)
             cloud.start_agent("b")
             until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("covered") == 3)

@@ -1,12 +1,11 @@
 """See journal/bugs/credited-despite-a-volume.md."""
 
-import contextlib
 import signal
 import uuid
 
 import pytest
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import until
 from tests.outsider.small_cloud import VOLUME, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
@@ -26,8 +25,7 @@ def answer_to_another_request(folder, makers_terms):
         restart_the_store(cloud, restore)
         until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
         cloud.advance()
-        with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
-            ask(connection, "/v1/provision", other)
+        cloud.give_up_on(other, 1)
         if not cloud.get(0, "status")[1].get("provisioning"):
             return None
         restart_the_store(cloud, lambda *_: cloud.signal("a", signal.SIGCONT))

@@ -14,7 +14,7 @@ SCRIPT = 'now=$(cat "$0"); case "$now" in *changes*) echo {} > "$0";; esac; prin
 def readings(cloud):
     until(lambda: cloud.hosts_are("covered"))
     cloud.cli("call")
-    answers = (cloud.get(n, "read", kind=kind, id=id, within=within)[1] for n, (kind, id, within) in enumerate(PARTS))
+    answers = (cloud.read(n, "read", kind=kind, id=id, within=within) for n, (kind, id, within) in enumerate(PARTS))
     return [answer["reason"] or answer["state"] for answer in answers]
 
 

@@ -29,7 +29,7 @@ BEFORE_ITS_RETYPE = in_backup(ONE) | {"volumes": [SHARED | {"multiattach": "fals
 def test_a_multiattach_volume_stays_with_both_its_vms(tmp_path, backup, command):
     with rebuilt(tmp_path, MACHINES, {"subnets": [SUBNET]} | backup, dark=[] if CONTROL else ["st"]) as cloud:
         with setting_up():
-            if cloud.get(0, "read", kind="volume", id="v")[1]["reason"] == "conflict":
+            if cloud.read(0, "read", kind="volume", id="v")["reason"] == "conflict":
                 until(lambda: "conflict:volume" in json.dumps(cloud.get(0, "queue")[1]))
             cloud.cli(*command.split(), "--out", "plan.json", codes=(0, 3))
             if (tmp_path / "plan.json").exists():
@@ -46,7 +46,7 @@ def test_a_node_that_cannot_see_the_kind_leaves_the_detach_to_the_operator(tmp_p
         for command in ("resolve volume v --keep one", "plan conflicts double-attachments --keep backup"):
             cloud.cli(*command.split(), "--out", "plan.json", codes=(0, 3))
             assert not (tmp_path / "plan.json").exists()
-        (item,) = [item for item in cloud.get(0, "queue")[1] if item["cause"] == "conflict"]
+        (item,) = [item for item in cloud.read(0, "queue") if item["cause"] == "conflict"]
         cloud.cli(*shlex.split([line for line in item["commands"] if "plan detach" in line][-1])[1:])
         cloud.cli("approve", "plan.json", "--yes")
         cloud.cli("apply", "plan.json")

@@ -21,5 +21,5 @@ def test_going_on_with_a_roster_and_no_backup(tmp_path, at_once):
         if not at_once:
             cloud.cli("rebuild", "--replace-backup")
         cloud.cli("rebuild", "--replace-backup", "--roster", "roster/hosts.csv")
-        hosts = [host["host"] for host in cloud.get(0, "hosts")[1]]
-        assert (hosts, cloud.get(0, "read", kind="scope", id="cloud")[1]["state"]) == (["a"], "complete")
+        hosts = [host["host"] for host in cloud.read(0, "hosts")]
+        assert (hosts, cloud.read(0, "read", kind="scope", id="cloud")["state"]) == (["a"], "complete")

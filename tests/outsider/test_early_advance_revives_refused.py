@@ -1,10 +1,9 @@
 """See journal/bugs/early-advance-revives-refused.md. In the control, an agent objects before the epoch advances."""
 
-import contextlib
 import signal
 import uuid
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore
 
@@ -19,8 +18,7 @@ def test_a_request_that_was_refused_makes_no_vm_after_a_restore(tmp_path):
 
         with setting_up():
             cloud.signal("sw", signal.SIGSTOP)
-            with contextlib.closing(cloud.connect(0, timeout=0.5)) as connection:
-                ask(connection, "/v1/provision", wish)
+            cloud.give_up_on(wish, 0.5)
             until(lambda: status().get("provisioning"))
             restart_the_store(cloud, copy)
             assert provision(cloud, **wish)["outcome"] == "refused"  # It is not sent again after this.

@@ -130,7 +130,7 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
             fault(cloud, leader)
             cloud.ready()
             time.sleep(4)
-            assert {scope["state"] for scope in cloud.get(0, "scopes")[1]} <= {"blocked"}
+            assert {scope["state"] for scope in cloud.read(0, "scopes")} <= {"blocked"}
             for decision in ("release --all", "seal --all", "roster confirm"):
                 cloud.cli(*decision.split(), codes=(0, 3))
             assert provision(cloud, 0, "reg", "10.2.0.10", request_id(cloud)).get("outcome") == "refused"
@@ -148,5 +148,5 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
         tempter.judge()
         assert {cells["ip"] for act in cloud.acts() for cells in act["rows"]["ips"]} == {"10.2.0.10"}
         for number in cloud.replicas:
-            assert cloud.get(number, "list", kind="vm", limit=1)[1]["total"] == FILLERS + 2
+            assert cloud.read(number, "list", kind="vm", limit=1)["total"] == FILLERS + 2
         assert not cloud.tracebacks()

@@ -64,7 +64,7 @@ def test_a_store_that_was_rolled_back_does_not_replace_a_newer_export(tmp_path):
             made = provision(cloud, subnet="added")
             assert made["outcome"] == "created"
             cloud.cli("export", "--out", "export")
-            index = cloud.get(0, "status")[1]["index"]
+            index = cloud.read(0, "status")["index"]
             if not CONTROL:
                 restart(restore)
                 until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")

@@ -49,14 +49,14 @@ def misses_none(cloud, replica):
     def reads():
         for number in Random(replica).sample(range(COUNT), 30):
             for kind, name, within in questions(number):
-                assert cloud.get(replica, "read", kind=kind, id=name, within=within)[1]["state"] == "unknown"
+                assert cloud.read(replica, "read", kind=kind, id=name, within=within)["state"] == "unknown"
 
     def scopes():
         for scope in ("rack:r1", "subnet:s", "cloud"):
-            assert cloud.get(replica, "read", kind="scope", id=scope)[1]["state"] != "complete"
+            assert cloud.read(replica, "read", kind="scope", id=scope)["state"] != "complete"
 
     def lists():
-        assert cloud.get(replica, "list", kind="ip", state="live", limit=1)[1]["total"] <= COUNT // 3
+        assert cloud.read(replica, "list", kind="ip", state="live", limit=1)["total"] <= COUNT // 3
 
     until(lambda: cloud.get(replica, "read", kind="vm", id="marker")[1].get("state") == "live")
     for ask in ([reads, scopes, lists] * 2)[replica:][:3]:

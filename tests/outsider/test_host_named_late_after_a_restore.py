@@ -52,7 +52,7 @@ def test_a_repeat_is_neither_refused_nor_made_again_if_the_switch_was_silent_at_
             if not CONTROL:
                 cloud.start_agent("sw")
             settle(cloud, 2)
-            assert cloud.get(0, "status")[1]["hosts"]["silent"] == 1
+            assert cloud.read(0, "status")["hosts"]["silent"] == 1
             if is_attested:
                 until(lambda: decide(cloud, "attest", hosts=["new"]).get("count"))
                 roll_call(cloud)

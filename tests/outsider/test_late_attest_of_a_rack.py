@@ -16,7 +16,7 @@ def test_a_late_attest_of_a_rack_does_not_undo_the_readmission_of_a_host_cabled_
             late = {"id": uuid.uuid4().hex, "what": {"act": "attest", "racks": ["r1"]}}
             late["after"] = until(lambda: cloud.get(0, "status")[1].get("index"))
             assert decide(cloud, "readmit", hosts=["new"]).get("count") == 1
-            answer = cloud.post(0, "decide", **late)[1]
+            answer = cloud.write(0, "decide", **late)
             roll_call(cloud)
             outcome = provision(cloud)["outcome"]
         assert (answer.get("code"), outcome) == ("overtaken", "refused")

@@ -19,12 +19,12 @@ ATTEST, READMIT = ({"act": act, "hosts": ["b"]} for act in ("attest", "readmit")
 def with_a_silent_host(folder):
     with rebuilt(folder, {host: ("hypervisor", {}) for host in "ab"}, {"subnets": [SUBNET]}) as cloud:
         cloud.kill("b")
-        until(lambda: cloud.get(0, "status")[1]["hosts"].get("covered") == 1)
+        until(lambda: cloud.read(0, "status")["hosts"].get("covered") == 1)
         yield cloud
 
 
 def last_word(cloud):
-    return cloud.get(0, "audit", kind="decision")[1][-1]["why"]
+    return cloud.read(0, "audit", kind="decision")[-1]["why"]
 
 
 def decide(cloud, name, what, replica=1):

@@ -32,5 +32,5 @@ def test_a_create_that_loses_its_address_costs_those_behind_it_nothing(tmp_path)
             time.sleep(32)
             (tmp_path / "go").touch()
             until(lambda: cloud.get(0, "status")[1].get("provisioning") == 0)
-        answers = [cloud.post(0, "provision", **wish, host=b)[1] for wish in wishes[5:]]
+        answers = [cloud.write(0, "provision", **wish, host=b) for wish in wishes[5:]]
         assert [answer["problem"] or answer["outcome"] for answer in answers] == ["created"] * 3

@@ -57,9 +57,9 @@ def test_a_class_plan_removes_only_stopped_duplicates_each_once(tmp_path, fault)
         cloud.start(*cloud.replicas)
         cloud.add_agents({host: ("hypervisor", {"vms": vms}) for host, vms in machines.items()} | SWITCH, act_s=0.1)
         cloud.rebuild({"subnets": [SUBNET]})
-        until(lambda: cloud.get(0, "queue-page", like="stopped-duplicates")[1]["total"] == TWINS + 1)
+        until(lambda: cloud.read(0, "queue-page", like="stopped-duplicates")["total"] == TWINS + 1)
         cloud.kill("dark")
-        until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        until(lambda: cloud.read(0, "status")["hosts"].get("silent"))
         cloud.cli("plan", "conflicts", "stopped-duplicates")
         steps = json.loads((tmp_path / "plan.json").read_text())["plan"]["steps"]
         places = {step["rows"]["vms"][0][0]: place for place, step in enumerate(steps, 1)}
@@ -107,7 +107,7 @@ def test_pages_are_of_one_moment_or_the_cursor_expires(tmp_path, fault):
         pages = {number: [page(number, "start")[1]] for number in cloud.replicas}
         with cloud.editing("a") as tables:
             tables["vms"] = vms_on("a", "running", first[::2] + second)
-        until(lambda: cloud.get(0, "read", kind="vm", id="new0")[1]["state"] == "live")
+        until(lambda: cloud.read(0, "read", kind="vm", id="new0")["state"] == "live")
         assert page(1, pages[0][0]["next"])[1]["code"] == "other-replica"
         leader = cloud.leader()
         fault(cloud)

@@ -24,6 +24,6 @@ def test_a_roster_that_is_only_observed_takes_no_host_off_the_confirmed_list(tmp
             cloud.cli("rebuild", "--observe", "--roster", "short/hosts.csv", "--replace-backup")
             cloud.cli("rebuild")
             roll_call(cloud)
-            scope = cloud.get(0, "read", kind="scope", id="cloud")[1]["state"]
+            scope = cloud.read(0, "read", kind="scope", id="cloud")["state"]
             answer = provision(cloud, ip=TAKEN)
         assert (scope, answer["outcome"]) == ("blocked", "refused"), answer

@@ -22,6 +22,6 @@ def test_a_plan_does_not_delete_the_last_copy_whoever_approves_it(tmp_path, old,
         cloud.cli("approve", "plan.json", "--yes", source=old if released else None, codes=(0, 2))
         with cloud.editing("a") as tables:
             tables.clear()
-        wait(lambda: cloud.get(0, "read", kind="vm", id="v")[1]["state"] == "live")
+        wait(lambda: cloud.read(0, "read", kind="vm", id="v")["state"] == "live")
         cloud.cli("apply", "plan.json", codes=(0, 1, 2, 3))
         assert cloud.tables("b")["vms"], "the last copy was deleted"

@@ -34,5 +34,5 @@ def test_lists_and_exports_give_an_address_the_state_that_get_does(tmp_path, sec
         cloud.export(0)
 
         exported = {(cells["subnet"], cells["state"]) for cells in read_table(tmp_path / "export/ips.csv")}
-        listed = [each["state"] for each in cloud.get(0, "list", kind="ip", state="absent")[1]["readings"]]
+        listed = [each["state"] for each in cloud.read(0, "list", kind="ip", state="absent")["readings"]]
         assert (listed, exported) == ([], {(subnet, state(subnet)) for subnet, _ in exported})

@@ -11,7 +11,7 @@ def test_a_subnet_with_an_address_on_two_ports_is_not_complete(tmp_path):
     machines = {host: ("hypervisor", guest(f"on-{host}", host, "10.1.0.6", NAME) | subnets) for host in ("a", "b")}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            assert cloud.get(0, "read", kind="ip", id="10.1.0.6", within="s")[1]["reason"] == "conflict"
+            assert cloud.read(0, "read", kind="ip", id="10.1.0.6", within="s")["reason"] == "conflict"
         assert state(cloud, "scope", "subnet:s") != "complete"
 
 

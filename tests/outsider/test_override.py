@@ -33,7 +33,7 @@ def makes_nothing(answer):
 
 def still_granted(cloud, load, replica):
     granted = [(wish, answer) for wish, answer in load.provisions if answer.get("outcome") == "created"]
-    return all(cloud.post(replica, "provision", **wish)[1] == answer for wish, answer in granted)
+    return all(cloud.write(replica, "provision", **wish) == answer for wish, answer in granted)
 
 
 @pytest.mark.parametrize(
@@ -81,15 +81,15 @@ def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path
             for n, grant in enumerate(load.granted)
         ]
         cloud.ready(0)
-        assert makes_nothing(cloud.post(0, "provision", **wishes[0])[1])
-        until(lambda: cloud.get(0, "status")[1]["phase"] == "rolled-back")
+        assert makes_nothing(cloud.write(0, "provision", **wishes[0]))
+        until(lambda: cloud.read(0, "status")["phase"] == "rolled-back")
         cloud.start(2)
         cloud.advance()
         cloud.ready()
-        assert all(makes_nothing(cloud.post(2, "provision", **wish)[1]) for wish in wishes)
+        assert all(makes_nothing(cloud.write(2, "provision", **wish)) for wish in wishes)
         until(lambda: cloud.hosts_are("covered"))
         again = [wish | {"request": f"{wish['request']}-again"} for wish in wishes]
-        assert {cloud.post(2, "provision", **wish)[1]["outcome"] for wish in again} == {"refused"}
-        assert "live" not in {cloud.get(2, "read", kind="vm", id=wish["vm"])[1]["state"] for wish in wishes}
-        assert {cloud.get(2, "read", kind="vm", id=grant["vm"])[1]["state"] for grant in load.granted} == {"live"}
+        assert {cloud.write(2, "provision", **wish)["outcome"] for wish in again} == {"refused"}
+        assert "live" not in {cloud.read(2, "read", kind="vm", id=wish["vm"])["state"] for wish in wishes}
+        assert {cloud.read(2, "read", kind="vm", id=grant["vm"])["state"] for grant in load.granted} == {"live"}
         load.judge()

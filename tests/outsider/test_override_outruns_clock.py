@@ -56,6 +56,6 @@ def test_the_command_that_status_names_keeps_the_latest_override(tmp_path, old_d
         cloud.cli(*(config if word == "SERVER_TOML" else word for word in named))
         for number in cloud.replicas:
             assert goes_on(cloud, number), [view(cloud, number) for number in cloud.replicas]
-            reasons = [record["why"] for record in cloud.get(number, "audit", kind="decision")[1]]
+            reasons = [record["why"] for record in cloud.read(number, "audit", kind="decision")]
             assert "latest" in reasons and "given-up-0" not in reasons
         assert any((cloud.site / "replica-0/data").glob("log.aside-*")) and not cloud.tracebacks()

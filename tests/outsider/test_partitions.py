@@ -1,7 +1,7 @@
 """Partitions in which a connection is neither accepted nor refused, which the drill's own cannot make."""
 
 import contextlib
-import select
+import selectors
 import socket
 import threading
 import time
@@ -14,6 +14,14 @@ from tests.outsider.estate import row
 
 pytestmark = slow
 SUBNETS = [row("subnets", "wide", "n", "10.1.0.0/16", "", ""), row("subnets", "reg", "n", "10.2.0.0/16", "", "sw")]
+
+
+def first_readable(*sockets):
+    """Not by `select`, which fails once earlier tests have left this process 1,024 open files."""
+    with selectors.PollSelector() as selector:
+        for each in sockets:
+            selector.register(each, selectors.EVENT_READ)
+        return selector.select()[0][0].fileobj
 
 
 class Wire:
@@ -46,14 +54,14 @@ class Wire:
 
     def _accept(self):
         with contextlib.suppress(OSError, ValueError):
-            while select.select([self._listener], [], []) and self._whole.wait():
+            while first_readable(self._listener) and self._whole.wait():
                 threading.Thread(target=self._carry, args=[self._listener.accept()[0]], daemon=True).start()
 
     def _carry(self, near):
         with near, contextlib.suppress(OSError), socket.create_connection(self._target) as far:
             for end in (near, far):
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while (end := select.select([near, far], [], [])[0][0]) and self._whole.wait():
+            while (end := first_readable(near, far)) and self._whole.wait():
                 if not (data := end.recv(1 << 16)):
                     return
                 (far if end is near else near).sendall(data)
@@ -103,7 +111,7 @@ def test_replicas_that_are_cut_off_answer_nothing_and_their_agents_go_to_the_oth
                 until(all_are_live, 10)
                 load.goes_on()
                 assert {cloud.get(number, "read", kind="vm", id="h0.0")[0] for number in apart} == {503}
-                assert all(cloud.get(number, "status")[1]["stale"] for number in apart)
+                assert all(cloud.read(number, "status")["stale"] for number in apart)
                 for wire in cut:
                     wire.heal()
                 cloud.ready()

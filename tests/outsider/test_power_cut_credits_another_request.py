@@ -1,12 +1,11 @@
 """See journal/bugs/power-cut-credits-another-request.md."""
 
-import contextlib
 import signal
 import uuid
 
 import pytest
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import until
 from tests.outsider.small_cloud import provision, rebuilt, setting_up
 from tests.outsider.test_restore_credits_another_request import OTHER
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
@@ -26,8 +25,7 @@ def ask_through_a_power_cut(cloud, wish):
     """After a cold start, a request stays open for 6 s while an agent is silent."""
     cloud.signal("sw", signal.SIGSTOP)
     restart_the_store(cloud, lambda *_: None)
-    with contextlib.closing(cloud.connect(0, timeout=2.5)) as connection:
-        ask(connection, "/v1/provision", wish)
+    cloud.give_up_on(wish, 2.5)
     restart_the_store(cloud, lambda *_: None)
     cloud.signal("sw", signal.SIGCONT)
     settle(cloud, 2)

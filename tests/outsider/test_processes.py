@@ -51,7 +51,7 @@ def test_agents_are_not_held_by_a_replica_whose_process_hangs_from_its_start(tmp
             until(lambda: "1, 2, 3, 4 restarted" in str(cloud.get(1, "replica")))
             override(cloud, 1)
         cloud.ready(1, 2, 3, 4)
-        until(lambda: cloud.get(1, "status")[1]["hosts"].get("connected") == 2, 10)
+        until(lambda: cloud.get(1, "status")[1].get("hosts", {}).get("connected") == 2, 10)
         assert not cloud.tracebacks()
 
 
@@ -59,12 +59,13 @@ def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_pa
     dice, disks = Random(5), set()
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
-        cloud.add_agents({host: ("hypervisor", {}) for host in "ab"}, act_s=-1.5)
+        hosts = [f"{host}{cloud.port}" for host in "ab"]  # Or other tests' agents would wait for these actions.
+        cloud.add_agents({host: ("hypervisor", {}) for host in hosts}, act_s=-1.5)
         cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/16", "", "")]})
         with Load(cloud, [("s", "10.1")]) as load:
             for _ in range(12):
                 time.sleep(dice.uniform(1, 3))
-                agent = cloud.running.pop(host := dice.choice("ab"))
+                agent = cloud.running.pop(host := dice.choice(hosts))
                 agent.send_signal(dice.choice([signal.SIGKILL, signal.SIGTERM]))
                 agent.wait()
                 if is_emptied := dice.random() < 0.5:
@@ -73,7 +74,7 @@ def test_a_create_that_outlives_its_agent_is_neither_refused_nor_repeated(tmp_pa
                 cloud.start_agent(host)
             load.goes_on()
         cloud.end_provisions(disks)
-        load.provisions += [(wish, cloud.post(0, "provision", **wish)[1]) for wish, a in load.provisions if "vm" in a]
+        load.provisions += [(wish, cloud.write(0, "provision", **wish)) for wish, a in load.provisions if "vm" in a]
         load.judge()
 
 

@@ -25,6 +25,6 @@ def test_the_commands_for_leftovers_work(tmp_path):
             cloud.add_agents({"a": ("hypervisor", {}), "sw": ("switch", REGISTRAR)})
             cloud.rebuild({"subnets": [SUBNET]})
             roll_call(cloud)
-            (item,) = until(lambda: [each for each in cloud.get(0, "queue")[1] if each["cause"] == "leftovers"])
+            (item,) = until(lambda: [each for each in cloud.read(0, "queue") if each["cause"] == "leftovers"])
         for line in item["commands"]:
             cloud.cli(*shlex.split(line)[1:])

@@ -49,13 +49,13 @@ def moved_out_of_r1(folder, witness):
 def silence(cloud, *hosts):
     for host in hosts:
         cloud.kill(host)
-    until(lambda: {each["status"] for each in cloud.get(0, "hosts")[1] if each["host"] in hosts} == {"silent"})
+    until(lambda: {each["status"] for each in cloud.read(0, "hosts") if each["host"] in hosts} == {"silent"})
 
 
 def as_the_queue_prints(cloud, verb):
     """What it offers for the hosts of r1, which is true of all that stands there."""
     with setting_up():
-        (item,) = (item for item in cloud.get(0, "queue")[1] if item["id"] == "silent:r1")
+        (item,) = (item for item in cloud.read(0, "queue") if item["id"] == "silent:r1")
         (words,) = (words for words in map(shlex.split, item["commands"]) if words[1] == verb)
         print(item, cloud.cli(*words[1:]))
         roll_call(cloud)

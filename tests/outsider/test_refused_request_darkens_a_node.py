@@ -15,6 +15,6 @@ def test_a_refused_request_does_not_make_a_storage_node_unreachable_while_it_rem
                 cloud.spawn("apply", "apply", "plan.json")
                 until(lambda: cloud.acting("st"))
                 assert provision(cloud, volume="none" if CONTROL else "v")["outcome"] == "refused"
-                reading = cloud.get(0, "read", kind="volume", id="other")[1]
+                reading = cloud.read(0, "read", kind="volume", id="other")
             cloud.finish("apply")
         assert (reading["state"], reading["reason"]) == ("live", ""), reading

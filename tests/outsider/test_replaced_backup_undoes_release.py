@@ -24,4 +24,4 @@ def test_a_released_address_stays_free(tmp_path, replaced):
         )
         cloud.cli("rebuild", "--replace-backup", "--backup", "other" if replaced else "backup")
         cloud.cli("call")
-        assert cloud.get(0, "read", kind="ip", id="10.1.0.3", within="s")[1]["state"] == "absent"
+        assert cloud.read(0, "read", kind="ip", id="10.1.0.3", within="s")["state"] == "absent"

@@ -122,7 +122,7 @@ def test_a_conflict_is_in_the_queue_after_a_clock_was_put_right(tmp_path):
             cloud.set_clock(0)
             time.sleep(15)
             roll_call(cloud)
-            assert cloud.get(0, "read", kind="vm", id="twin")[1]["reason"] == "conflict"
+            assert cloud.read(0, "read", kind="vm", id="twin")["reason"] == "conflict"
             status, queue = cloud.get(0, "queue")
             assert status == 200
         assert "conflict" in [item["cause"] for item in queue]

@@ -1,10 +1,9 @@
 """See journal/bugs/restore-credits-another-request.md. In the control, the second request has a new VM id."""
 
-import contextlib
 import signal
 import uuid
 
-from tests.outsider.cloud import ask, until
+from tests.outsider.cloud import until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore
@@ -23,8 +22,7 @@ def test_a_restore_does_not_swap_the_outcomes_of_two_requests_for_one_vm_id(tmp_
 
         with setting_up():
             cloud.signal("sw", signal.SIGSTOP)
-            with contextlib.closing(cloud.connect(0, timeout=0.5)) as connection:
-                ask(connection, "/v1/provision", first)
+            cloud.give_up_on(first, 0.5)
             until(lambda: status().get("provisioning"))
             restart_the_store(cloud, copy)
             assert provision(cloud, **first)["outcome"] == "refused"

@@ -30,5 +30,5 @@ def test_a_request_that_reached_no_hypervisor_gets_an_outcome(tmp_path, fate):
             cloud.start_agent(node)
             until(lambda: cloud.get(0, "status")[1].get("provisioning") == 0)
 
-        answer = cloud.post(1, "provision", **wish)[1]
+        answer = cloud.write(1, "provision", **wish)
         assert answer.get("outcome") in ("created", "refused"), answer

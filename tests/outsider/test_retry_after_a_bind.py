@@ -14,7 +14,7 @@ def test_a_silent_host_does_not_block_a_vm_that_this_store_has_refused(tmp_path)
     machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            cloud.kill("a")
+            cloud.silence("a")
             config = tmp_path / "agents/a/agent.toml"
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["sh", "-c", "exit 3"]', config.read_text()))
             cloud.start_agent("a")

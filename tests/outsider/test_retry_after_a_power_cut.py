@@ -19,7 +19,7 @@ def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_
 
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            cloud.kill("a")
+            cloud.silence("a")
             config = tmp_path / "agents/a/agent.toml"
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["sh", "-c", "exit 3"]', config.read_text()))
             cloud.start_agent("a")

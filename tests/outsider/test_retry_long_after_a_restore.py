@@ -19,7 +19,7 @@ def test_a_silent_host_does_not_block_a_vm_that_the_store_has_refused_since_ever
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
             cloud.advance()
-            cloud.kill("a")
+            cloud.silence("a")
             config = tmp_path / "agents/a/agent.toml"
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["sh", "-c", "exit 3"]', config.read_text()))
             cloud.start_agent("a")

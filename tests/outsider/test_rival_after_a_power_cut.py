@@ -21,7 +21,7 @@ def test_a_request_for_the_vm_id_of_an_open_one_is_refused(tmp_path, power_cut):
 
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            cloud.kill("a")
+            cloud.silence("a")
             config = tmp_path / "agents/a/agent.toml"
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["true"]', config.read_text()))  # So it stays open.
             cloud.start_agent("a")

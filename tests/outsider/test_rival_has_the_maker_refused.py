@@ -1,13 +1,12 @@
 """See journal/bugs/rival-has-the-maker-refused.md."""
 
-import contextlib
 import shutil
 import signal
 import uuid
 
 import pytest
 
-from tests.outsider.cloud import Cloud, ask, until
+from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import provision, rebuilt, setting_up
 from tests.outsider.test_power_cut_credits_another_request import outcome
@@ -39,8 +38,7 @@ def repeat_beside_a_rival(cloud, makers, has_a_registrar=False):
         cloud.signal("a", signal.SIGSTOP)
         if not has_a_registrar:
             restart_the_store(cloud, lambda *_: None)  # Or the rival would be answered at once.
-        with contextlib.closing(cloud.connect(0, timeout=1)) as connection:
-            ask(connection, "/v1/provision", rival)
+        cloud.give_up_on(rival, 1)
         repeated = outcome(cloud, maker)
         was_open = cloud.get(0, "status")[1].get("provisioning")
         cloud.signal("a", signal.SIGCONT)
@@ -71,7 +69,7 @@ def test_after_a_restore_while_its_host_is_silent(tmp_path, is_in_the_copy):
         makers = make_vms_on_b(cloud)
         cloud.kill("b")
         restore_and_advance(cloud, 2)
-        assert cloud.get(0, "status")[1]["hosts"]["silent"] == 1
+        assert cloud.read(0, "status")["hosts"]["silent"] == 1
         repeated = repeat_beside_a_rival(cloud, makers)
     assert repeated["outcome"] != "refused", repeated
 

@@ -15,7 +15,7 @@ FIRST, SECOND = "10.1.0.5", "10.1.0.6"
 
 
 def give_act(cloud, host, script):
-    cloud.kill(host)
+    cloud.silence(host)
     config = cloud.folder / f"agents/{host}/agent.toml"
     config.write_text(re.sub(r"act = \[[^]]*]", f'act = ["sh", "-c", "{script}"]', config.read_text()))
     cloud.start_agent(host)

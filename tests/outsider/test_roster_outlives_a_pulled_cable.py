@@ -29,6 +29,6 @@ def test_a_host_that_is_unplugged_after_the_roster_is_awaited_in_other_racks(tmp
                 tables |= guest("web", "moved", "10.1.0.6")
             until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent"))
             roll_call(cloud)
-            scope = cloud.get(0, "read", kind="scope", id="subnet:s")[1]["state"]
+            scope = cloud.read(0, "read", kind="scope", id="subnet:s")["state"]
             answer = provision(cloud, ip="10.1.0.6")
         assert (scope, answer["outcome"]) == ("blocked", "refused"), answer

@@ -8,7 +8,7 @@ MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
 
 
 def is_silent(cloud, host):
-    return any((each["host"], each["status"]) == (host, "silent") for each in cloud.get(0, "hosts")[1])
+    return any((each["host"], each["status"]) == (host, "silent") for each in cloud.read(0, "hosts"))
 
 
 def takes_the_address(cloud):

@@ -82,7 +82,7 @@ def judge_provisions(storm):
         outcomes[outcome := call.answer.get("outcome", "unanswered")] += 1
         if outcome in ("created", "refused"):
             assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
-            again = cloud.post(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)[1]
+            again = cloud.write(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)
             assert again == {"request": call.asked["request"], "ignored": False} | call.answer, (
                 "a request's answer changed"
             )
@@ -133,7 +133,7 @@ def judge_the_end(storm):
     held = {name: "moving" for name in may_be_held(storm) if unknown.get(name) == "moving"}
     assert unknown == {"v0": "conflict"} | {vm.name: "unconfirmed" for vm in traced} | held
     assert all(shown[name]["labels"] == f"of {name}" for name in storm.listed)
-    recorded = Counter(record["why"] for record in cloud.get(0, "audit", kind="decision", limit=1000)[1])
+    recorded = Counter(record["why"] for record in cloud.read(0, "audit", kind="decision", limit=1000))
     for call in storm.decisions:
         if call.status in (200, 409) and call.asked["what"]["act"] != "rollcall":
             assert recorded[call.asked["why"]] == (call.status == 200), call
@@ -212,4 +212,4 @@ def test_a_wrong_backup_that_was_only_observed_leaves_no_trace(tmp_path, whole):
             cloud.finish("observe", codes=[3]) if whole else cloud.kill("observe")
             storm.blow()
         judge(storm)
-        assert cloud.get(0, "list", kind="vm", host="a", limit=1)[1]["total"] == 0
+        assert cloud.read(0, "list", kind="vm", host="a", limit=1)["total"] == 0

@@ -108,9 +108,9 @@ def stored(cloud, replica, source=None, reaching=True):
     asked = [{"kind": "vm", "id": vm} for vm in ("v0", "v1", "v2", "v1999")]
     asked.append({"kind": "ip", "id": "10.1.0.3", "within": "wide"})
     fields = ("source", "fields", "current", "role", "session", "sequence", "index", "ended_index", "ended_why")
-    claims = [cloud.get(replica, "explain", **query)[1]["claims"] for query in asked]
+    claims = [cloud.read(replica, "explain", **query)["claims"] for query in asked]
     histories = [sorted(str([claim[name] for name in fields]) for claim in each) for each in claims]
-    return tables, histories, cloud.get(replica, "audit", kind="decision")[1]
+    return tables, histories, cloud.read(replica, "audit", kind="decision")
 
 
 def is_migrated(cloud, *replicas):
@@ -227,7 +227,7 @@ def test_a_released_agent_is_refused_with_the_upgrade_step(tmp_path, old):
         cloud.ready()
         cloud.add_agents({"a": ("hypervisor", {})}, source=old)
         until(lambda: any("Install one version of Rollcall" in cloud.log(number) for number in cloud.replicas))
-        assert not cloud.get(0, "hosts")[1]
+        assert not cloud.read(0, "hosts")
 
 
 def vm_on(host, number):
@@ -253,14 +253,14 @@ def beside_a_scrapped_host(cloud, old):
 def test_what_the_release_granted_and_decided_stands_although_todays_rules_would_refuse(tmp_path, old):
     with Cloud(tmp_path, source=old) as cloud:
         beside_a_scrapped_host(cloud, old)
-        granted = cloud.post(0, "provision", **WISH)[1]
+        granted = cloud.write(0, "provision", **WISH)
         assert granted["outcome"] == "created"
         cloud.cli("release", "--subnet", "s2", "10.2.0.9", source=old)
         cloud.cli("seal", "s2", source=old)
-        audit = cloud.get(0, "audit", kind="decision")[1]
+        audit = cloud.read(0, "audit", kind="decision")
         upgrade(cloud)
-        assert [cloud.post(number, "provision", **WISH)[1] for number in cloud.replicas] == [granted | NEW_FIELDS] * 3
-        assert cloud.get(0, "audit", kind="decision")[1] == audit
+        assert [cloud.write(number, "provision", **WISH) for number in cloud.replicas] == [granted | NEW_FIELDS] * 3
+        assert cloud.read(0, "audit", kind="decision") == audit
 
 
 @last_two
@@ -285,7 +285,7 @@ def test_a_store_that_the_release_left_in_mid_rebuild_is_finished_through_a_stor
             for cells in cloud.hosts:
                 cloud.start_agent(cells["host"])
             cloud.ready()
-            if not cloud.get(0, "status")[1]["backup_missing"]:  # So large a backup has another id now.
+            if not cloud.read(0, "status")["backup_missing"]:  # So large a backup has another id now.
                 storm.flags = ORDER[2:]
             storm.blow()
         judge(storm)

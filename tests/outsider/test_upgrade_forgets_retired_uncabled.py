@@ -30,14 +30,14 @@ def test_a_list_of_cables_that_was_shown_to_be_partial_proves_nothing(tmp_path, 
         wait(lambda: cloud.hosts_are("connected"))
         cloud.cli("rebuild", "--backup", "backup", source=source)
         cloud.kill("b")
-        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        wait(lambda: cloud.read(0, "status")["hosts"].get("silent"))
         cloud.cli("retire", "--host", "b", source=source)
         stop(cloud)
         cloud.start(*cloud.replicas)
         for host in ("a", "sw"):
             cloud.start_agent(host)
         cloud.ready()
-        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("covered") == 2)
+        wait(lambda: cloud.read(0, "status")["hosts"].get("covered") == 2)
         wish = {
             "request": request_id(cloud),
             "vm": random_id("new"),
@@ -46,5 +46,5 @@ def test_a_list_of_cables_that_was_shown_to_be_partial_proves_nothing(tmp_path, 
             "subnet": "s",
             "ip": "10.1.0.3",
         }
-        answer = cloud.post(0, "provision", **wish)[1]
-        assert (cloud.get(0, "status")[1]["hosts_whole"], answer["outcome"]) == (False, "refused"), answer
+        answer = cloud.write(0, "provision", **wish)
+        assert (cloud.read(0, "status")["hosts_whole"], answer["outcome"]) == (False, "refused"), answer

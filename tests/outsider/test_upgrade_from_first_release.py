@@ -23,14 +23,14 @@ def release_after_the_loss(cloud, old):  # noqa: F811
     cloud.begin({"a": migrating("a", "out"), "b": migrating("b", "in")}, old)
     cloud.settle(old)
     cloud.kill("b")
-    until(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+    until(lambda: cloud.read(0, "status")["hosts"].get("silent"))
     with cloud.editing("a") as tables:
         tables.clear()
         tables["changes"] = [{"remove": migrating("a", "out"), "why": "migrated"}]
     cloud.settle(old)
     cloud.cli("retire", "--host", "b", source=old)
     cloud.settle(old)
-    if cloud.get(0, "read", kind="vm", id="v5")[1]["reason"] == "moving":
+    if cloud.read(0, "read", kind="vm", id="v5")["reason"] == "moving":
         cloud.cli("abandon", "v5", source=old)
     cloud.cli("release", "--subnet", "wide", "10.1.0.5", source=old)
 
@@ -40,11 +40,11 @@ def upgrade(cloud):
     cloud.start(*cloud.replicas)
     cloud.start_agent("a")
     cloud.ready()
-    until(lambda: cloud.get(0, "status")[1]["hosts"].get("covered"))
+    until(lambda: cloud.read(0, "status")["hosts"].get("covered"))
 
 
 def decisions(cloud):
-    return cloud.get(0, "audit", kind="decision")[1]
+    return cloud.read(0, "audit", kind="decision")
 
 
 @pytest.mark.parametrize("old", ["0.1.0", "0.2.0"], indirect=True)
@@ -53,11 +53,11 @@ def test_a_release_after_the_loss_of_a_migrations_destination_stands(tmp_path, o
     with Telling(tmp_path, source=old) as cloud:
         with setting_up():
             release_after_the_loss(cloud, old)
-            granted = cloud.post(0, "provision", **wish)[1]
+            granted = cloud.write(0, "provision", **wish)
             assert granted["outcome"] == "created"
             before = decisions(cloud)
             upgrade(cloud)
-        assert cloud.post(0, "provision", **wish)[1] == granted | {"request": "r", "ignored": False}
+        assert cloud.write(0, "provision", **wish) == granted | {"request": "r", "ignored": False}
         assert decisions(cloud) == before
 
 
@@ -85,5 +85,5 @@ def test_replicas_agree_although_only_some_have_that_release_in_a_snapshot(tmp_p
             assert not snapshots(cloud, 2)
             scratch.unlink()
             upgrade(cloud)
-        audits = [cloud.get(replica, "audit", kind="decision")[1] for replica in cloud.replicas]
+        audits = [cloud.read(replica, "audit", kind="decision") for replica in cloud.replicas]
         assert audits == [audits[0]] * 3

@@ -5,7 +5,7 @@ import shutil
 import signal
 import uuid
 
-from tests.outsider.cloud import Cloud, ask, slow, until
+from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, SUBNET, provision, roll_call, setting_up
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
@@ -78,8 +78,7 @@ def test_a_request_that_was_open_in_that_copy_is_neither_refused_nor_carried_out
     with released(tmp_path, None if CONTROL else old, machines, subnet) as cloud:
         with setting_up():
             cloud.signal("sw", signal.SIGSTOP)
-            with contextlib.closing(cloud.connect(0, timeout=0.5)) as connection:
-                ask(connection, "/v1/provision", wish)
+            cloud.give_up_on(wish, 0.5)
             until(lambda: cloud.get(0, "status")[1].get("provisioning"))
             copy_the_store(cloud)
             start(cloud, "a", "b", "sw")  # The request's era has ended, so it runs only once all have answered.
@@ -94,5 +93,5 @@ def test_a_request_that_was_open_in_that_copy_is_neither_refused_nor_carried_out
             for host in ("a", "sw"):
                 cloud.start_agent(host)
             until(lambda: are_covered(cloud, 2))
-            answer = until(lambda: cloud.post(0, "provision", **wish)[1])
+            answer = cloud.write(0, "provision", **wish)
         assert (answer["outcome"], cloud.tables("a").get("vms")) == ("uncertain", None), answer

@@ -29,7 +29,7 @@ def test_a_roster_from_before_the_upgrade_places_a_host_only_until_it_is_unplugg
                 tables |= guest("web", "moved", TAKEN)
             until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent"))
             roll_call(cloud)
-            scope = cloud.get(0, "read", kind="scope", id="subnet:s")[1]["state"]
+            scope = cloud.read(0, "read", kind="scope", id="subnet:s")["state"]
             answer = provision(cloud, ip=TAKEN)
         assert (scope, answer["outcome"]) == ("blocked", "refused"), answer
 
@@ -53,6 +53,6 @@ def test_a_seal_waits_for_a_host_whose_retirement_from_before_the_upgrade_is_tak
             cloud.cli("seal", "s")
             cloud.cli("roster", "confirm", "roster/hosts.csv")
             roll_call(cloud)
-            assert cloud.get(0, "status")[1]["hosts"].get("silent") == 1
+            assert cloud.read(0, "status")["hosts"].get("silent") == 1
             answer = provision(cloud, ip=TAKEN)
         assert answer["outcome"] == "refused", answer

@@ -11,14 +11,15 @@ from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # 
 
 pytestmark = slow
 both = pytest.mark.parametrize("upgraded", [True, False])
-READ = """import fcntl, json, sys
+READ = """import fcntl, json, os, sys
 with open(sys.argv[1] + ".lock", "w") as lock:
     fcntl.flock(lock, fcntl.LOCK_EX)
     print(text := open(sys.argv[1]).read())
     tables = json.loads(text)
     if tables.pop("changes", None):
-        with open(sys.argv[1], "w") as file:
+        with open(sys.argv[1] + ".new", "w") as file:
             json.dump(tables, file)
+        os.replace(file.name, sys.argv[1])
 """
 
 
@@ -91,4 +92,4 @@ def test_a_copy_that_was_paused_and_deleted_is_no_arrival(tmp_path, old, upgrade
             "subnet": "wide",
             "ip": "10.1.0.5",
         }
-        assert (state, cloud.post(0, "provision", **wish)[1]["outcome"]) == ("unknown", "refused")
+        assert (state, cloud.write(0, "provision", **wish)["outcome"]) == ("unknown", "refused")

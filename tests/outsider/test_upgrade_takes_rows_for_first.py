@@ -26,4 +26,4 @@ def test_a_vm_whose_trace_is_an_export_stays_unknown(tmp_path, old, upgraded):  
         cloud.cli("call", source=source)
         upgrade(cloud)
         cloud.cli("call")
-        assert cloud.get(0, "read", kind="vm", id="v5")[1]["state"] == "unknown"
+        assert cloud.read(0, "read", kind="vm", id="v5")["state"] == "unknown"

@@ -20,12 +20,12 @@ def test_a_release_from_before_an_attestation_stands(tmp_path, old, upgraded):  
         for command in ("roster confirm", "call", "release --all"):
             cloud.cli(*command.split(), source=source)
         cloud.kill("b")
-        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        wait(lambda: cloud.read(0, "status")["hosts"].get("silent"))
         cloud.cli("attest", "--host", "b", source=source)
         upgrade(cloud)
         cloud.cli("readmit", "--host", "b")
         cloud.cli("call")
-        assert cloud.get(0, "read", kind="ip", id="10.1.0.5", within="wide")[1]["state"] == "absent"
+        assert cloud.read(0, "read", kind="ip", id="10.1.0.5", within="wide")["state"] == "absent"
 
 
 @latest
@@ -35,9 +35,9 @@ def test_a_release_beside_an_attested_host_proves_nothing_once_that_is_readmitte
         cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})}, source=old)
         cloud.rebuild(vm_on("a", 5) | {"subnets": SUBNETS[:1]}, source=old)
         cloud.kill("b")
-        wait(lambda: cloud.get(0, "status")[1]["hosts"].get("silent"))
+        wait(lambda: cloud.read(0, "status")["hosts"].get("silent"))
         for command in ("roster confirm", "attest --host b", "call", "release --all", "readmit --host b"):
             cloud.cli(*command.split(), source=old)
         upgrade(cloud)
         cloud.cli("call")
-        assert cloud.get(0, "read", kind="ip", id="10.1.0.5", within="wide")[1]["state"] == "reserved"
+        assert cloud.read(0, "read", kind="ip", id="10.1.0.5", within="wide")["state"] == "reserved"

@@ -18,10 +18,10 @@ def test_a_released_address_of_a_sealed_subnet_is_given_out(tmp_path, old):  # n
         cloud.cli("seal", "s2", source=old)
         upgrade(cloud)
         wish = WISH | {"request": request_id(cloud), "vm": random_id("new"), "ip": "10.2.0.9"}
-        early = cloud.post(0, "provision", **wish | {"request": request_id(cloud), "vm": random_id("early")})[1]
+        early = cloud.write(0, "provision", **wish | {"request": request_id(cloud), "vm": random_id("early")})
         assert "since every replica was restarted" in str(early)  # The folder may be an old copy.
         cloud.cli("attest", "--host", "scrapped")
-        granted = cloud.post(0, "provision", **wish)[1]
+        granted = cloud.write(0, "provision", **wish)
         assert (granted["outcome"], granted["proof"]) == ("created", "sealed")
 
 
@@ -39,13 +39,13 @@ def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_
         with cloud.editing("a") as tables:
             tables.clear()
             tables["changes"] = [{"remove": vm_on("a", 5), "why": "migrated"}]
-        until(lambda: cloud.get(0, "status")[1]["rows"]["vms"] == 1)
+        until(lambda: cloud.read(0, "status")["rows"]["vms"] == 1)
         with cloud.editing("a") as tables:
             tables.clear()
         for command in ("call", "retire --host b", "call", "release --subnet wide 10.1.0.5"):
             cloud.cli(*command.split(), source=old)
         wish = WISH | {"subnet": "wide", "ip": "10.1.0.5"}
-        granted = cloud.post(0, "provision", **wish)[1]
+        granted = cloud.write(0, "provision", **wish)
         assert granted["outcome"] == "created"
         upgrade(cloud)
-        assert cloud.post(0, "provision", **wish)[1] == granted | {"request": wish["request"], "ignored": False}
+        assert cloud.write(0, "provision", **wish) == granted | {"request": wish["request"], "ignored": False}

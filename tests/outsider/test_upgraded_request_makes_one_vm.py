@@ -21,7 +21,7 @@ def test_a_repeat_after_the_upgrade_makes_no_second_vm(tmp_path, old, restarted)
             return json.loads(cloud.cli(*WISH, *more))["vm"]
 
         def vms():
-            return {each["id"] for each in cloud.get(0, "list", kind="vm")[1]["readings"]}
+            return {each["id"] for each in cloud.read(0, "list", kind="vm")["readings"]}
 
         cloud.start(*cloud.replicas, source=old)
         cloud.add_agents({"a": ("hypervisor", {})}, source=old)

@@ -39,6 +39,6 @@ def test_a_dark_host_on_the_confirmed_list_is_still_waited_for(tmp_path, old, up
             "subnet": "s",
             "ip": "10.1.0.3",
         }
-        outcome = cloud.post(0, "provision", **wish)[1]["outcome"]
-        scope = cloud.get(0, "read", kind="scope", id="cloud")[1]["state"]
+        outcome = cloud.write(0, "provision", **wish)["outcome"]
+        scope = cloud.read(0, "read", kind="scope", id="cloud")["state"]
         assert (outcome, scope == "complete") == ("refused", False)

@@ -65,6 +65,7 @@ def test_a_vm_that_passed_through_a_host_whose_agent_then_restarted_is_absent_on
                 wait_for("it to have left", lambda: A.vm not in domains(hv2))
                 if not CONTROL:
                     hv2.stop("agent")
+                    wait_for("the silence", lambda: site.ask("status")["hosts"].get("silent"))
                     site.start_agent(hv2)
             finally:
                 hv2.run("ip", "route", "del", "blackhole", site.controller.address)
