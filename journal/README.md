@@ -88,6 +88,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [conflicts-in-bulk](conflicts-in-bulk.md) | How are thousands of conflicts shown and ended, and long lists paged? |
 | [reversible-remedies](reversible-remedies.md) | What ends a conflict's harm and removes nothing, and when is a start safe? |
 | [feed](feed.md) | How do billing and DNS follow changes, with no cost to a storm and no false deletion? |
+| [a-queue-for-a-team](a-queue-for-a-team.md) | How do decisions go through a spreadsheet and come back for the same things? |
 | [plans-side-by-side](plans-side-by-side.md) | Which steps of a plan may overlap, and what does a failure then mean? |
 | [console-access](console-access.md) | How does a browser get through mutual TLS? |
 | [reading-backups](reading-backups.md) | How are CSV backups read quickly and exactly? |

@@ -16,7 +16,7 @@ Each row already has the log positions at which it came and ended, and both are 
 and the rows since a cursor are found by bisection. That also gives a listing whose pages are of one position with no pinned child, at any replica.
 The horizon is what bounds memory, and what a slow reader falls behind.
 
-Rows cannot say when a deletion was proven, and history may drop them first. So each replica notes the VMs that no host reports, and judges 200 of them at each
+Rows cannot say when a deletion was proven, and history may drop them first. So each replica notes the VMs that no host reports, and judges 100 of them at each
 of the leader's lists of leases, which come once a second. All replicas do that at the same entries, so they give a deletion the same position with no entry of its own.
 The backup's VMs join those notes only once a proof is possible. Until then a listing takes them from the backup, so a dark site costs nothing.
 
@@ -32,3 +32,13 @@ the entries that it covers, so a restore that lost nothing which the reader had 
 
 **Tests.** In `tests/sim/test_feed.py` a reader takes pages of 1 to 100 at random replicas, under four of the simulator's mixes, restores among them. Whenever it has caught up it must
 equal a new listing. Each deletion is checked against the truth, and `history-replaced` must follow a real restore. With the proof left out, the seeds fail.
+
+**Measured.** `python -m benchmarks.feed` on Larkspur (126,000 VMs in the listing), once, as CPU time on a busy machine:
+
+| | |
+| --- | --- |
+| The whole storm, 8,447 entries | 44 ms, with the timer's own cost |
+| Proving the 6,000 deletions since the backup | 707 ms in all. At 200 a second the longest step took 52 ms, so it is now 100 |
+| Their notes, in a snapshot | 828 kB |
+| A poll with nothing new; with one new VM | 0.3 ms; 0.4 ms |
+| The listing, in children, with every address | 38 s, or 0.3 s a page |

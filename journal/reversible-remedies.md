@@ -19,6 +19,7 @@ its rivals until its VM has been seen to run, or has gone.
 
 **What we had wrong.**
 - An agent whose session ended told the next one only of outcomes that were done. An uncertain start would have been forgotten, and a rival let through. It now tells both.
+  If the agent itself restarts with a start in hand, the store takes that for uncertain.
 - We first called every failed start uncertain. A copy that cannot boot would then have had to be deleted before the other could run again. The next scan decides, as for a create.
 - A port can have many addresses in conflict. A class's plan took its link down once for each, and the second step failed. It could also take down the port that
   another conflict was to keep. A plan now has each step once, and leaves a contrary conflict out.

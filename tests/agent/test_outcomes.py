@@ -94,6 +94,24 @@ def test_a_create_fails_only_if_it_can_have_made_no_vm(steps, error, expected):
     assert fate(world.store.outcomes()["make"]) == expected
 
 
+def test_the_next_session_tells_of_an_uncertain_start_that_the_store_never_heard():
+    world, agent = started(Scripted([], None, stopped := {"vms": [vm("db", power="stopped")]}))
+    terms = {"host": "hv", "boot": agent.core.boot, "action": "start", "resource": "db", "rows": stopped}
+    approval = sign(Approval(plan="p", step=0, generation=100, expires_at=TODAY + 60, **terms), OPERATOR)
+    agent.holding = (Act,)
+    world.store.order(Order("p.0", "start", "db", stopped, approval))
+    world.run()
+    agent.holding = (Send,)
+    agent.finish(agent.held.pop())
+    world.run()
+    agent.holding = ()
+    agent.held.clear()
+    world.store.grant()
+    world.run(3)
+    baseline = [report for report in agent.sent(Report) if report.sequence == 1][-1]
+    assert [(each.command, fate(each)) for each in baseline.outcomes] == [("p.0", "uncertain")]
+
+
 def test_a_restarted_agent_says_that_it_had_begun_a_create():
     world, agent = started()
     session, agent.holding = world.store.of().session, (Act,)

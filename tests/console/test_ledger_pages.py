@@ -7,13 +7,15 @@ import pytest
 from playwright.sync_api import expect
 
 from rollcall.cli import recovery_report as report
+from rollcall.model.requests import Assign, Assignment
 from rollcall.model.views import AuditRecord, Listing, Reading
-from rollcall.replica.queries import diff, explain, queue, search, status
+from rollcall.replica.queries import diff, explain, item_names, queue, search, status
 from rollcall.replica.queries.queue import troubles
 from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
 from tests.report.test_report import serving
 
 WEB, HIDDEN, PROJECT = new_id("web"), new_id("hidden"), "9f1c" * 8
+ITEM = item_names.key(f"conflict:vm {WEB}")
 MANY = 450
 # Those in a table that lie on two lines. An id may be too long for its cell, but no word or date is.
 BROKEN_WORDS = """() => {
@@ -56,6 +58,7 @@ def client(replicas):
     desk.join("st", rows(volumes=[{"volume": "disk", "host": "st"}]))
     desk.settle()
     desk.run(11)
+    desk.decide(Assign(items=[Assignment(item=ITEM, assignee="<b>ana</b>", note="waiting")]))
 
     def answering(query):
         async def answer(*arguments):
@@ -141,6 +144,16 @@ def test_a_group_of_conflicts_opens_into_its_items(page, monkeypatch):
     expect(group).to_contain_text("rollcall plan conflicts stopped-duplicates --keep running")
     group.get_by_role("link", name="Open").click()
     expect(page.locator(".item h2")).to_have_text([f"VM {WEB} (web-1) is on 2 hosts"])
+
+
+def test_the_queue_can_be_narrowed_to_a_customer_or_a_colleague(page):
+    page.goto("#/queue")
+    page.locator(".item").get_by_role("link", name=PROJECT).click()
+    expect(page.locator(".item h2")).to_have_text(["Rack r2 (1 hosts): no answer"])
+    page.get_by_role("link", name="All items").click()
+    page.get_by_role("link", name="<b>ana</b>").click()
+    expect(page.locator(".item h2")).to_have_text([f"VM {WEB} (web-1) is on 2 hosts"])
+    expect(page.locator(".item")).to_contain_text(f"{ITEM} · Customers: shop · Assigned to <b>ana</b> · waiting")
 
 
 def test_every_search_gives_the_vm(page):

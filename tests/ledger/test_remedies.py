@@ -155,7 +155,7 @@ def test_a_copy_that_only_the_last_roll_call_shows_stops_the_start():
 
 
 @pytest.mark.parametrize("rival", ["v", "w"])
-@pytest.mark.parametrize("outcome", ["done", "uncertain"])
+@pytest.mark.parametrize("outcome", ["done", "uncertain", "forgotten"])
 def test_of_two_starts_at_one_time_only_one_is_sent(rival, outcome):
     desk = cloud(a=STOPPED, b=vm(rival, "b", "stopped", volume="d"))
     files = [approved(desk, starting()), approved(desk, starting(rival, "b"))]
@@ -166,6 +166,10 @@ def test_of_two_starts_at_one_time_only_one_is_sent(rival, outcome):
     desk.restart()
     if outcome == "done":
         obey(desk, host)
+    elif outcome == "forgotten":
+        desk.cut(host)
+        desk.connect(host, boot="again")
+        desk.report(host)
     else:
         desk.report(host, outcomes=[agent.Outcome(desk.source(host).tasks[0].order.id, False, f"{UNCERTAIN}slow")])
     desk.run(1, obey=False)

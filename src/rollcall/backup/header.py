@@ -58,7 +58,7 @@ def find_header(path: Path, table: str, head: bytes, *, whole: bool) -> Header |
     if whole and not head.removeprefix(codecs.BOM_UTF8).strip():
         return None
     known = {plain(column) for column in COLUMNS[table]}
-    place, delimiter, _ = max(_splits(texts), key=lambda split: len(known.intersection(map(plain, split[2]))))
+    place, delimiter, _ = max(splits(texts), key=lambda split: len(known.intersection(map(plain, split[2]))))
     reader = csv.reader(texts[place:], delimiter=delimiter, skipinitialspace=True)  # A name may span lines.
     try:
         names = _names(table, cells := next(reader))
@@ -87,7 +87,7 @@ def _split(text: str, delimiter: str, *, skip_spaces: bool = True) -> list[str]:
         return []
 
 
-def _splits(texts: list[str]) -> Iterator[tuple[int, str, list[str]]]:
+def splits(texts: list[str]) -> Iterator[tuple[int, str, list[str]]]:
     for place, text in enumerate(texts):
         for delimiter in sorted(DELIMITERS, key=text.count, reverse=True):
             yield place, delimiter, _split(text, delimiter)

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from rollcall.cli import plan_summary
 from rollcall.cli.common import (
     ConfigOption,
     Exit,
@@ -32,13 +33,16 @@ from rollcall.model.tables import row_fields
 from rollcall.model.views import Plan, Progress
 
 LARGE_PLAN_STEPS = 10
+CUSTOMERS_SHOWN = 40
 POLL_S = 0.1
 File = Annotated[Path, typer.Argument(help="The plan file.")]
 
 
-def _show(plan: Plan, *, stderr: bool) -> None:
-    """Only what is signed. The title and summaries are the store's words, and could differ from the rows."""
+def _show(plan: Plan, project: str, *, stderr: bool) -> None:
+    """Only what agents check. The title and summaries are the store's words, and could differ from the rows."""
     for number, step in enumerate(plan.steps, 1):
+        if project and project not in plan_summary.customers(step):
+            continue
         say(f"{number}. {step.action} {step.resource} on {step.host}", bold=True, stderr=stderr)
         for table, rows in step.rows.items():
             for row in rows:
@@ -46,16 +50,19 @@ def _show(plan: Plan, *, stderr: bool) -> None:
         for table, rows in step.kept.items():
             for row in rows:
                 say(f"     only while this stays, in {table}: {pairs(row_fields(table, row))}", stderr=stderr)
-    for line in totals(plan):
-        say(line, bold=True, stderr=stderr)
+
+
+def _summarise(planned: PlanFile, most: int | None, *, stderr: bool) -> None:
+    say(f"Plan {planned.id}, by customer:", bold=True, stderr=stderr)
+    for line in [*plan_summary.by_customer(planned.plan, most), *totals(planned.plan), *ways_back(planned.plan)]:
+        say(line, stderr=stderr)
 
 
 def totals(plan: Plan) -> list[str]:
     """For a plan too long to take in. Like `_show`, it goes only by what is signed."""
     hosts: dict[str, list[str]] = {}
     for step in plan.steps if len(plan.steps) > LARGE_PLAN_STEPS else ():
-        powers = [row_fields("vms", row)["power"] or "unknown" for row in step.rows.get("vms", ())]
-        hosts.setdefault(step.action + "".join(f" a {power} VM" for power in powers), []).append(step.host)
+        hosts.setdefault(plan_summary.what(step), []).append(step.host)
     return [f"In all: {what}, {len(on):,} times; hosts: {len(set(on)):,}." for what, on in hosts.items()]
 
 
@@ -91,6 +98,9 @@ def approve(
     yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask. Not enough for more than 10 steps.")] = False,
     count: Annotated[int | None, typer.Option(help="The plan's number of steps. Do not ask.")] = None,
     minutes: Annotated[float, typer.Option(min=0.1, max=24 * 60, help="How long the approval lasts.")] = 60,
+    show: Annotated[bool, typer.Option("--show", help="Print every row of every step, and sign nothing.")] = False,
+    project: Annotated[str, typer.Option(help="With --show: only this customer's steps.")] = "",
+    id: Annotated[str, typer.Option(help="Sign only if it is still the plan that --show gave this id.")] = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
@@ -99,7 +109,18 @@ def approve(
 
     planned, key = PlanFile.load(file), operator_key(load(find_config(config), ClientConfig))
     steps = len(planned.plan.steps)
-    _show(planned.plan, stderr=json)
+    if project and not show:
+        raise BadInput("--project needs --show. An approval is always of the whole plan.")
+    if id not in ("", planned.id):
+        raise Refused(f"{file} holds plan {planned.id}, not {id}. Nothing was signed.", code="not-confirmed")
+    if not project:
+        _summarise(planned, None if show else CUSTOMERS_SHOWN, stderr=json)
+    if show or steps <= LARGE_PLAN_STEPS:
+        _show(planned.plan, project, stderr=json)
+    else:
+        say(f"To read every row that you would sign: {command('approve', str(file), '--show')}", stderr=json)
+    if show:
+        return print_json({"id": planned.id, "file": file, "steps": steps}) if json else None
     _confirm(steps, yes, count)
     expires_at = time.time() + 60 * minutes
     planned.approve(key, expires_at)

@@ -41,6 +41,7 @@ _UNSIGNED = (
 OnHosts = TypeVar("OnHosts", bound=requests.OnHosts)
 Racks = Annotated[list[str] | None, typer.Option("--rack", metavar="RACK", help="A rack. Repeatable.")]
 Hosts = Annotated[list[str] | None, typer.Option("--host", metavar="HOST", help="A host. Repeatable.")]
+Site = Annotated[str, typer.Option("--item", metavar="ITEM", help="All racks of this item, as the queue names it.")]
 
 roster = typer.Typer(help="Say which hosts exist.")
 subnet = typer.Typer(help="Add address space, so that provisioning goes on while old ranges are blocked.")
@@ -59,7 +60,22 @@ def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> None:
                 say(wait)
 
 
-def _named(act: type[OnHosts], racks: Racks, hosts: Hosts) -> OnHosts:
+def _racks_of(client: "Client", site: str) -> list[str]:
+    from rollcall.client.calls import SURVEY_S
+
+    key, _, version = site.partition("-")
+    client.status(allow_stale=False)
+    client.timeout_s = SURVEY_S
+    for item in client.queue_page(requests.QueueQuery(item=key)).items:
+        if item.racks and (item.key, item.version) == (key, version):
+            return item.racks
+    message = "The queue has no such site now, or its racks have changed. Nothing was decided."
+    raise Refused(message, code="stale-item", next_step="See `rollcall queue`.")
+
+
+def _named(act: type[OnHosts], racks: Racks, hosts: Hosts, site: str, config: Path | None) -> OnHosts:
+    if site:
+        racks = [*(racks or ()), *_racks_of(connect(config), site)]
     if not (racks or hosts):
         raise BadInput("name at least one --rack or --host")
     return act(hosts=hosts or [], racks=racks or [])
@@ -69,11 +85,12 @@ def _on_hosts(act: type[requests.OnHosts]) -> Callable[..., None]:
     def command(
         racks: Racks = None,
         hosts: Hosts = None,
+        site: Site = "",
         why: WhyOption = "",
         config: ConfigOption = None,
         json: JsonOption = False,
     ) -> None:
-        what = _named(act, racks, hosts)
+        what = _named(act, racks, hosts, site, config)
         _decide(connect(config), what, why, json)
 
     return command
@@ -105,13 +122,14 @@ def _show_losses(losses: Losses) -> None:
 def retire(
     racks: Racks = None,
     hosts: Hosts = None,
+    site: Site = "",
     yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask, even at a terminal.")] = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Declare the silent hosts among these gone for good, with all that they held. At a terminal it asks first."""
-    what = _named(requests.Retire, racks, hosts)
+    what = _named(requests.Retire, racks, hosts, site, config)
     client = connect(config)
     if yes or not (sys.stdin.isatty() and sys.stderr.isatty()):
         with suppress(Unavailable):  # A busy store may shed the survey, and still take the decision.

@@ -69,7 +69,7 @@ COMMANDS = {
             "match",
         )
     }
-    | {"volume": "volumes.app"},
+    | {"assign": "team.assign", "volume": "volumes.app"},
     "Change what is live": {
         "resolve": "plans.resolve",
         "plan": "plans.app",

@@ -3,16 +3,19 @@
 import math
 import time
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
+from msgspec.structs import replace
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, color_of, connect, console, print_json, print_table, say
 from rollcall.client import Client
 from rollcall.common.display import clock
 from rollcall.model.commands import command
+from rollcall.model.errors import BadInput
 from rollcall.model.requests import Like, QueueQuery
-from rollcall.model.views import HostView, QueuePage, Status
+from rollcall.model.views import HostView, QueueItem, QueuePage, Status
 
 QUEUE_PAGE = 50
 
@@ -150,8 +153,34 @@ def _not_in_queue(status: Status, page: QueuePage) -> str:
     return f"Conflicts or moves that may yet clear by themselves: {young:,}. Look again soon." if young > 0 else ""
 
 
+def _owners(item: QueueItem) -> str:
+    more = f" and {len(item.projects) - 3:,} more" * (len(item.projects) > 3)
+    said = {"Item": item.key, "Customers:": ", ".join(item.projects[:3]) + more}
+    said |= {"Assigned to": item.assignee, "Note:": item.note}
+    return " | ".join(f"{label} {text}" for label, text in said.items() if text)
+
+
+def _write_sheet(path: Path, items: list[QueueItem]) -> None:
+    from rollcall.cli import worksheet
+
+    if path.exists():
+        raise BadInput(f"{path} exists, and may hold somebody's decisions", next_step="Name another file.")
+    worksheet.write(path, items)
+    say(
+        f"Wrote {len(items):,} items to {path}. Put a side's letter in `keep`, and save it as CSV in UTF-8.",
+        stderr=True,
+    )
+    say(f"Next: {command('plan', 'choices', str(path))}", stderr=True)
+
+
 def queue(
-    like: Annotated[Like | None, typer.Option(metavar="CLASS", help="Each conflict of this class by itself.")] = None,
+    like: Annotated[
+        Literal[Like, "racks"] | None, typer.Option(metavar="CLASS", help="Each conflict or rack of a group by itself.")
+    ] = None,
+    key: Annotated[str, typer.Option("--item", help="Only this one.")] = "",
+    project: Annotated[str, typer.Option(help="Only those that affect this customer.")] = "",
+    assignee: Annotated[str, typer.Option(help="Only those that this person works on.")] = "",
+    csv: Annotated[Path | None, typer.Option(dir_okay=False, help="Write them all to a file, to fill in.")] = None,
     page: Annotated[int | None, typer.Option(min=1, max=10**6, help=f"Of {QUEUE_PAGE} items each.")] = None,
     config: ConfigOption = None,
     json: Annotated[
@@ -164,14 +193,20 @@ def queue(
     client = connect(config)
     current = client.status(allow_stale=False)
     client.timeout_s = SURVEY_S  # There is a quorum, so a long wait means a large cloud.
-    if json and not (page or like):
+    wanted = QueueQuery(like=like or "", item=key, project=project, assignee=assignee, limit=100_000)
+    given = {"--like": like, "--item": key, "--project": project, "--assignee": assignee}
+    words = [word for option, value in given.items() if value for word in (option, value)]
+    if csv:
+        return _write_sheet(csv, client.queue_page(wanted).items if words else client.queue())
+    if json and not (page or words):
         return print_json(client.queue())
     page = page or 1
-    found = client.queue_page(QueueQuery(like=like or "", limit=QUEUE_PAGE, offset=(page - 1) * QUEUE_PAGE))
+    found = client.queue_page(replace(wanted, limit=QUEUE_PAGE, offset=(page - 1) * QUEUE_PAGE))
     if json:
         return print_json(found)
     for number, item in enumerate(found.items, (page - 1) * QUEUE_PAGE + 1):
         say(f"{number}. {item.title}", bold=True)
+        say(f"   {_owners(item)}")
         for line in item.evidence:
             say(f"   {line}")
         if item.blocks:
@@ -181,9 +216,8 @@ def queue(
         say()
     say(f"{found.total:,} to decide." if found.total else "Nothing to decide.")
     if page < (pages := math.ceil(found.total / QUEUE_PAGE)):
-        words = ("--like", like) if like else ()
         say(f"This is page {page:,} of {pages:,}. Next: {command('queue', *words, '--page', str(page + 1))}")
-    if not like and (caveat := _not_in_queue(current, found)):
+    if not words and (caveat := _not_in_queue(current, found)):
         say(caveat, color="yellow")
 
 

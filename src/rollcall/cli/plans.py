@@ -11,6 +11,7 @@ from rollcall.cli.approvals import totals, ways_back
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, print_table, say
 from rollcall.cli.decisions import Hosts
 from rollcall.cli.resources import IdArgument, SubnetOption, make_ref
+from rollcall.cli.team import SkipOption, refuse_rows
 from rollcall.client.plans import PlanFile
 from rollcall.model import commands
 from rollcall.model.errors import BadInput, Refused, Unavailable
@@ -38,7 +39,7 @@ def _draft(goal: Goal, out: Path, config: Path | None, json: bool) -> None:
     shown = enumerate(file.plan.steps[:STEPS_SHOWN], 1)
     print_table(["step", "host", "action", "what"], ([n, step.host, step.action, step.summary] for n, step in shown))
     if len(file.plan.steps) > STEPS_SHOWN:
-        say(f"The first {STEPS_SHOWN} of {len(file.plan.steps):,} steps. `approve` shows them all.")
+        say(f"The first {STEPS_SHOWN} of {len(file.plan.steps):,} steps. `approve --show` shows them all.")
     for line in [*totals(file.plan), *ways_back(file.plan)]:
         say(line)
     if goal.goal in ("resolve", "conflicts") and not goal.reversible:
@@ -81,6 +82,28 @@ def conflicts(
     """End every conflict of one class, such as stopped-duplicates, by removing all sides but one."""
     goal = Goal(goal="conflicts", like=like, keep=keep or "", hosts=hosts or [], reversible=reversible)
     _draft(goal, out, config, json)
+
+
+@app.command()
+def choices(
+    file: Annotated[Path, typer.Argument(dir_okay=False, help="From `rollcall queue --csv`, with `keep` filled in.")],
+    skip: SkipOption = False,
+    out: Out = DEFAULT_OUT,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """End the conflicts in a spreadsheet, each as chosen there. A row whose conflict has changed since is refused."""
+    from rollcall.cli import worksheet
+
+    entries = {entry.item: entry for entry in worksheet.read(file)}
+    while chosen := [entry.choice for entry in entries.values() if entry.choice]:
+        try:
+            return _draft(Goal(goal="choices", choices=chosen), out, config, json)
+        except Refused as error:
+            if error.code != "stale-choices":
+                raise
+            refuse_rows([f"line {entries.pop(each.partition(':')[0]).line}, {each}" for each in error.evidence], skip)
+    raise Refused(f"No row of {file} has a letter in `keep` that can be followed.", code="nothing-to-do")
 
 
 def _on_one(goal: Literal["stop", "start", "delete", "link-down", "link-up"], kind: Kind, help: str) -> None:

@@ -6,7 +6,7 @@ import shlex
 _ID_AT: dict[tuple[str, ...], int] = {
     **{(verb,): 2 for verb in ("explain", "get", "resolve")},
     **{(verb,): 1 for verb in ("seal", "search", "approve", "apply")},
-    **{("plan", verb): 2 for verb in ("stop", "start", "link-down", "link-up", "delete", "detach")},
+    **{("plan", verb): 2 for verb in ("stop", "start", "link-down", "link-up", "delete", "detach", "choices")},
     ("subnet", "add"): 2,
 }
 

@@ -22,6 +22,9 @@ MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
 WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # nova's slowest task that acts on guests runs every ten minutes.
 MAX_PARTS = 100_000
+MAX_ASSIGNED, MAX_ASSIGNEE, MAX_NOTE = 500, 100, 500  # Items in one decision, and characters.
+ITEM_KEY = "q[0-9a-f]{12}"
+ItemKey = Annotated[str, Meta(pattern=f"^{ITEM_KEY}$", max_length=13)]
 # The classes of conflicts, and migrations that do not end.
 Like = Literal[
     "stopped-duplicates",
@@ -93,8 +96,10 @@ class Filter(Request, frozen=True, kw_only=True):
 
 
 class QueueQuery(Request, frozen=True, kw_only=True):
-    like: Literal["", Like] = ""  # Only this class, with each conflict by itself.
-    item: KnownOrEmpty = ""  # Only the item with this id, even if it is one of a group.
+    like: Literal["", "racks", Like] = ""  # Only this class, with each conflict, or each rack of a site, by itself.
+    item: KnownOrEmpty = ""  # Only the item with this id or key, even if it is one of a group.
+    project: KnownOrEmpty = ""  # Only those that affect it, with each conflict by itself.
+    assignee: Text = ""  # Likewise.
     limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
     offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
 
@@ -188,6 +193,18 @@ class ReleaseVolumes(Act, frozen=True, kw_only=True):
     volumes: Annotated[list[Known], Meta(min_length=1, max_length=MAX_VOLUMES)]
 
 
+class Assignment(Request, frozen=True, kw_only=True):
+    item: ItemKey
+    assignee: Annotated[str, Meta(max_length=MAX_ASSIGNEE)] = ""
+    note: Annotated[str, Meta(max_length=MAX_NOTE)] = ""
+
+
+class Assign(Act, frozen=True, kw_only=True):
+    """Who works on these items of the queue, and how far each is."""
+
+    items: Annotated[list[Assignment], Meta(min_length=1, max_length=MAX_ASSIGNED)]
+
+
 class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
@@ -235,6 +252,7 @@ class Decision(Request, frozen=True, kw_only=True):
         | Close
         | HandBack
         | Reopen
+        | Assign
         | RollCall
         | Apply
     )
@@ -242,24 +260,35 @@ class Decision(Request, frozen=True, kw_only=True):
     after: After = 0
 
 
+class Choice(Request, frozen=True, kw_only=True):
+    """Of the side that stays of one conflict."""
+
+    item: ItemKey
+    version: Text  # The item's, when the choice was made.
+    keep: Annotated[int, Meta(ge=0, lt=2**32)]  # A place in its `sides`.
+    reversible: bool = True
+
+
 class Goal(Request, frozen=True, kw_only=True):
     """What a plan should achieve. Drafting one changes nothing.
 
     resolve: end the conflict on `ref`, keeping `keep` (a VM's or port's host, an address's port, a volume's VM).
     conflicts: end those of the class `like`, keeping the side that the rule `keep` names; only on `hosts`, if given.
+    choices: end the conflicts in `choices`. It is refused if any has changed since.
     stop, start, delete: a VM. link-down, link-up: a port. detach: an attachment. Each only on `hosts`, if given.
     hold, unhold: legacy daemons on `hosts`, or wherever that applies.
     leftovers: unbind addresses and unexport volumes that nothing holds; only in the subnet `ref`, if given.
     """
 
     goal: Literal[
-        "resolve", "conflicts", "leftovers", "hold", "unhold",
+        "resolve", "conflicts", "choices", "leftovers", "hold", "unhold",
         "stop", "start", "link-down", "link-up", "delete", "detach",
     ]  # fmt: skip
     ref: Ref | None = None
     keep: KnownOrEmpty = ""
     hosts: list[Known] = []
     like: Like | None = None
+    choices: Annotated[list[Choice], Meta(max_length=10_000)] = []
     reversible: bool = False  # For conflicts: stop the other copies, or take the other links down. Remove nothing.
 
 

@@ -203,6 +203,13 @@ class QueueItem(View, kw_only=True):
     commands: list[str]  # Shell-quoted, ready to run.
     held: dict[str, int] = {}  # For an item about hosts: how many scopes wait for them, by state.
     count: int = 1  # For a group of like conflicts or moves: how many.
+    key: str = ""  # A short name for `id`. It is the same at every replica, for as long as the cause lasts.
+    version: str = ""  # It changes with `sides` or `racks`.
+    projects: list[str] = []  # The customers that it affects.
+    assignee: str = ""  # Who works on it, or on its group,
+    note: str = ""  # and what they have noted.
+    sides: list[str] = []  # Of a conflict, in words. At most 26.
+    racks: list[str] = []  # Of a site.
 
 
 class QueuePage(View, kw_only=True):
@@ -222,6 +229,7 @@ class Step(View, kw_only=True, omit_defaults=True):
     rows: Tables
     summary: str
     kept: Tables = {}  # As in `Approval`.
+    projects: list[str] = []  # Whose resources it changes.
 
 
 class Plan(View, kw_only=True):

@@ -60,6 +60,10 @@ class Sliced(Message, frozen=True):
     done: list[str]
 
 
+class Assigned(Message, frozen=True):
+    items: list[tuple[str, str, str]]  # The key of an item of the queue, who works on it, and a note.
+
+
 class Concluded(Message, frozen=True):
     id: str
     summary: str = ""
@@ -378,7 +382,7 @@ class SweepEnded(Message, frozen=True):
 
 
 OfSweeps = SweepBegan | SweepEnded
-OfDecisions = Spoke | ChoreBegan | Sliced | Concluded
+OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Concluded
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
 OfHosts = Attested | Readmitted | Retired | RacksRetired | Listed | RosterEnded | MachinesAbandoned

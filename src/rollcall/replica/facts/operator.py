@@ -79,6 +79,7 @@ class Operator(msgspec.Struct):
     released_attachments: dict[tuple[str, str], int] = {}  # By volume and VM.
     volume_kinds: dict[str, Literal["single", "multi"]] = {}  # Of volumes whose node cannot tell.
 
+    assigned: dict[str, tuple[str, str]] = {}  # By an item of the queue: who works on it, and a note.
     decided: dict[str, tuple[Decided | None, Problem | None]] = {}  # Each decision's outcome, by its id.
     decided_terms: dict[str, bytes] = {}  # A digest of its terms.
     spoken: dict[str, int] = {}  # By subject: the last decision on it, oldest first. See `lateness`.

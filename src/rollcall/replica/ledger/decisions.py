@@ -9,6 +9,7 @@ from rollcall.replica.facts.requests import terms
 
 MAX_DECIDED = 10_000
 MAX_SUBJECTS = 100_000
+MAX_ASSIGNMENTS = 100_000
 
 
 def ask(facts: Facts, entry: entries.Begin | entries.Decide, serial: str) -> None:
@@ -51,6 +52,10 @@ def record(facts: Facts, effect: effects.OfDecisions) -> None:
             chore.done += done
             if chore.is_over and not chore.id:
                 del operator.chores[place]
+        case effects.Assigned(items):
+            for item, assignee, note in items:
+                operator.assigned.pop(item, None)
+                remember(operator.assigned, item, (assignee, note), MAX_ASSIGNMENTS)
         case effects.Concluded(id, summary, count, problem):
             _take_off(facts, id)
             decided = None if problem else Decided(index=index, summary=summary, count=count)

@@ -5,7 +5,7 @@ whether it took effect and after which it never can.
 """
 
 from rollcall.model.machine import UNCERTAIN
-from rollcall.model.protocol.agent import Report
+from rollcall.model.protocol.agent import Outcome, Report
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
@@ -26,6 +26,7 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
             continue
         source.tasks.remove(task)
         if task.plan:
+            outcome = outcome or _forgotten(task, restarted)
             plans.settle(facts, source, task, outcome)
         elif not task.vm:
             handback.settle(facts, source, task, outcome)
@@ -34,6 +35,12 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
             _note(
                 facts, task, Said(source.id, outcome, is_current, task.intent, restarted, forgotten, bool(source.unfit))
             )
+
+
+def _forgotten(task: Task, restarted: bool) -> Outcome | None:
+    """The last agent may have known a start to be uncertain, and then no rival may be started."""
+    is_lost = restarted and task.order.action == "start"
+    return Outcome(task.order.id, False, f"{UNCERTAIN}its agent restarted with the step in hand") if is_lost else None
 
 
 def _note(facts: Facts, task: Task, said: Said) -> None:

@@ -6,15 +6,16 @@ from itertools import islice
 
 from rollcall.model.actions import is_link_down
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.requests import Goal
+from rollcall.model.requests import Choice, Goal
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, unpack_attributes
 from rollcall.model.views import Plan, Step
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.queries import census, conflicts, readings
+from rollcall.replica.queries import census, conflicts, item_names, readings
 from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.steps import Move, Steps
+from rollcall.replica.rules import customers
 from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -35,6 +36,8 @@ _LEFT_OUT = {
 
 
 def _plan(world: World, title: str, steps: list[Step]) -> Plan:
+    for step in steps:
+        step.projects = sorted({subject.project for subject in customers.touched(world, step.rows)} - {""})
     return Plan(generation=world.state.epoch.generation, index=world.state.index, title=title, steps=steps)
 
 
@@ -42,7 +45,7 @@ def draft(world: World, goal: Goal) -> Plan:
     if not world.state.reports_count:
         raise Refused(f"Not yet: {verdicts.why_not_counting(world)}.", code="not-rebuilt")
     in_bulk = {"hold": _legacy, "unhold": _legacy, "leftovers": leftovers, "conflicts": _of_a_class}
-    plan = in_bulk.get(goal.goal, _of_one)(world, goal)
+    plan = (in_bulk | {"choices": _of_choices}).get(goal.goal, _of_one)(world, goal)
     if not plan.steps:
         raise Refused(f"There is nothing to do for: {plan.title}.", code="nothing-to-do")
     return plan
@@ -214,6 +217,34 @@ def _of_a_class(world: World, goal: Goal) -> Plan:
     title = f"resolve {covered:,} of {len(causes):,} {goal.like}, keeping {conflicts.RULES[rule]}"
     notes = "; ".join(f"{count:,} left out because {why}" for why, count in left_out.items())
     return _plan(world, f"{title} ({notes})" if notes else title, batch.steps())
+
+
+def _of_choices(world: World, goal: Goal) -> Plan:
+    """If any cannot be followed, the evidence has a line for each such one, which begins with its item's key."""
+    rows = Lookups(world)
+    causes = {item_names.key(item_names.id_of(each)): each for each in conflicts.lasting(rows) if each.like != "moves"}
+    batch, problems = Batch(Steps(rows)), []
+    for choice in goal.choices:
+        if problem := _follow(world, batch, causes.get(choice.item), choice):
+            problems.append(f"{choice.item}: {problem}")
+    if problems:
+        raise Refused(f"{len(problems):,} of the choices cannot be followed.", code="stale-choices", evidence=problems)
+    return _plan(world, f"resolve {len(goal.choices):,} conflicts, as chosen", batch.steps())
+
+
+def _follow(world: World, batch: Batch, cause: conflicts.Cause | None, choice: Choice) -> str:
+    if not cause:
+        return "the queue has no such conflict now"
+    if item_names.version_of(world, cause) != choice.version:
+        return "its sides have changed since"
+    if choice.keep >= len(cause.sides):
+        return f"it has only {len(cause.sides)} sides"
+    keep = list(cause.sides)[choice.keep]
+    try:
+        moves = batch.moves(cause, keep, choice.reversible)
+    except Refused as refusal:
+        return f"{refusal.message} {refusal.next_step}".strip()
+    return batch.add(cause, keep, moves) if moves else "no other side is in use, so only a removal is left to do"
 
 
 def _legacy(world: World, goal: Goal) -> Plan:

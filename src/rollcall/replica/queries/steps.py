@@ -170,7 +170,7 @@ class Steps:
     def reversible(self, table: str, sides: conflicts.Sides, keep: str) -> list[Move]:
         """What leaves only one side of a conflict in use. It removes nothing, and its hosts can undo it."""
         if table not in ("vms", "ports", "ips"):
-            next_step = "`rollcall plan stop VM` keeps a VM from writing to it, and can be undone."
+            next_step = "Choose the removal, or stop the other VM with `rollcall plan stop`, which can be undone."
             raise Refused("Rollcall cannot attach a volume again.", code="not-reversible", next_step=next_step)
         self._check_kept(sides, keep)
         if self.is_idle(table, sides[keep]):

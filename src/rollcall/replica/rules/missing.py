@@ -22,7 +22,7 @@ from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
-JUDGED_EACH_SECOND = 200
+JUDGED_EACH_SECOND = 100  # About 12 ms.
 MOST_GAPS = 500_000  # Of VMs that hosts have reported. The backup bounds its own.
 MOST_TURNS = 100_000
 REVIEW_S = 30  # With no news, open gaps are judged again this often.

@@ -6,6 +6,7 @@ import { hostState } from "./overview.js";
 import { read, readQueue, when } from "./store.js";
 
 const AUDIT_LIMIT = 1000;
+const PROJECTS_SHOWN = 5;
 
 // An `explain` that needed no quoting can also be opened here, as can the conflicts of a group.
 function commandWithLink(line) {
@@ -15,12 +16,25 @@ function commandWithLink(line) {
   return command(line, kind && link("explain", { kind, id, within }, "Open"));
 }
 
+// Whom it affects, and who works on it.
+function owners({ key, projects, assignee, note: said }) {
+  const customers = joined(projects.slice(0, PROJECTS_SHOWN).map((project) => link("queue", { project }, project)));
+  const more = projects.length > PROJECTS_SHOWN && ` and ${number(projects.length - PROJECTS_SHOWN)} more`;
+  return note(
+    link("queue", { item: key }, key),
+    projects.length && [" · Customers: ", customers, more],
+    assignee && [" · Assigned to ", link("queue", { assignee }, assignee)],
+    said && ` · ${said}`,
+  );
+}
+
 export function queueItem(item) {
   const blocks = joined(item.blocks.map((scope) => explainLink("scope", scope)));
   return el(
     "article.card.item",
     {},
     el("h2", {}, item.title),
+    item.key && owners(item),
     el(
       "ul",
       {},
@@ -32,16 +46,17 @@ export function queueItem(item) {
 }
 
 export function queue(parameters) {
-  const { item, like } = parameters;
+  const { item, like, project, assignee } = parameters;
+  const only = like || project || assignee;
   const draw = ({ items, total }) => {
     if (!total) return empty(item ? "That item has left the queue." : "Nothing to decide.");
     return [items.map(queueItem), pager("queue", parameters, total)];
   };
   const about = "One item for each cause, with what would reopen most first. Run the commands in a terminal.";
   return [
-    el("h1", {}, like ? `Queue: ${like}` : "Queue"),
-    note(item || like ? link("queue", {}, "All items") : about),
-    when(readQueue({ item, like, offset: (pageOf(parameters) - 1) * PAGE_ROWS }), draw),
+    el("h1", {}, only ? `Queue: ${only}` : "Queue"),
+    note(item || only ? link("queue", {}, "All items") : about),
+    when(readQueue({ item, like, project, assignee, offset: (pageOf(parameters) - 1) * PAGE_ROWS }), draw),
   ];
 }
 

@@ -9,6 +9,7 @@ from rollcall.model.views import Problem
 from rollcall.replica.decide.operator import handback, lateness, standby, volumes
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
+from rollcall.replica.decide.operator.assignments import assign
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.decide.operator.hosts import attest, readmit, retire
 from rollcall.replica.decide.operator.match import match
@@ -86,6 +87,8 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
             return handback.release(world, what, ruling)
         case requests.Reopen():
             return handback.reopen(world, ruling)
+        case requests.Assign():
+            return assign(what, ruling)
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:

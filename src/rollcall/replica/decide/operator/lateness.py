@@ -61,6 +61,8 @@ def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], lis
         subjects += [*(f"host {host}" for host in hosts.meant(world, what)), *(f"rack {rack}" for rack in what.racks)]
     if isinstance(what, requests.VolumeKind):
         subjects += [f"volume {volume}" for volume in what.volumes]
+    if isinstance(what, requests.Assign):
+        subjects += [f"item {each.item}" for each in what.items]
     if isinstance(what, requests.Roster):
         subjects, rivals = [_ROSTER], [*rivals, _RETIREMENT]
     if isinstance(what, requests.Retire):

@@ -1,7 +1,11 @@
 """The operator's queue: what the evidence cannot decide, one item for each cause."""
 
-from rollcall.model.requests import QueueQuery
+import re
+from itertools import islice
+
+from rollcall.model.requests import ITEM_KEY, QueueQuery
 from rollcall.model.views import QueueItem, QueuePage
+from rollcall.replica.queries import item_names
 from rollcall.replica.queries.queue.handback import handback_items
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
@@ -17,7 +21,7 @@ from rollcall.replica.rules.world import World
 _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves and their groups begin.
 
 
-def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list[Line]:
+def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", racks: bool = False) -> list[Line]:
     if not world.state.epoch.ordered:
         return []
     everything = Scopes(world, names=1 << 30).all()
@@ -25,6 +29,8 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list
     lines = (troubles := Troubles(world, scopes)).lines(grouped=grouped, like=like, id=id)
     if not grouped and not like:
         troubles.look_up_holders()
+    if like == "racks" or (racks and not like):
+        lines += map(Line.of, host_items(world, scopes, of_sites=True))
     if not like and not id.startswith(_TROUBLES):
         items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
         items += handback_items(world)
@@ -35,13 +41,33 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "") -> list
     return sorted((line for line in lines if id in ("", line.id)), key=lambda line: line[:2])
 
 
+def _assignment(world: World, line: Line) -> tuple[str, str]:
+    assigned = world.state.operator.assigned
+    return assigned.get(item_names.key(line.id)) or assigned.get(item_names.key(line.group), ("", ""))
+
+
+def _write(world: World, line: Line) -> QueueItem:
+    item = line.write()
+    item.key, (item.assignee, item.note) = item_names.key(item.id), _assignment(world, line)
+    return item
+
+
+def _wanted(world: World, wanted: QueueQuery) -> list[Line]:
+    if re.fullmatch(ITEM_KEY, wanted.item):
+        lists = (_lines(world, grouped=grouped, like=wanted.like, racks=True) for grouped in (True, False))
+        return list(islice((line for each in lists for line in each if item_names.key(line.id) == wanted.item), 1))
+    grouped = not (wanted.like or wanted.project or wanted.assignee)
+    return _lines(world, grouped=grouped, like=wanted.like, id=wanted.item, racks=bool(wanted.item or wanted.assignee))
+
+
 def queue(world: World) -> list[QueueItem]:
     """Every item, with each conflict by itself."""
-    return [line.write() for line in _lines(world, grouped=False)]
+    return [_write(world, line) for line in _lines(world, grouped=False)]
 
 
 def page(world: World, wanted: QueueQuery) -> QueuePage:
-    lines = _lines(world, grouped=not wanted.like, like=wanted.like, id=wanted.item)
+    lines = [line for line in _wanted(world, wanted) if not wanted.project or wanted.project in line.projects()]
+    lines = [line for line in lines if not wanted.assignee or wanted.assignee == _assignment(world, line)[0]]
     troubles = sum(line.causes for line in lines if line.id.startswith(_TROUBLES))
-    items = [line.write() for line in lines[wanted.offset : wanted.offset + wanted.limit]]
+    items = [_write(world, line) for line in lines[wanted.offset : wanted.offset + wanted.limit]]
     return QueuePage(index=world.state.index, total=len(lines), troubles=troubles, items=items)

@@ -9,6 +9,7 @@ import numpy as np
 
 from rollcall.model.views import HostView, QueueItem, ScopeView
 from rollcall.replica.queries import census, explain, status
+from rollcall.replica.queries.queue import affected, sites
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.queries.scopes import UNSURE_GUEST
 from rollcall.replica.rules.cover.cables import UNLISTED
@@ -131,8 +132,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
 
 
-def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
-    groups: dict[tuple[str, str], list[HostView]] = {}
+def _groups(world: World) -> sites.Groups:
+    groups: sites.Groups = {}
     strange = world.state.map.backup_hosts if foreign.once_reported(world) else {}  # The backup's item covers those.
     absentees = cache(world.cover.absentees)
     for view in status.hosts(world):
@@ -140,10 +141,24 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
             if cause[0] == "silent" and (others := absentees(view.rack).get(view.host)) is not None:
                 cause = "silent", others[0] if len(others) == 1 else ""
             groups.setdefault(cause, []).append(view)
-    waiting = _Waiting(scopes)
+    return groups
+
+
+def _about_hosts(world: World, of_sites: bool) -> list[tuple[QueueItem, list[HostView]]]:
+    groups, found = _groups(world), []
+    for site in sites.find(world, groups):
+        racks = [(_host_item(world, *name, views), groups.pop(name)) for name, views in site.groups.items()]
+        found += racks if of_sites else [(sites.item(site), [view for _, views in racks for view in views])]
+    return found if of_sites else found + [(_host_item(world, *name, views), views) for name, views in groups.items()]
+
+
+def host_items(world: World, scopes: dict[str, ScopeView], *, of_sites: bool = False) -> Iterator[QueueItem]:
+    """With `of_sites`, only the racks for which a site's item stands."""
+    waiting, about = _Waiting(scopes), _about_hosts(world, of_sites)
     items, advices = [], {}
-    for (cause_name, name), views in groups.items():
-        item = _host_item(world, cause_name, name, views)
+    projects = affected.by_hosts(world, [view.host for _, views in about for view in views])
+    for item, views in about:
+        cause_name, item.projects = item.cause, sorted(set[str]().union(*(projects[view.host] for view in views)))
         if (held := waiting.hold(item, (view.host for view in views)))["blocked"]:
             item.evidence.insert(0, f"Scopes that wait for it: {held['blocked']:,} blocked, {held['open']:,} open.")
         advice = "attested" if cause_name == "silent" and all(view.attested for view in views) else cause_name
@@ -151,21 +166,25 @@ def host_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem
         advices[item.id] = _HOST_ADVICE[advice]
         if not world.state.operator.roster and advice in ("silent", "blind") and _is_lone_switch(world, views):
             advices[item.id] = [*advices[item.id], _SILENT_SWITCH]
-    for rack in world.topology.empty_racks():
-        title = f"A subnet reaches rack {rack}, but no agent is known there"
-        item = make_item("unknown-rack", rack, title, [], [command("retire", "--rack", rack)])
-        waiting.hold(item, [unknown_rack(rack)])
-        items.append(item)
-    items += _dispute_items(world)
-    if world.state.map.unsure_vms:
-        items.append(_unsure_vms_item(world, scopes))
-    if vms := unsure.vms_with_folder(world) if world.cover.anywhere("hypervisor", table="vms").whole() else []:
-        items.append(_folders_item(vms))
+    items += () if of_sites else _other_items(world, scopes, waiting)
     if silent := [item for item in items if item.cause in ("silent", "blind")]:
         max(silent, key=lambda item: item.weight).evidence += _unconfirmed_vms(world)
     for item in items:
         item.evidence += advices.get(item.id, [])
         yield item
+
+
+def _other_items(world: World, scopes: dict[str, ScopeView], waiting: _Waiting) -> Iterator[QueueItem]:
+    for rack in world.topology.empty_racks():
+        title = f"A subnet reaches rack {rack}, but no agent is known there"
+        item = make_item("unknown-rack", rack, title, [], [command("retire", "--rack", rack)])
+        waiting.hold(item, [unknown_rack(rack)])
+        yield item
+    yield from _dispute_items(world)
+    if world.state.map.unsure_vms:
+        yield affected.owning(world, _unsure_vms_item(world, scopes), world.state.map.unsure_vms)
+    if vms := unsure.vms_with_folder(world) if world.cover.anywhere("hypervisor", table="vms").whole() else []:
+        yield affected.owning(world, _folders_item(vms), vms)
 
 
 def _dispute_items(world: World) -> list[QueueItem]:

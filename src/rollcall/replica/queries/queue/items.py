@@ -16,10 +16,12 @@ class Line(NamedTuple):
     id: str
     causes: int
     write: Callable[[], QueueItem]
+    projects: Callable[[], list[str]]
+    group: str = ""  # The id of the item that may stand for it.
 
     @staticmethod
     def of(item: QueueItem) -> "Line":
-        return Line(-item.weight, item.id, item.count, lambda: item)
+        return Line(-item.weight, item.id, item.count, lambda: item, lambda: item.projects)
 
 
 def some(names: list[str]) -> str:

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from rollcall.model.views import QueueItem, ScopeView
+from rollcall.replica.queries.queue import affected
 from rollcall.replica.queries.queue.items import blocking, command, make_item
 from rollcall.replica.queries.scopes import LOOKALIKE
 from rollcall.replica.rules.verdicts import identity, lookalikes
@@ -31,4 +32,6 @@ def lookalike_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[Queu
     count = len({(pair.table, pair.listed) for pair in pairs})
     title = f"VMs or ports of the backup that may be reported under other ids: {count:,}"
     item = make_item("lookalikes", "", title, evidence, [*commands, command("match", "--all", "--new")])
+    for kind in ("vm", "port"):
+        affected.owning(world, item, (pair.listed for pair in pairs if pair.table == f"{kind}s"), kind)
     yield blocking(item, [scope for scope in scopes.values() if scope.because == LOOKALIKE])

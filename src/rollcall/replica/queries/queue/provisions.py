@@ -22,4 +22,6 @@ def provision_items(world: World) -> Iterator[QueueItem]:
     commands = [command("explain", "vm", named[0])]
     commands += [command("plan", "delete", job.request.vm) for job in doubted[:3] if made.has_half_made(world, job)]
     title = f"Provisions that may or may not have made a VM: {len(doubted):,}"
-    yield make_item("uncertain-provisions", "", title, evidence, commands + [command("abandon", vm) for vm in named])
+    item = make_item("uncertain-provisions", "", title, evidence, commands + [command("abandon", vm) for vm in named])
+    item.projects = sorted({job.request.project for job in doubted} - {""})
+    yield item

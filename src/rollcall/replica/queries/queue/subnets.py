@@ -20,6 +20,7 @@ _UNFILTERED_ADVICE = [
     "`seal` is your word that none has, and that only this store gives out addresses.",
     "First add any that you know of to the backup's ips.csv, and load that with `rebuild --replace-backup`.",
 ]
+_MOST_REGISTRARS_APART = 3  # A site has many.
 _MOST_NAMED = 20  # In a command.
 
 
@@ -68,8 +69,10 @@ def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIt
                 "subnet-conflict", subnet.name, title, evidence, [command("explain", "subnet", subnet.name)]
             )
             yield blocking(item, [scope for name in (f"subnet:{subnet.name}", "cloud") if (scope := scopes.get(name))])
+    if len(orphans) > _MOST_REGISTRARS_APART:
+        orphans = {"": sorted(name for names in orphans.values() for name in names)}
     for registrar, names in orphans.items():
-        title = f"Subnets that have lost their registrar {registrar}, which is retired: {len(names):,}"
+        title = f"Subnets that have lost their {f'registrar {registrar}'.strip()}, which is retired: {len(names):,}"
         evidence = [f"Nothing can be provisioned in {some(names)}.", *_ORPHAN_ADVICE]
         item = make_item("retired-registrar", registrar, title, evidence, [command("seal", *names)])
         yield blocking(item, [scope for name in names if (scope := scopes.get(f"subnet:{name}"))])

@@ -6,6 +6,7 @@ from itertools import islice
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import leftovers, plans
+from rollcall.replica.queries.queue import affected
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.rules.moves import traced, traces
 from rollcall.replica.rules.world import World
@@ -32,7 +33,7 @@ def trace_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIte
     names = ["cloud", *(f"subnet:{subnet}" for subnet in found.subnets)]
     item = blocking(item, [scopes[name] for name in names if name in scopes])
     item.weight = len(names)  # They keep scopes from completing, and never close one.
-    yield item
+    yield affected.owning(world, item, found.vms)
 
 
 def _copy(world: World, vm: str) -> str:

@@ -12,13 +12,14 @@ from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import conflicts, plans, readings
+from rollcall.replica.queries import conflicts, item_names, plans, readings
 from rollcall.replica.queries.conflicts import Cause
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
 from rollcall.replica.queries.scopes import scope_of
 from rollcall.replica.queries.steps import Steps
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places, power_of
+from rollcall.replica.rules.customers import Owners
 from rollcall.replica.rules.grants import grounds
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import verdicts
@@ -27,6 +28,7 @@ from rollcall.replica.rules.world import World
 
 MOST_APART = 10  # More of one class than this are one item.
 MOST_SIDES = 10  # That get a command each.
+LETTERED_SIDES = 26
 _LOST_ADVICE = [
     "If it is on its way, do nothing: this item clears when it arrives.",
     "If it was lost or deleted, `abandon` it. It then reads absent, and its addresses reserved.",
@@ -46,16 +48,13 @@ def _reversible_advice(table: str) -> str:
     return f"Begin with `--reversible`, which only {does}. `{command('plan', undo)}` undoes that. This item stays."
 
 
-def _id(cause: Cause) -> str:
-    return readings.item_id(cause.table, cause.key, "moving" if cause.like == "moves" else "conflict")
-
-
 class Troubles:
     """There may be tens of thousands. So an item is weighed first, and written only if it is on the page."""
 
     def __init__(self, world: World, scopes: dict[str, ScopeView]) -> None:
         self._world, self._scopes, self._rows = world, scopes, Lookups(world)
         self._causes: list[Cause] = []
+        self._owners = Owners(world)
         self._steps, spread, halves = Steps(self._rows), dict[Name, set[Place]](), verdicts.halves_count(world)
         for table, found in world.troubles.found.items():
             # The ports of one VM, or its addresses in one subnet, mostly have one trouble and are in the same places.
@@ -81,10 +80,25 @@ class Troubles:
             if grouped and len(causes) > MOST_APART:
                 lines.append(Line.of(self._group(name, causes)))
             else:
-                lines += [
-                    Line(-len(self._spread[each[:2]]), _id(each), 1, partial(self._item, each)) for each in causes
-                ]
+                lines += map(self._line, causes)
         return lines
+
+    def _line(self, cause: Cause) -> Line:
+        write, projects = partial(self._item, cause), partial(self._projects, cause)
+        return Line(-len(self._spread[cause[:2]]), item_names.id_of(cause), 1, write, projects, f"like:{cause.like}")
+
+    def _owner(self, claim: Claim) -> str:
+        column = next(name for name in ("vm", "port", "volume") if name in claim.row._fields)
+        return getattr(claim.row, "project", "") or self._owners.of(column, getattr(claim.row, column))
+
+    def _projects(self, cause: Cause) -> list[str]:
+        claims = [claim for side in cause.sides.values() for claim in side] or self._rows.find(*cause[:2])[-1:]
+        of_volume = self._owners.of("volume", cause.key[0]) if cause.table == "volumes" else ""
+        return sorted({*map(self._owner, claims), of_volume} - {""})
+
+    def _side(self, table: str, claims: list[Claim]) -> str:
+        owners = [f"Project {owner}." for owner in sorted(set(map(self._owner, claims)) - {""})]
+        return " ".join([*sorted(_describe(self._rows, table, claim) for claim in claims[:3]), *owners])
 
     def look_up_holders(self) -> None:
         """Before all the lines are written: the ports and VMs that their evidence names."""
@@ -118,6 +132,7 @@ class Troubles:
             "moving" if like == "moves" else "conflict", "", f"{title}: {len(causes):,}", evidence, commands
         )
         item.id, item.count = f"like:{like}", len(causes)
+        item.projects = sorted(set[str]().union(*map(self._projects, causes)))
         return self._holding_up(item, set[str]().union(*(self._spread[cause[:2]] for cause in causes)))
 
     def _item(self, cause: Cause) -> QueueItem:
@@ -149,6 +164,10 @@ class Troubles:
             if len(sides) > len(refusals):
                 evidence.append(f"The commands name {len(refusals)} of the sides. `--keep` takes any.")
         item = make_item("moving" if like == "moves" else "conflict", " ".join(words), title, evidence, commands)
+        item.projects = self._projects(cause)
+        if like != "moves":
+            item.version = item_names.version_of(world, cause)
+            item.sides = [self._side(table, side) for side in islice(sides.values(), LETTERED_SIDES)]
         return self._holding_up(item, self._spread[table, key])
 
 

@@ -7,20 +7,24 @@ import numpy as np
 from rollcall.model.views import QueueItem
 from rollcall.replica.queries import census, leftovers
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.queries.queue import affected
 from rollcall.replica.queries.queue.items import command, make_item
 from rollcall.replica.queries.steps import Steps
 from rollcall.replica.rules.world import World
 
 
 def _reserved_volumes(world: World) -> Iterator[QueueItem]:
-    if count := len(np.unique(census.take(world, "attachments", census.RESERVED).hashes(world, 0))):
+    kept = census.take(world, "attachments", census.RESERVED)
+    if count := len(np.unique(kept.hashes(world, 0))):
         evidence = [
             "The backup has their VMs. No host does, but nobody saw them deleted.",
             "They may be shelved, or stopped in a cloud that keeps no domain for a stopped VM.",
             "Held back, they block nothing else. Once released, a volume can be given to another VM, with its data.",
         ]
         commands = [command("list", "attachment", "--state", "reserved"), command("volume", "release", "--all")]
-        yield make_item("reserved-volumes", "", f"Volumes kept for VMs that no host has: {count:,}", evidence, commands)
+        title, entries = f"Volumes kept for VMs that no host has: {count:,}", range(len(kept.label))
+        item = make_item("reserved-volumes", "", title, evidence, commands)
+        yield affected.owning(world, item, (kept.key(world, entry)[1] for entry in entries))
 
 
 def leftover_items(world: World) -> Iterator[QueueItem]:
