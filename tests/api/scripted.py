@@ -49,6 +49,8 @@ def status(**changes):
         "returning": False,
         "backup_foreign": [],
         "next_backup": "",
+        "sample": None,
+        "trial": None,
         "next_backup_missing": [],
         "waits": [],
         "hosts": {"expected": 2},

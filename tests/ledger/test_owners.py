@@ -10,7 +10,7 @@ from rollcall import replica
 from rollcall.replica.facts.state import State
 
 OWNERS = {
-    "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply"),
+    "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply", "ledger/rehearsal"),
     "standby": ("ledger/standby", "ledger/backup"),
     "gaps": ("facts/suspension", "facts/fleet/sessions", "ledger"),
     "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),

@@ -20,6 +20,7 @@ from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
 from tests.sim.simulation import Simulation
 from tests.sim.stalls import Delays, Hiccups, Stalls
+from tests.sim.standby import Nights
 from tests.sim.truth import vm_rows
 
 
@@ -80,7 +81,7 @@ class Chaos:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
             stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups}
-            story = {"restores": Episodes, "members": Reshuffles, **stories}.get(self.profile.story)
+            story = {"restores": Episodes, "members": Reshuffles, "standby": Nights, **stories}.get(self.profile.story)
             (story(self) if story else self).play()
             self._recover()
         return self.sim

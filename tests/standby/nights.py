@@ -1,10 +1,13 @@
 """A standby on a `Desk`, whose backups a test gives night by night."""
 
 import hashlib
+import io
 
 from rollcall.model import blocks, requests
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
+from rollcall.replica.formats import snapshot
+from rollcall.replica.queries import readiness
 from tests.ledger.desk import KEY, Desk, host_row, merged, rows
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/16"}
@@ -33,6 +36,28 @@ class Nights(Desk):
         for number, part in enumerate(parts[: len(parts) - lost]):
             self.commit(entries.BackupPart(name, number, part))
         return answer
+
+    def nights(self, count, *listed, **terms):
+        """With all that the leader does after each."""
+        for _ in range(count):
+            self.night(*listed, **terms)
+            self.sample()
+            self.run(1)
+
+    def copy(self):
+        snapshot.write(self.world, file := io.BytesIO())
+        file.seek(0)
+        return snapshot.read(file)
+
+    def sample(self):
+        self.commit(entry := readiness.sample(self.copy(), self.now))
+        return entry
+
+    def decide(self, what, why=""):
+        id = f"decision-{next(self._numbers)}"
+        self.commit(entries.Decide("operator", requests.Decision(id=id, what=what, why=why)))
+        decided, problem = self.state.operator.decided[id]
+        return decided or problem
 
     def rebuild(self, confirm=True, **terms):
         """As the runbook has it: the agents report again with their old daemons held."""

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.signed import Generation, sign
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 from tests.standby.nights import Nights
 
@@ -88,6 +89,12 @@ def test_it_takes_no_word_on_which_a_later_rebuild_would_grant(what):
     desk = cloud(OLD)
     desk.cut("b")
     assert desk.decide(what).code == "standby"
+
+
+def test_and_its_queue_offers_none():
+    desk = cloud(OLD)
+    desk.cut("b")
+    assert {each.split()[1] for item in queue(desk.world) for each in item.commands} - {"explain"} == {"retire"}
 
 
 def test_nor_does_it_keep_one_from_an_observation():

@@ -37,6 +37,7 @@ class Backup:
     blocks: list[bytes]
     rows: dict[str, int]
     notes: list[str]
+    is_a_dump: bool = False  # Of OpenStack.
 
 
 class Head(NamedTuple):
@@ -115,7 +116,7 @@ def read_backup(
         remarks.update(each.remarks)
     notes += [f"{before} {count} {after}" for (before, after), count in remarks.items()]
     name = hashlib.sha256(b"%d:%s" % (epoch, b"".join(each.digests for each in encoded))).hexdigest()[:32]
-    return Backup(name, epoch, [block for each in encoded for block in each.blocks], rows, notes)
+    return Backup(name, epoch, [block for each in encoded for block in each.blocks], rows, notes, bool(contents.dumps))
 
 
 def _guess_rows(sheets: list[Sheet]) -> dict[str, int]:

@@ -27,7 +27,7 @@ COMMANDS = {
         "agent": "setup.agent",
         "override": "setup.override",
     },
-    "Stand by": {"standby": "standby.standby"},
+    "Stand by": {"standby": "standby.standby", "readiness": "readiness.readiness", "drift": "drift.app"},
     "Rebuild": {
         "doctor": "doctor.doctor",
         "backup": "backup.app",
@@ -84,6 +84,7 @@ _WITH_SCRATCH_FILES = (
     "doctor",
     "export",
     "handback",
+    "readiness",
     "rebuild",
     "report",
     "snapshot",

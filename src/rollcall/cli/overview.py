@@ -65,6 +65,8 @@ def print_status(status: Status) -> None:
     for label, value in lines.items():
         if value:
             say(f"{label:12}{value}", color=color_of(value))
+    if status.phase == "standby":
+        say("Nothing opens until a rebuild. `rollcall readiness` says what would.")
     for wait in status.waits:
         say(wait)
     for notice in status.notices:

@@ -47,4 +47,4 @@ def standby(
     if json:
         return print_json(status)
     say(f"Standing by, with the backup of {clock(status.backup_taken_at)}. Nobody is fenced.")
-    say("If the database is lost: rollcall rebuild")
+    say("Next: rollcall readiness. If the database is lost: rollcall rebuild")

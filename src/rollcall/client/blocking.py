@@ -141,6 +141,10 @@ class Client(BaseClient):
         """The stream that `rollcall.export.unpack` reads. If it breaks off, this raises `Unavailable`."""
         return self._stream("export")
 
+    def forecast(self) -> Iterator[bytes]:
+        """As `export`, of what a standby's rebuild would give. It serves only for a trial."""
+        return self._stream("forecast")
+
     def snapshot(self) -> Iterator[bytes]:
         """The file that `rollcall snapshot restore` reads. If it breaks off, this raises `Unavailable`."""
         return self._stream("snapshot")

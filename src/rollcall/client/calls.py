@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 import msgspec
 from msgspec.structs import asdict, replace
 
-from rollcall.model import requests, views
+from rollcall.model import requests, standby, views
 from rollcall.model.errors import BadInput
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.handback import Accounts, HandBack
@@ -166,6 +166,18 @@ def changes(wanted: FeedQuery) -> Call[FeedPage]:
 
 def account(project: str) -> Call[Accounts]:
     return survey("account", Accounts, project=project)
+
+
+def drift(wanted: standby.DriftQuery | None = None) -> Call[standby.Drift]:
+    return survey("drift", standby.Drift, **asdict(wanted or standby.DriftQuery()))
+
+
+def readiness(bounds: standby.Bounds | None = None) -> Call[standby.Readiness]:
+    return survey("readiness", standby.Readiness, **asdict(bounds or standby.Bounds()))
+
+
+def history() -> Call[list[views.Sample]]:
+    return survey("history", list[views.Sample])
 
 
 def losses() -> Call[views.Losses]:

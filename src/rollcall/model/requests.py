@@ -25,6 +25,10 @@ MAX_PARTS = 100_000
 MAX_ASSIGNED, MAX_ASSIGNEE, MAX_NOTE = 500, 100, 500  # Items in one decision, and characters.
 ITEM_KEY = "q[0-9a-f]{12}"
 ItemKey = Annotated[str, Meta(pattern=f"^{ITEM_KEY}$", max_length=13)]
+MAX_DIFFERENCES = 10_000  # That are set aside at one time.
+MAX_EVIDENCE = 20
+# Of drift. rogue: a host has what the database lacks. orphaned: so has a storage node or a registrar. stuck: moving.
+Cause = Literal["duplicate", "rogue", "orphaned", "missing", "changed", "stuck"]
 # The classes of conflicts, and migrations that do not end.
 Like = Literal[
     "stopped-duplicates",
@@ -77,6 +81,7 @@ class Rebuild(Request, frozen=True, kw_only=True):
     read_as: Text = ""  # Its passing name, if it had one. Parts sent under that name count.
     standby: bool = False  # With no generation: keep this backup, in place of the last, for a later rebuild.
     taken_at: Annotated[float, Meta(ge=0, lt=2**35)] = 0  # For a standby: the backup's date, in Unix time.
+    is_a_dump: bool = False  # For a standby: it is of OpenStack, so its repair wants a trial.
     after: After = 0
 
 
@@ -205,6 +210,30 @@ class Assign(Act, frozen=True, kw_only=True):
     items: Annotated[list[Assignment], Meta(min_length=1, max_length=MAX_ASSIGNED)]
 
 
+class DriftRef(Ref, frozen=True, kw_only=True):
+    cause: Cause
+
+
+class OnDrift(Act, frozen=True, kw_only=True):
+    differences: Annotated[list[DriftRef], Meta(min_length=1, max_length=MAX_DIFFERENCES)]
+
+
+class SetAside(OnDrift, frozen=True, kw_only=True):
+    """A standby stops counting these, until they are mended or taken back. It needs a `why`."""
+
+
+class TakeBack(OnDrift, frozen=True, kw_only=True):
+    pass
+
+
+class NoteTrial(Act, frozen=True, kw_only=True):
+    """How a standby's trial of OpenStack's repair has ended."""
+
+    verified: bool
+    summary: Id
+    evidence: Annotated[list[Text], Meta(max_length=MAX_EVIDENCE)] = []
+
+
 class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
@@ -253,6 +282,9 @@ class Decision(Request, frozen=True, kw_only=True):
         | HandBack
         | Reopen
         | Assign
+        | SetAside
+        | TakeBack
+        | NoteTrial
         | RollCall
         | Apply
     )

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from math import inf
 from typing import Literal, Protocol
 
-from rollcall.model import handback, requests, views
+from rollcall.model import handback, requests, standby, views
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.replicas import Members
 
@@ -42,6 +42,12 @@ class Service(Protocol):
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff: ...
     async def changes(self, wanted: FeedQuery) -> FeedPage: ...
     async def account(self, project: str) -> handback.Accounts: ...
+    async def drift(self, wanted: standby.DriftQuery) -> standby.Drift: ...
+    async def readiness(self, bounds: standby.Bounds) -> standby.Readiness: ...
+    async def history(self) -> list[views.Sample]: ...
+    def forecast(self) -> AsyncIterator[bytes]:
+        """As `export`, of what a standby's rebuild would give. Its manifest counts no rows, so it is no backup."""
+
     async def losses(self) -> views.Losses:
         """What went with the hosts that are retired."""
 

@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 from rollcall.model.errors import RollcallError
-from rollcall.model.requests import Kind
+from rollcall.model.requests import Cause, Kind
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Tables
 
@@ -140,6 +140,27 @@ class ReplicaView(View, kw_only=True):
     long_steps: int = 0  # How many took over 50 ms.
 
 
+class Sample(View, kw_only=True):
+    """A standby's readiness at one moment."""
+
+    index: int
+    at: float  # Unix time.
+    recovered: float  # The share of VMs that a rebuild would find live.
+    blocked: int  # Subnets.
+    silent: int  # Hosts.
+    drift: dict[Cause, int]  # Lasting differences,
+    aside: int  # and those that are set aside.
+
+
+class Trial(View, kw_only=True):
+    """Of OpenStack's repair."""
+
+    at: float  # Unix time.
+    verified: bool
+    summary: str
+    evidence: list[str]
+
+
 class Status(View, kw_only=True):
     replica: ReplicaView
     stale: bool  # No quorum confirmed this: it is one replica's memory, and `replica.waiting_for` says why.
@@ -174,6 +195,8 @@ class Status(View, kw_only=True):
     backup_taken_at: float = 0  # In Unix time, if a standby took it.
     next_backup: str = ""  # One that a standby is being sent,
     next_backup_missing: list[int] = []  # and its parts that are still to come.
+    sample: Sample | None = None  # A standby's latest,
+    trial: Trial | None = None  # and its last trial.
     waits: list[str] = []  # For whatever may be between two hosts. Each ends by itself, within a `gap_s`.
     notices: list[str] = []  # What needs the operator, each with the next step.
 

@@ -13,6 +13,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from rollcall.model.errors import Unavailable
 from rollcall.model.service import Service
 from rollcall.model.views import MachineView, Status
+from rollcall.replica.api import standby_metrics
 from rollcall.replica.api.board import Board
 from rollcall.replica.api.http import answer
 from rollcall.replica.api.routes import ROUTES
@@ -132,6 +133,7 @@ class Monitoring:
         if (status := self._status) is None:
             return
         yield GaugeMetricFamily("rollcall_notices", "Things that need the operator.", len(status.notices))
+        yield from standby_metrics.collect(status)
         for name, meaning in _GAUGES.items():
             yield GaugeMetricFamily(f"rollcall_{name}", meaning, getattr(status, name))
         for name, (label, meaning) in _LABELLED.items():

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta
 
-from rollcall.model import handback, requests, views
+from rollcall.model import handback, requests, standby, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.feed import FeedPage, FeedQuery
@@ -116,6 +116,10 @@ async def _export(call: Call) -> object:
     return call.service.export()
 
 
+async def _forecast(call: Call) -> object:
+    return call.service.forecast()
+
+
 async def _snapshot(call: Call) -> object:
     return call.service.snapshot()
 
@@ -174,6 +178,14 @@ ROUTES = (
           lambda c: c.relay.changes(c.query), FeedPage, "survey", query=FeedQuery),
     Route("GET", "/v1/account", "For one customer: what changed, and what Rollcall did. It shows nothing of others.",
           lambda c: c.relay.account(c.query.project), handback.Accounts, "survey", query=ProjectQuery),
+    Route("GET", "/v1/drift", "Where a standby's backup and the machines differ.",
+          lambda c: c.relay.drift(c.query), standby.Drift, "survey", query=standby.DriftQuery),
+    Route("GET", "/v1/readiness", "What a standby's rebuild would give now, and whether that is within these bounds.",
+          lambda c: c.relay.readiness(c.query), standby.Readiness, "survey", query=standby.Bounds),
+    Route("GET", "/v1/history", "A standby's readiness, oldest first: hourly for a week, and daily for 400 days.",
+          lambda c: c.relay.history(), list[views.Sample], "survey"),
+    Route("GET", "/v1/forecast", "The export that a standby's rebuild would give now. It serves only for a trial.",
+          _forecast, bytes, "export"),
     Route("GET", "/v1/losses", "What went with the hosts that are retired.",
           lambda c: c.relay.losses(), views.Losses, "survey"),
     Route("GET", "/v1/progress", "How far an applied plan has come.",

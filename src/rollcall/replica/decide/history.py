@@ -9,6 +9,7 @@ from operator import attrgetter
 from rollcall.model.rows import ExportRow
 from rollcall.model.tables import Key, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.decide import ageing
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import sessions
@@ -37,11 +38,13 @@ def is_sweeping(world: World) -> bool:
 def due(world: World) -> int:
     """The index to forget up to, or 0."""
     notes = world.claims.notes
-    if world.claims.unswept or sum(map(len, notes.endings.values())) < notes.kept + KEPT_ROWS + _STEP:
+    if world.claims.unswept:
         return 0
+    if sum(map(len, notes.endings.values())) < notes.kept + KEPT_ROWS + _STEP:
+        return ageing.due(world)
     newest_first = (map(attrgetter("log_index"), reversed(table.values())) for table in notes.endings.values())
     recent = [index for table in newest_first for index in islice(takewhile(notes.horizon.__lt__, table), KEPT_ROWS)]
-    return sorted(recent)[-KEPT_ROWS] if len(recent) >= KEPT_ROWS else 0
+    return sorted(recent)[-KEPT_ROWS] if len(recent) >= KEPT_ROWS else ageing.due(world)
 
 
 def _confirmed(world: World, before: int) -> int:
@@ -59,7 +62,7 @@ def _begin(world: World, before: int) -> Ruling | None:
     released = max(
         [*(release.index for release in state.operator.releases.values()), *state.operator.released.values()], default=0
     )
-    again = released > notes.forgot_at or notes.kept > 2 * notes.kept_checked
+    again = released > notes.forgot_at or notes.kept > 2 * notes.kept_checked or ageing.due(world)
     return Ruling([effects.SweepBegan(0 if again else notes.horizon, before)])
 
 
@@ -176,15 +179,21 @@ def _names_a_silent_client(world: World, export: Claim[ExportRow]) -> bool:
 
 def _forget_the_rest(world: World) -> Ruling:
     operator = world.state.operator
-    said = [*product(["vms"], operator.abandoned), *product(["ports"], operator.abandoned_ports)]
-    spent = [each for each in said if not _is_known(world, *each)]
-    return Ruling([effects.SweepEnded(_dropped_floor(world), spent)], sorted({name for _, name in spent}))
+    said = [*product(["vms"], operator.abandoned.items()), *product(["ports"], operator.abandoned_ports.items())]
+    spent = [
+        (table, name)
+        for table, (name, index) in said
+        if not _is_known(world, table, name) or ageing.is_spent(world, table, name, index)
+    ]
+    ended = effects.SweepEnded(_dropped_floor(world), spent)
+    return Ruling([ended, *ageing.the_rest(world)], sorted({name for _, name in spent}))
 
 
 def _dropped_floor(world: World) -> int:
     """Whatever is no longer remembered by name counts as if it were any resource. See `dropped`."""
     notes, most = world.claims.notes, 2 * KEPT_ROWS
     floor = world.proofs.of("ips").round - 1  # Every host has answered a call since.
+    floor = max(floor, world.state.standby.cut)
     if len(notes.dropped) > most:
         floor = max(floor, sorted(notes.dropped.values())[-most - 1])
     return max(notes.dropped_floor, min(floor, notes.dropped_to))
@@ -212,7 +221,8 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
     """Old rows whose loss changes no verdict."""
     old = [claim for claim in rows if claim.ending and claim.ending.log_index < before]
     claimed = any(not claim.ending and claim.role == "claim" for claim in rows)
-    if kept := {claim.number for claim in absences.needed(world, table, key, rows)}:
+    if not ageing.is_outlived(world, table, key, rows):
+        kept = {claim.number for claim in absences.needed(world, table, key, rows)}
         old = [claim for claim in old if claim.number not in kept]
     troubles = world.troubles_of(table, key)
     flying = key in troubles.flying.get(table, ()) or key in troubles.carried.get(table, ())
@@ -221,7 +231,10 @@ def _expendable(world: World, table: str, key: Key, rows: list[Claim], before: i
         left = (claim for claim in rows if claim.ending and claim.ending.why != "changed")
         last = {(claim.source.id, claim.row[PARENT_COLUMN.get(table, 0)]): claim.number for claim in left}
         old, flying = [claim for claim in old if claim.number not in last.values()], False
-    if flying or (not claimed and (recent or _may_be_traced(world, table, key, rows))):
+    lingers = not claimed and (
+        recent or _may_be_traced(world, table, key, rows) or ageing.may_return(world, table, rows)
+    )
+    if flying or lingers:
         # Its departures say what it left with.
         return [claim for claim in old if claim.ending and claim.ending.why == "changed" and claim is not rows[-1]]
     # A claim counts only once its host has answered a call after these.

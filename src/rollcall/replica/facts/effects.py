@@ -11,12 +11,13 @@ from rollcall.model.protocol.agent import Message, Order
 from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
-from rollcall.model.views import Problem
+from rollcall.model.views import Problem, Trial
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.deeds import Subject
 from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.operator import Chore, Release
 from rollcall.replica.facts.requests.state import Phase
+from rollcall.replica.facts.standby import Name
 
 
 class Called(Message, frozen=True):
@@ -132,7 +133,27 @@ class StoodBy(Message, frozen=True):
     """It lasts until `Advanced`."""
 
 
-OfStandby = StoodBy
+class PutAside(Message, frozen=True):
+    names: list[Name]
+    who: str
+    why: str
+
+
+class TakenBack(Message, frozen=True):
+    names: list[Name]
+
+
+class Tried(Message, frozen=True):
+    trial: Trial
+
+
+class AgedOut(Message, frozen=True):
+    retirements: list[str]  # Hosts that are expected again.
+    subnets: list[str]  # Their former rows go,
+    gateways: list[str]  # and these ones' former gateways.
+
+
+OfStandby = StoodBy | PutAside | TakenBack | Tried | AgedOut
 
 
 # Hosts.

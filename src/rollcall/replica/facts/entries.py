@@ -12,8 +12,10 @@ from rollcall.model.protocol.gateway import Batch, Probe, Renew, Turned
 from rollcall.model.requests import Decision, Provision, Rebuild
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
+from rollcall.model.views import Sample
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.requests.state import Choice
+from rollcall.replica.facts.standby import Name
 
 FORMAT = b"\x03"
 SECRET_BYTES = 16
@@ -103,6 +105,11 @@ class Judged(Message, frozen=True):
     rulings: list[Ruling]
 
 
+class Sampled(Message, frozen=True):
+    sample: Sample
+    gone: list[Name]  # Differences that are set aside, and were not there.
+
+
 class BeginReceipts(Message, frozen=True):
     """For a generation that began under a release, and so without a secret."""
 
@@ -125,7 +132,7 @@ class Restored(Message, frozen=True):
 
 Planned = Waited | CallRound | Warm | Withdraw | Overdue | Trimmed | Judged
 Written = Begin | BackupPart | Decide | Ask
-Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Planned
+Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Sampled | Planned
 
 _encoder = msgspec.msgpack.Encoder()
 _decoder = msgspec.msgpack.Decoder(tuple[float, Entry])

@@ -6,7 +6,10 @@ what happened before an earlier one came. That moment is the *cut*.
 
 import msgspec
 
+from rollcall.model.views import Sample, Trial
+
 MAX_ARRIVALS = 100
+Name = tuple[str, str, str, str]  # Of a difference: its cause, kind, id and `within`.
 
 
 class Arrival(msgspec.Struct, frozen=True, array_like=True):
@@ -16,7 +19,16 @@ class Arrival(msgspec.Struct, frozen=True, array_like=True):
     at: float
 
 
+class Aside(msgspec.Struct, array_like=True):
+    who: str
+    why: str
+    seen: int  # The last index at which the difference is known to have been there.
+
+
 class Standby(msgspec.Struct):
     since: int = 0  # Where in the log this spell began. 0: the store does not stand by.
     cut: int = 0
     arrivals: list[Arrival] = []  # From the cut on.
+    aside: dict[Name, Aside] = {}
+    samples: list[Sample] = []  # Oldest first.
+    trial: Trial | None = None

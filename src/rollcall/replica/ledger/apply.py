@@ -8,7 +8,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, trimming
+from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, standby, trimming
 
 
 def apply(facts: Facts, entry: log.Entry) -> None:
@@ -86,6 +86,8 @@ def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:
             restored.carry_over(facts, entry)
         case entries.Overdue():
             sessions.mark_overdue(facts, entry.sources)
+        case entries.Sampled():
+            standby.add_sample(facts, entry)
         case entries.Trimmed():
             trimming.trim(facts, entry)
         case gateway.Turned():

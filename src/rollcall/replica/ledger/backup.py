@@ -81,6 +81,7 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
             facts.backup.add(number, block)
         record(facts, effects.BackupNamed(coming.id, coming.parts, ""))
     state.backup.next, state.backup.taken_at, standby.cut = None, coming.taken_at, coming.cut
+    state.backup.is_a_dump = coming.is_a_dump
     arrivals = [each for each in standby.arrivals if each.index >= coming.cut]
     standby.arrivals = [*arrivals, Arrival(state.index, state.at)][-MAX_ARRIVALS:]
     state.raise_barrier()

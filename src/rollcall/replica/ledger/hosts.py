@@ -65,6 +65,13 @@ def forget_words(facts: Facts) -> None:
         facts.topology.locate(host)
 
 
+def expect_again(facts: Facts, hosts: list[str]) -> None:
+    for host in hosts:
+        if facts.state.map.retired.pop(host, None):
+            facts.state.fleet.changed_index = facts.state.index
+            facts.topology.locate(host)
+
+
 def _enrol(facts: Facts, row: HostRow) -> None:
     """A host that was retired is waited for again."""
     state = facts.state

@@ -97,11 +97,11 @@ def _seen(table: str, row: Row) -> list[int]:
     return [at for at in _compared(table) if COLUMNS[table][at] not in lacking]
 
 
-def _differing(table: str, row: Row | None, old: Row | None) -> list[int]:
+def differing(table: str, row: Row | None, old: Row | None) -> list[int]:
     return [at for at in _seen(table, row) if row[at] != old[at]] if row and old else []
 
 
-def _rows(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
+def sides_of(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
     row = world.claims.columns.row(table, claim) if claim >= 0 else None
     old = world.backup.columns.row(table, listed) if listed >= 0 else None
     return row, old
@@ -139,7 +139,7 @@ def _are_on_their_vms_host(world: World, table: str, claim: Numbers, listed: Num
     return found
 
 
-def _with_host(world: World, table: str, old: Row) -> Row:
+def with_host(world: World, table: str, old: Row) -> Row:
     at = whereabouts.HOST_COLUMN[table]
     hosts = whereabouts.hosts(world, table, [old]) if PARENT_TABLE.get(table) == "vms" else []
     return (*old[:at], min(hosts), *old[at + 1 :]) if hosts else old
@@ -197,7 +197,7 @@ def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     return _Found(found.only(at), changes[at], owners[at], list(projects.numbers))
 
 
-def _find_all(world: World, project: str) -> dict[str, _Found]:
+def find_all(world: World, project: str) -> dict[str, _Found]:
     """Addresses are half of the work. More threads would only hand the interpreter's lock to each other."""
     grounds = Grounds(world)
     world.judge()  # These bring summaries up to date, which only one thread may do.
@@ -213,7 +213,7 @@ def _find_all(world: World, project: str) -> dict[str, _Found]:
 def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
     result = Diff(index=world.state.index, totals={}, projects={}, differences=[])
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for table, (entries, changes, owners, projects) in _find_all(world, project).items():
+    for table, (entries, changes, owners, projects) in find_all(world, project).items():
         kind = readings.KIND[table]
         totals = result.totals[kind] = {}
         for change in sorted(CHANGES):
@@ -224,8 +224,8 @@ def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
                 by_project[owner][name] = many
         page = range(offset, min(offset + limit - len(result.differences), len(changes)))
         for at, hidden in zip(page, withheld.among(world, entries.only(np.array(page, np.int64))), strict=True):
-            row, old = _rows(world, table, int(entries.claim[at]), int(entries.backup[at]))
-            old = _with_host(world, table, old) if old and CHANGES[changes[at]] == "changed" else old
+            row, old = sides_of(world, table, int(entries.claim[at]), int(entries.backup[at]))
+            old = with_host(world, table, old) if old and CHANGES[changes[at]] == "changed" else old
             difference = _difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden)
             if row and difference.change == "unknown":
                 difference.after = _undisputed(world, table, row, difference.after)
@@ -245,7 +245,7 @@ def _undisputed(world: World, table: str, row: Row, fields: dict[str, str]) -> d
 def _difference(table: str, project: str, change: Change, row: Row | None, old: Row | None, hidden: bool) -> Difference:
     ref = readings.ref_of(table, row_key(table, row or old or ()))
     row = None if hidden and change == "unknown" else row  # What was lost with a host is listed as that host had it.
-    columns = _differing(table, row, old) if change == "changed" else []
+    columns = differing(table, row, old) if change == "changed" else []
     sides = {"gone": (old, None), "lost": (row or old, None)}.get(change, (old, row))
     before, after = (_fields(table, each, columns) for each in sides)
     return Difference(

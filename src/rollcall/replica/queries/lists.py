@@ -71,7 +71,7 @@ def _select(world: World, wanted: Filter) -> census.Census:
     chosen = found.census(np.flatnonzero(rows), rest)
     if wanted.host or wanted.project or (wanted.subnet and table != "ips"):  # An address's subnet is part of its name.
         chosen = chosen.only(~withheld.among(world, chosen))
-    return _each_once(world, chosen)
+    return each_once(world, chosen)
 
 
 def _fill_in(world: World, found: census.Survey, ours: Flags, listed: Flags) -> None:
@@ -95,7 +95,7 @@ def _on_another_side(world: World, found: census.Census, ours: Flags) -> Flags:
     return flags
 
 
-def _each_once(world: World, found: census.Census) -> census.Census:
+def each_once(world: World, found: census.Census) -> census.Census:
     """A census has an entry for each holder of a shared address."""
     if found.table != "ips":
         return found

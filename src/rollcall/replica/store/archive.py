@@ -299,7 +299,7 @@ def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
     return {"since": older[-1].index if older else 0, "last": listed[-1].index if listed else 0, "marks": marks}
 
 
-def _members(world: World) -> Iterator[tuple[str, _File]]:
+def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]]:
     state, resources, counts = world.state, _Resources(world), {}
     begun: dict[str, Callable[[], _File]] = {}
     if len(world.topology.subnet_names()) > MANY_SUBNETS:  # These three then take a second of Python each.
@@ -316,6 +316,8 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
     manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
     manifest["recent"] = {"decisions": _recent(state.audit.decisions), "provisions": _recent(state.audit.provisions)}
     manifest["hosts_whole"] = world.cover.hosts_whole()
+    if forecast or state.stands_by:
+        manifest |= {"forecast": True, "rows": {}} if forecast else {"standby": True}
     manifest["unshown"] = unshown(world)
     for name, text in (
         ("epoch.txt", b"%d\n" % state.epoch.generation),
@@ -324,11 +326,11 @@ def _members(world: World) -> Iterator[tuple[str, _File]]:
         yield name, _File(len(text), [text])
 
 
-def write(world: World, out: BinaryIO) -> None:
+def write(world: World, out: BinaryIO, *, forecast: bool = False) -> None:
     """Not through `tarfile`, which would copy every byte three times."""
     compressor = zstandard.ZstdCompressor(level=1, threads=4, write_checksum=True)
     with compressor.stream_writer(out, closefd=False) as stream:
-        for name, file in _members(world):
+        for name, file in _members(world, forecast):
             member = tarfile.TarInfo(name)
             member.size, member.mtime = file.size, int(world.state.at)
             stream.write(member.tobuf())

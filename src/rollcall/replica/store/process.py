@@ -19,7 +19,9 @@ from rollcall.replica.store.service import StoreService
 async def _main(config: ServerConfig) -> str:
     driver = Driver(config)
     await driver.start()
-    await Bridge(StoreService(driver)).start(socket_address(config.data, SOCKET))
+    await Bridge(service := StoreService(driver)).start(socket_address(config.data, SOCKET))
+    sampling = asyncio.create_task(service.keep_sampling())
+    sampling.add_done_callback(lambda _: driver.fail("its sampling of readiness has failed"))
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(2))  # More would only each keep a heap.
     gc.freeze()
     gc.set_threshold(2_000, 5, 10_000)  # The ledger makes few cycles, and a full collection would pause it.

@@ -9,7 +9,7 @@ from math import inf
 
 import msgspec
 
-from rollcall.model import requests, views
+from rollcall.model import requests, standby, views
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.handback import Accounts, HandBack
@@ -30,6 +30,7 @@ from rollcall.replica.queries import (
     plans,
     provisions,
     queue,
+    readiness,
     readings,
     search,
     status,
@@ -39,6 +40,7 @@ from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store.driver import PASSES, Driver, is_gathering
+from rollcall.replica.store.sampler import keep_sampling
 from rollcall.replica.store.scope_counter import FOLLOW_S, ScopeCounter
 from rollcall.replica.store.steps import lasting
 from rollcall.replica.store.surveys import Surveys
@@ -230,6 +232,21 @@ class StoreService:
 
     async def account(self, project: str) -> Accounts:
         return await self._surveys.ask(lambda world: accounts(world, project))
+
+    async def drift(self, wanted: standby.DriftQuery) -> standby.Drift:
+        return await self._surveys.ask(lambda world: readiness.drift(world, wanted))
+
+    async def readiness(self, bounds: standby.Bounds) -> standby.Readiness:
+        return await self._surveys.ask(lambda world: readiness.readiness(world, bounds, time.time()))
+
+    async def history(self) -> list[views.Sample]:
+        return (await self._world()).state.standby.samples
+
+    def forecast(self) -> AsyncIterator[bytes]:
+        return self._surveys.export(forecast=True)
+
+    async def keep_sampling(self) -> None:
+        await keep_sampling(self._driver, self._surveys)
 
     async def losses(self) -> views.Losses:
         return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))

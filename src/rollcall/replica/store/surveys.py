@@ -11,8 +11,10 @@ import msgspec
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 from rollcall.model.requests import Filter
 from rollcall.model.views import Listing, Problem
+from rollcall.replica.decide.operator.standby import need_standby
 from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import lists
+from rollcall.replica.queries.forecast import rehearse
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 from rollcall.replica.store import child
@@ -157,9 +159,11 @@ class Surveys:
                 async for chunk in chunks:
                     yield chunk
 
-    async def export(self) -> AsyncIterator[bytes]:
+    async def export(self, *, forecast: bool = False) -> AsyncIterator[bytes]:
         async with self._children:
             world = await self._world()
+            if forecast:
+                need_standby(world)
             if not (world.state.epoch.ordered and world.state.backup.is_in):
                 message = "There is nothing whole to export until a rebuild is ordered and its backup is in."
                 raise Refused(message, code="not-rebuilt", next_step="Run `rollcall rebuild`.")
@@ -170,7 +174,9 @@ class Surveys:
             def work(out: BinaryIO) -> None:
                 from rollcall.replica.store import archive  # Only this child needs Arrow.
 
-                archive.write(world, out)
+                if forecast:
+                    rehearse(world)
+                archive.write(world, out, forecast=forecast)
 
             async with aclosing(child.stream(work)) as chunks:
                 async for chunk in chunks:

@@ -90,6 +90,8 @@ class Evidence:
         except (OSError, msgspec.DecodeError) as error:
             raise BadInput(f"{folder} is not a whole export: {error}") from error
         self.hosts = {fact["host"]: fact for fact in _read(folder, "hosts")}
+        for fact in self.hosts.values() if self.manifest.get("forecast") else ():
+            fact["held"] = f"{fact['held']} {fact.pop('unheld', '')}".strip()
         self.subnets = {fact["subnet"]: fact for fact in _read(folder, "subnets")}
         self.vms = {fact["vm"]: fact for fact in _read(folder, "vms")}
         self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}

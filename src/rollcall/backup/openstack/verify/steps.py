@@ -48,12 +48,14 @@ def verify(
     export: Path,
     dumps: list[Path],
     repair: Path,
-    key: Ed25519PrivateKey,
+    key: Ed25519PrivateKey | None,
     northbound: Path | None = None,
     mend: Path | None = None,
     accept: Path | None = None,
 ) -> Verdict:
-    """`export` shows what runs now, and `repair` is the folder that `write_repair` filled from these dumps."""
+    """`export` shows what runs now, and `repair` is the folder that `write_repair` filled from these dumps.
+
+    With no key it is only a trial, and writes nothing that can be applied."""
     script = _read(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
     word = re.search(f"^{ISOLATED}(.*)", script, re.MULTILINE)
@@ -67,6 +69,9 @@ def verify(
     agreed = _accepted(repair, accept) if accept else set()
     forget_verification(repair)
     evidence = Evidence(export)
+    if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
+        message = "no repair is verified while the store stands by, because nothing is fenced"
+        raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
     running = ovn.read_northbound(evidence, northbound)
     with scratch_server() as scratch:
         scratch.restore(*dumps)
@@ -86,6 +91,8 @@ def verify(
     generation, digest = msgspec.convert(evidence.manifest["generation"], int), hashlib.sha256(script.encode())
     waiting = {line: list(each.hosts) for line, each in found.items()}
     verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting).accepting(agreed)
+    if not key:
+        return verdict
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]
     about += [f"-- Accepted: {line}" for line in verdict.accepted]
     write_files(

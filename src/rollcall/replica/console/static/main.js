@@ -5,9 +5,10 @@ import { explain } from "./explain.js";
 import { audit, hosts, queue, scopes } from "./lists.js";
 import { overview } from "./overview.js";
 import { changes, list, search } from "./resources.js";
+import { standby } from "./standby.js";
 import { drawing, freshness, isConfirmed, live, watch } from "./store.js";
 
-const PAGES = new Map(Object.entries({ overview, queue, hosts, scopes, changes, audit, search, explain, list }));
+const PAGES = new Map(Object.entries({ overview, queue, hosts, scopes, changes, standby, audit, search, explain, list }));
 const [main, footer, alerts, input] = ["main", "footer", "#alerts", "input"].map((s) => document.querySelector(s));
 
 function route() {

@@ -14,7 +14,7 @@ const RETRY_MS = 4000;
 const LASTS_MS = 12_000; // A conflict enters the queue up to 10 s after it appears, with no change in status.
 const MOVE_MS = 60_000; // So does a migration, after minutes.
 const CHEAP_AGE_MS = 30_000;
-const COSTLY = ["queue-page", "diff", "list", "search"]; // Each of these forks the store.
+const COSTLY = ["queue-page", "diff", "list", "search", "drift", "readiness"]; // Each of these forks the store.
 const CURSOR_MS = 300_000; // The store keeps an unused one for twice as long.
 const MAX_KEPT = 30;
 
@@ -105,6 +105,7 @@ function versionOf(status) {
     moving,
     changed_index,
     status.round,
+    status.sample?.index,
     notices,
     counts,
   ]);

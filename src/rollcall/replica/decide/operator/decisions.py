@@ -89,6 +89,10 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
             return handback.reopen(world, ruling)
         case requests.Assign():
             return assign(what, ruling)
+        case requests.OnDrift() if pending.decision:
+            return standby.on_drift(world, what, pending.who, pending.decision.why, ruling)
+        case requests.NoteTrial():
+            return standby.note_trial(world, what, ruling)
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:

@@ -71,6 +71,10 @@ def _subjects(world: World, decision: requests.Decision) -> tuple[list[str], lis
         subjects = ["match"]
     if isinstance(what, requests.Close | requests.HandBack | requests.Reopen):
         subjects = ["hand-back"]
+    if isinstance(what, requests.OnDrift):
+        subjects = [f"drift {each.id}" for each in what.differences]
+    if isinstance(what, requests.NoteTrial):
+        subjects = ["trial"]
     if isinstance(what, requests.Epoch):
         subjects = [EPOCH]
     return subjects, rivals

@@ -1,18 +1,29 @@
 """What a standby takes: each night's backup, and the few decisions that keep its picture of the cloud true."""
 
 from rollcall.model import requests
-from rollcall.model.errors import Refused
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.views import Trial
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.standby import Name
 from rollcall.replica.rules.world import World
 
-ALLOWED = requests.Close, requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match
+OWN = requests.OnDrift, requests.NoteTrial
+ALLOWED = requests.Close, requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match, *OWN
 FEWEST_ROWS = 10  # A table with fewer can halve in a day.
 
 
+def need_standby(world: World) -> None:
+    if not world.state.stands_by:
+        next_step = "See `rollcall diff`." if world.state.epoch.signed else "Run `rollcall standby --backup BACKUP`."
+        raise Refused("This store does not stand by.", code="not-standby", next_step=next_step)
+
+
 def admit(world: World, what: requests.Act) -> None:
+    if isinstance(what, OWN):
+        need_standby(world)
     comes_with_an_order = isinstance(what, requests.Roster) and what.order and (what.order.generation or what.observed)
     if world.state.stands_by and not (isinstance(what, ALLOWED) or comes_with_an_order):
         raise Refused(
@@ -69,5 +80,26 @@ def take(world: World, order: requests.Rebuild, ruling: Ruling) -> Result:
     ruling.effects += [] if state.stands_by else [effects.StoodBy()]
     if not state.standby.arrivals or (order.backup, order.taken_at) != (state.backup.id, state.backup.taken_at):
         cut = max((each.index for each in state.standby.arrivals if each.at < order.taken_at), default=0)
-        ruling.effects.append(effects.BackupAwaited(Next(order.backup, order.parts, order.taken_at, cut)))
+        awaited = Next(order.backup, order.parts, order.taken_at, cut, order.is_a_dump)
+        ruling.effects.append(effects.BackupAwaited(awaited))
     return f"Standing by, with backup {order.backup[:16]}", 0
+
+
+def on_drift(world: World, what: requests.OnDrift, who: str, why: str, ruling: Ruling) -> Result:
+    names: list[Name] = sorted({(each.cause, each.kind, each.id, each.within) for each in what.differences})
+    listed = ", ".join(" ".join(filter(None, name)) for name in names)
+    if isinstance(what, requests.TakeBack):
+        ruling.effects.append(effects.TakenBack(names))
+        return f"Took back {listed}", len(names)
+    if not why.strip():
+        raise BadInput("Setting a difference aside needs a reason.", next_step="Give it with --why.")
+    if len(world.state.standby.aside.keys() | names) > requests.MAX_DIFFERENCES:
+        raise Refused(f"At most {requests.MAX_DIFFERENCES:,} differences can be set aside.", code="too-many")
+    ruling.effects.append(effects.PutAside(names, who, why))
+    return f"Set aside {listed}", len(names)
+
+
+def note_trial(world: World, what: requests.NoteTrial, ruling: Ruling) -> Result:
+    trial = Trial(at=world.state.at, verified=what.verified, summary=what.summary, evidence=what.evidence)
+    ruling.effects.append(effects.Tried(trial))
+    return f"Tried OpenStack's repair: {what.summary}", 0

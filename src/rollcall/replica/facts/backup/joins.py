@@ -6,9 +6,10 @@ not matter which side came first, and a row gets the same ids whenever it is tol
 """
 
 import re
+import weakref
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from urllib.parse import unquote
 
 from rollcall.model.ids import subnet_id
@@ -67,7 +68,8 @@ class Joins:
     def __init__(self, backup: Columns, matches: Matches) -> None:
         self.backup, self._matches = backup, matches
         self._ids: dict[str, set[str]] = {}
-        self.vm, self.port = lru_cache(_RECENT)(self._vm), lru_cache(_RECENT)(self._port)
+        own = weakref.proxy(self)  # The store freezes its objects, so a cycle would keep a replaced backup for good.
+        self.vm, self.port = lru_cache(_RECENT)(partial(Joins._vm, own)), lru_cache(_RECENT)(partial(Joins._port, own))
 
     def has(self, column: str, id: str) -> bool:
         """Whether the backup has a VM, port, subnet or volume with this id."""

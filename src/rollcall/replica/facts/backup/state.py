@@ -10,6 +10,7 @@ class Next(msgspec.Struct):
     parts: int
     taken_at: float
     cut: int  # See `facts.standby`.
+    is_a_dump: bool
     blocks: dict[int, bytes] = {}
 
     @property
@@ -29,6 +30,7 @@ class BackupState(msgspec.Struct):
     renamed: int = 0  # When any last were renamed.
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
     taken_at: float = 0  # In Unix time, if a standby took it.
+    is_a_dump: bool = False  # Likewise.
     next: Next | None = None
 
     @property

@@ -524,6 +524,13 @@ class Topology:
             self.registrars.get(row.subnet, set()).discard(source.id)
         self.forget_subnet(row.subnet)
 
+    def drop_former(self, subnets: list[str], gateways: list[str]) -> None:
+        for name in subnets:
+            self.map.former_subnets.pop(name, None)
+            self.forget_subnet(name)
+        for name in gateways:
+            self.map.former_gateways.pop(name, None)
+
     def binds(self, source: int, subnet: str) -> bool:
         return source in self.registrars.get(subnet, ())
 

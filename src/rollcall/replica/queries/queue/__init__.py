@@ -19,6 +19,7 @@ from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.world import World
 
 _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves and their groups begin.
+_FOR_A_STANDBY = ("explain", "hosts", "queue", "retire", "abandon", "match", "handback")
 
 
 def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", racks: bool = False) -> list[Line]:
@@ -35,6 +36,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", racks: 
         items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
         items += handback_items(world)
         items += provision_items(world)
+        items = [item for item in items if not (world.state.stands_by and item.cause == "no-roster")]
         if world.state.reports_count:
             items += [*trace_items(world, scopes), *lookalike_items(world, scopes), *leftover_items(world)]
         lines += map(Line.of, items)
@@ -49,6 +51,10 @@ def _assignment(world: World, line: Line) -> tuple[str, str]:
 def _write(world: World, line: Line) -> QueueItem:
     item = line.write()
     item.key, (item.assignee, item.note) = item_names.key(item.id), _assignment(world, line)
+    if world.state.stands_by:
+        taken = [each for each in item.commands if each.split()[1] in _FOR_A_STANDBY]
+        item.evidence += ["Its other remedies wait for `rollcall rebuild`."] * (taken != item.commands)
+        item.commands = taken
     return item
 
 

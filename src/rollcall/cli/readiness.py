@@ -1,0 +1,71 @@
+"""`rollcall readiness`."""
+
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from rollcall.cli.common import ConfigOption, Exit, JsonOption, color_of, connect, print_json, say
+from rollcall.cli.export import NorthboundOption
+from rollcall.model.errors import BadInput
+from rollcall.model.standby import Bounds, Readiness
+
+_USUAL = Bounds()
+
+
+def _file(help: str) -> typer.models.OptionInfo:
+    option: typer.models.OptionInfo = typer.Option(metavar="FILE", exists=True, dir_okay=False, help=help)
+    return option
+
+
+def readiness(
+    min_percent: Annotated[
+        float, typer.Option(min=0, max=100, help="Fail if less of the VMs would be recovered.")
+    ] = _USUAL.min_percent,
+    max_blocked: Annotated[int, typer.Option(min=0, help="Fail if more subnets would block.")] = _USUAL.max_blocked,
+    max_age_hours: Annotated[float, typer.Option(help="Fail if the backup is older.")] = _USUAL.max_age_hours,
+    dumps: Annotated[
+        list[Path] | None,
+        typer.Option("--dump", metavar="FILE", exists=True, help="openstack: first try its repair. Repeatable."),
+    ] = None,
+    northbound: NorthboundOption = None,
+    isolated: Annotated[list[str] | None, typer.Option(metavar="HOST", help="openstack: as for `export`.")] = None,
+    mend: Annotated[Path | None, _file("openstack: as for `verify`.")] = None,
+    accept: Annotated[Path | None, _file("openstack: as for `verify`.")] = None,
+    out: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", file_okay=False, help="openstack: keep its report and differences."),
+    ] = None,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """What if the database were lost now? Exits with 1 if a check fails. It changes nothing in the cloud."""
+    if not dumps and (northbound or isolated or mend or accept or out):
+        raise BadInput("--northbound, --isolated, --mend, --accept and --out go with --dump")
+    client = connect(config)
+    if dumps:
+        from rollcall.backup.openstack.trial import try_repair
+        from rollcall.export.archive import Archive
+
+        with tempfile.TemporaryDirectory(prefix="rollcall-forecast-") as scratch:
+            Archive(client.forecast()).extract(Path(scratch))
+            note = try_repair(
+                Path(scratch), dumps, northbound=northbound, isolated=isolated or (), mend=mend, accept=accept, out=out
+            )
+        client.decide(note)
+    found = client.readiness(Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours))
+    if json:
+        print_json(found)
+    else:
+        _print(found)
+    raise typer.Exit(Exit.OK if found.ready else Exit.FAILED)
+
+
+def _print(found: Readiness) -> None:
+    say("Ready." if found.ready else "Not ready.", bold=True, color="green" if found.ready else "red")
+    for check in found.checks:
+        say(f"{check.name:11}{check.result:9}{check.detail}", color=color_of(check.result))
+        for line in check.evidence:
+            say(f"{'':22}{line}")
+    say(f"If the database is lost: {', then '.join(found.forecast.steps)}")

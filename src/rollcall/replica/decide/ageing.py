@@ -1,0 +1,101 @@
+"""What a standby forgets: things that ended before the cut, and that the backup lacks. See `facts.standby`.
+
+The database has had its say on them, so a rebuild is left with all that a new store would learn from that backup.
+"""
+
+from rollcall.model.tables import COLUMNS, Key
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.facts.rows.reported import FORGOTTEN
+from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.world import World
+
+
+def due(world: World) -> int:
+    """The horizon of a sweep of all history, if one is owed to the last backup."""
+    standby, notes = world.state.standby, world.claims.notes
+    is_owed = standby.cut and (notes.horizon < standby.cut or notes.forgot_at < standby.arrivals[-1].index)
+    return max(standby.cut, notes.horizon + 1) if is_owed and world.state.backup.is_in else 0
+
+
+def _parents(world: World, table: str, rows: list[Claim]) -> set[tuple[str, str]]:
+    if table == "ips":
+        ports = {claim.row.port for claim in rows if claim.row.port}
+        return {("ports", port) for port in ports} | {("vms", vm) for p in ports for vm in traces.owners(world, p)}
+    return {("vms", claim.row.vm) for claim in rows} if table in ("ports", "attachments") else set()
+
+
+def may_return(world: World, table: str, rows: list[Claim]) -> bool:
+    """It belonged to something that the backup has and no host does, such as a shelved VM."""
+    parents = _parents(world, table, rows) if world.state.stands_by else ()
+    return any(world.backup.find(kind, (id,)) and not world.claims.current(kind, (id,)) for kind, id in parents)
+
+
+def is_outlived(world: World, table: str, key: Key, rows: list[Claim]) -> bool:
+    """If so, it needs no `release`. Whether it is in the air, or has a trace, is another question."""
+    cut, ended = world.state.standby.cut, last_mention(rows)
+    if ended >= cut or not all(claim.ending for claim in rows) or world.backup.find(table, key):
+        return False
+    if table == "ips" and unseen.kept_until(world, rows, []) >= cut:
+        return False
+    if not any(claim.role == "claim" and claim.ending and traces.is_in_doubt(claim.ending) for claim in rows):
+        return True
+    others = world.cover.reach(world.topology.subnet(key[0])) if table == "ips" else absences.anywhere(world, table)
+    return all(traces.last_call(world, host) > ended for host in others.missing if host in world.topology.hosts)
+
+
+def the_rest(world: World) -> list[effects.Effect]:
+    """For the end of a sweep: what is kept beside the rows."""
+    state, known = world.state, world.state.map
+    if not state.standby.cut:
+        return []
+    settled = [name for name in known.former_subnets if _is_settled(world, name)]
+    gone = [name for name in {*known.former_subnets, *known.former_gateways} if _is_gone(world, name)]
+    outdated = [name for name in settled if _is_restated(world, name)]
+    mended = [name for name, aside in state.standby.aside.items() if _is_mended(world, aside.seen)]
+    return [effects.AgedOut(_in_use(world), sorted({*outdated, *gone}), sorted(gone)), effects.TakenBack(mended)]
+
+
+def _is_mended(world: World, seen: int) -> bool:
+    standby = world.state.standby
+    return seen < standby.cut and bool(standby.samples) and standby.samples[-1].index > standby.cut
+
+
+def _is_settled(world: World, subnet: str) -> bool:
+    return not any(claim.ending for claim in world.claims.find("subnets", (subnet,)))
+
+
+def _is_gone(world: World, subnet: str) -> bool:
+    claims = world.claims
+    if subnet in world.state.map.backup_subnets or claims.find("subnets", (subnet,)):
+        return False
+    is_listed = (world.backup.columns.hashes("ips", 0, world.backup.telling) == hash_text(subnet)).any()
+    return not is_listed and bool((view(claims.status["ips"])[claims.addresses_in([subnet])] == FORGOTTEN).all())
+
+
+def _is_restated(world: World, subnet: str) -> bool:
+    """What an agent once said of a subnet outranks the backup. It must not outrank a newer one."""
+    former, listed = world.state.map.former_subnets[subnet], world.state.map.backup_subnets.get(subnet)
+    if not listed or ranges.kept_back(former):
+        return False
+    return ranges.pools(former) is None or ranges.pools(listed) is not None
+
+
+def _in_use(world: World) -> list[str]:
+    """Retired hosts on which a later backup has a VM. A name may have gone to a new machine, with no agent yet."""
+    state = world.state
+    if not (old := [host for host, index in state.map.retired.items() if index < state.standby.cut]):
+        return []
+    hosts = world.backup.columns.hashes("vms", COLUMNS["vms"].index("host"), slice(None))
+    return [host for host in old if (hosts == hash_text(host)).any()]
+
+
+def is_spent(world: World, table: str, name: str, said: int) -> bool:
+    """The word that something will not arrive. It has turned up after all, and may one day be shelved."""
+    rows = world.claims.find(table, (name,)) if said < world.state.standby.cut else []
+    return bool(rows) and all(not claim.ending or claim.ending.log_index > said for claim in rows)

@@ -1,0 +1,37 @@
+"""Makes a standby's facts what they would be after a rebuild in which nothing changed.
+
+No entry does this. It is for a copy that is then thrown away, such as a forked child's.
+"""
+
+from msgspec.structs import replace
+
+from rollcall.model.signed import Signed
+from rollcall.replica.facts import effects
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.ledger import order
+
+
+def rebuild(facts: Facts) -> None:
+    """Each agent that answers now is fenced, has its old daemons held, reports the same rows and answers a call."""
+    state = facts.state
+    answering = [source for source in state.fleet.sources.values() if source.reachable]
+    state.index += 1
+    standby = replace(state.standby)
+    order.record(facts, effects.Advanced(0, Signed(b"", b""), b""))
+    state.standby = replace(standby, since=0)  # Drift still goes by its cut.
+    state.operator.chores.clear()
+    state.index += 1
+    for source in answering:
+        source.session, source.baseline, source.obeys, source.legacy = (
+            state.index - 1,
+            state.index,
+            not source.unfit,
+            [],
+        )
+        facts.changed(source)
+    state.index += 1
+    sessions.call(facts, None)
+    state.index += 1
+    sessions.answer(facts, answering, state.fleet.round)
+    state.epoch.has_settled = facts.claims.changed = True

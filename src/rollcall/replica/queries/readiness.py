@@ -1,0 +1,111 @@
+"""What if the database were lost now? Each of these ruins its `World`: see `forecast`."""
+
+import math
+
+from rollcall.model.standby import Bounds, Check, Drift, DriftQuery, Forecast, Readiness
+from rollcall.model.views import Sample
+from rollcall.replica.facts import entries
+from rollcall.replica.queries import drift as differences
+from rollcall.replica.queries.forecast import forecast, rehearse
+from rollcall.replica.rules.verdicts import foreign
+from rollcall.replica.rules.world import World
+
+SHOWN = 10  # Lines of evidence.
+TRIAL_LASTS_S = 8 * 86_400
+
+
+def drift(world: World, wanted: DriftQuery) -> Drift:
+    index = world.state.index
+    rehearse(world)
+    return differences.page(differences.find(world), wanted, index)
+
+
+def sample(world: World, now: float) -> entries.Sampled:
+    index, found, items = world.state.index, forecast(world), differences.find(world)
+    counts = differences.page(items, DriftQuery(limit=0), index)
+    figures = Sample(
+        index=index,
+        at=now,
+        recovered=found.share,
+        blocked=found.blocked,
+        silent=found.silent,
+        drift=counts.lasting,
+        aside=counts.aside,
+    )
+    return entries.Sampled(figures, sorted(world.state.standby.aside.keys() - set(map(differences.name_of, items))))
+
+
+def readiness(world: World, bounds: Bounds, now: float) -> Readiness:
+    state = world.state
+    index, found = state.index, forecast(world)
+    counts = differences.page(differences.find(world), DriftQuery(limit=0), index)
+    age_s = max(now - state.backup.taken_at, 0) if state.backup.taken_at else None
+    checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(found), _backup(world, age_s, bounds)]
+    checks += [_drift(counts), *_repair(world, now)]
+    return Readiness(
+        index=index,
+        ready=all(check.result != "failed" for check in checks),
+        checks=checks,
+        forecast=found,
+        backup_age_s=age_s,
+        drift=counts.lasting,
+        trial=state.standby.trial,
+    )
+
+
+def _recovered(found: Forecast, bounds: Bounds) -> Check:
+    detail = f"{math.floor(found.share * 10_000) / 100:g}% of VMs would read live: {found.recovered:,} of {found.vms:,}"
+    is_enough = 100 * found.recovered >= bounds.min_percent * found.vms
+    return Check(name="recovered", result="ok" if is_enough else "failed", detail=detail)
+
+
+def _subnets(found: Forecast, bounds: Bounds) -> Check:
+    has_failed = found.blocked > bounds.max_blocked or found.cloud == "blocked"
+    return Check(
+        name="subnets",
+        result="failed" if has_failed else "warning" if found.blocked else "ok",
+        detail=f"{found.blocked:,} of {found.subnets:,} would block, and the cloud would be {found.cloud}",
+        evidence=[
+            f"{each.because}." + f" It waits for {', '.join(each.waiting_for[:3])}." * bool(each.waiting_for)
+            for each in found.blocked_subnets[:SHOWN]
+        ],
+    )
+
+
+def _agents(found: Forecast) -> Check:
+    names = ", ".join(found.silent_hosts[:SHOWN]) + ", ..." * (found.silent > SHOWN)
+    return Check(
+        name="agents",
+        result="warning" if found.silent else "ok",
+        detail=f"{found.silent:,} of {found.hosts:,} do not report",
+        evidence=[f"{names}. Mend each, or `rollcall retire` one that is gone for good."] * bool(found.silent),
+    )
+
+
+def _backup(world: World, age_s: float | None, bounds: Bounds) -> Check:
+    if age_s is None:
+        return Check(name="backup", result="failed", detail="none has been given to `rollcall standby`")
+    if evidence := foreign.once_reported(world):
+        return Check(name="backup", result="failed", detail="it seems to be of another cloud", evidence=evidence)
+    is_fresh = age_s <= bounds.max_age_hours * 3600
+    return Check(name="backup", result="ok" if is_fresh else "failed", detail=f"{age_s / 3600:,.1f} h old")
+
+
+def _drift(counts: Drift) -> Check:
+    lasting = ", ".join(f"{count:,} {cause}" for cause, count in counts.lasting.items() if count)
+    return Check(name="drift", result="warning" if lasting else "ok", detail=lasting or "none")
+
+
+def _repair(world: World, now: float) -> list[Check]:
+    if not (trial := world.state.standby.trial):
+        never = Check(name="repair", result="warning", detail="never tried: run `rollcall readiness --dump DUMP`")
+        return [never] * world.state.backup.is_a_dump
+    age_s = max(now - trial.at, 0)
+    return [
+        Check(
+            name="repair",
+            result="failed" if not trial.verified else "warning" if age_s > TRIAL_LASTS_S else "ok",
+            detail=f"{trial.summary} ({age_s / 3600:,.1f} h ago)",
+            evidence=trial.evidence,
+        )
+    ]

@@ -1,0 +1,187 @@
+"""A standby forgets what the database has had its say on, and nothing that a rebuild would need."""
+
+import gc
+import io
+import weakref
+from random import Random
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.formats import snapshot
+from tests.ledger.desk import host_row, merged, rows, vm
+from tests.standby.nights import SUBNET, Nights
+
+WEB = vm("web", "a", ip="10.0.0.5")
+VOLUME = rows(volumes=[{"volume": "data", "host": "b"}])
+
+
+def cloud(*listed, on_a=None, on_b=None):
+    desk = Nights(*listed)
+    desk.join("a", on_a or {})
+    desk.join("b", on_b or {})
+    desk.roll_call()
+    return desk
+
+
+def ended(desk):
+    return sum(map(len, desk.world.claims.notes.endings.values()))
+
+
+@pytest.mark.parametrize("why", ["deleted", ""])
+@pytest.mark.parametrize(("nights", "address"), [(1, "reserved"), (2, "absent")])
+def test_what_came_and_went_is_gone_with_the_second_backup(why, nights, address):
+    """The first may have been read before it was made."""
+    desk = cloud()
+    desk.report("a", WEB)
+    desk.report("a", removed=WEB, why=why)
+    desk.nights(nights)
+    assert ended(desk) == (3 if nights == 1 else 0)
+    desk.rebuild()
+    assert desk.read("ip", "10.0.0.5", "s") == address
+
+
+def test_a_backup_that_was_taken_long_before_it_came_settles_nothing():
+    desk = cloud()
+    taken_at = desk.now
+    desk.report("a", passed=WEB, why="deleted")
+    desk.nights(3, taken_at=taken_at)
+    assert ended(desk) == 3
+
+
+def test_a_shelved_vm_keeps_all_it_had_even_if_the_database_lists_only_the_vm():
+    card = rows(
+        ports=[{"port": "second", "host": "a", "vm": "web"}],
+        ips=[{"subnet": "s", "ip": "10.0.0.6", "port": "second", "host": "a"}],
+    )
+    running, listed = merged(vm("web", "a", ip="10.0.0.5", volume="data"), card), {"vms": WEB["vms"]}
+    desk = cloud(listed, on_a=running, on_b=VOLUME)
+    desk.report("a", removed=running)
+    desk.nights(5, listed)
+    desk.rebuild()
+    held = [("ip", "10.0.0.5", "s"), ("ip", "10.0.0.6", "s"), ("attachment", "web", "data")]
+    assert [desk.read(*each) for each in held] == ["reserved"] * 3
+
+
+def test_an_address_that_the_database_keeps_stays_reserved():
+    desk = cloud(WEB, on_a=WEB)
+    desk.report("a", removed=WEB, why="deleted")
+    desk.nights(3, rows(ips=[{"subnet": "s", "ip": "10.0.0.5"}]))
+    desk.rebuild()
+    assert desk.read("ip", "10.0.0.5", "s") == "reserved"
+
+
+def test_so_does_one_whose_port_is_still_there_and_shows_no_address():
+    port = rows(ports=[{"port": "web-port", "host": "a", "vm": "web", "unseen": "ips"}])
+    desk = cloud(on_a=WEB | port)
+    desk.report("a", removed={"ips": WEB["ips"]})
+    desk.nights(3)
+    desk.rebuild()
+    assert desk.read("ip", "10.0.0.5", "s") == "reserved"
+
+
+def test_a_silent_host_keeps_its_vms_whatever_the_database_says():
+    desk = cloud(WEB, on_a=WEB)
+    desk.cut("a")
+    desk.base = rows(hosts=[host_row("b")], subnets=[SUBNET])
+    desk.nights(3)
+    desk.rebuild()
+    assert desk.read("vm", "web") == desk.read("ip", "10.0.0.5", "s") == "unknown unreachable"
+
+
+def test_an_address_that_may_have_gone_to_a_silent_host_waits_for_its_answer():
+    desk = cloud(on_a=WEB)
+    desk.cut("b")
+    desk.report("a", removed=WEB)
+    desk.nights(3)
+    assert desk.world.claims.find("ips", ("s", "10.0.0.5"))
+    desk.connect("b")
+    desk.report("b")
+    desk.roll_call()
+    desk.cut("b")
+    desk.nights(1)
+    assert ended(desk) == 0
+
+
+def test_a_migration_that_never_ended_needs_the_operator():
+    desk = cloud(WEB, on_a=WEB)
+    desk.report("a", removed=WEB, why="migrated")
+    desk.nights(3)
+    assert desk.read("vm", "web") == "unknown moving"
+    desk.decide(requests.Abandon(vm="web"))
+    desk.nights(1)
+    assert ended(desk) == 0 and not desk.state.operator.abandoned
+
+
+def test_a_vm_that_turns_up_after_it_was_abandoned_can_be_shelved_later():
+    running = vm("web", "a", volume="data")
+    desk = cloud(running, on_a=running, on_b=VOLUME)
+    desk.report("a", removed=running, why="migrated")
+    desk.decide(requests.Abandon(vm="web"))
+    desk.report("a", running)
+    desk.nights(3, running)
+    desk.report("a", removed=running)
+    desk.rebuild()
+    assert desk.read("attachment", "web", "data") == "reserved"
+
+
+def test_a_retired_host_is_expected_again_once_the_database_puts_a_vm_there():
+    desk = cloud(WEB, on_a=WEB)
+    desk.cut("a")
+    desk.decide(requests.Retire(hosts=["a"]))
+    desk.nights(3)
+    assert ended(desk) == 0 and desk.read("host", "a") == "absent"
+    desk.nights(1, vm("new", "a"))
+    desk.rebuild()
+    assert desk.read("vm", "new") == "unknown unconfirmed"
+
+
+def test_a_subnet_that_was_taken_down_goes_with_its_gateway():
+    small = rows(subnets=[{"subnet": "t", "network": "n", "cidr": "10.0.1.0/24", "gateway_ip": "10.0.1.1"}])
+    desk = cloud(small, on_a=small)
+    desk.report("a", removed=small)
+    desk.nights(2)
+    desk.rebuild()
+    assert desk.world.topology.subnet_names() == ("s",) and desk.read("ip", "10.0.1.1", "s") == "absent"
+
+
+def test_a_reach_that_an_agent_stated_long_ago_yields_to_the_backup():
+    narrow = rows(subnets=[SUBNET | {"racks": "r1"}])
+    desk = cloud(on_a=narrow)
+    desk.report("a", removed=narrow)
+    desk.nights(2, rows(hosts=[host_row("far", "r2")]))
+    desk.rebuild()
+    assert desk.read("ip", "10.0.0.9", "s") == "unknown unconfirmed"
+
+
+def test_a_replaced_backup_is_freed_without_the_garbage_collector():
+    """The store freezes its objects, so a cycle would keep every night's columns for good."""
+    desk = cloud(WEB, on_a=WEB)
+    old = weakref.ref(desk.world.backup.columns)
+    gc.disable()
+    try:
+        desk.nights(1)
+        assert old() is None
+    finally:
+        gc.enable()
+
+
+def test_weeks_of_churn_leave_rows_and_snapshot_flat():
+    random, desk, running, sizes = Random(1), cloud(), {}, []
+    for day in range(40):
+        for number in range(30 * day, 30 * day + 30):
+            host, name = random.choice("ab"), f"vm-{number}"
+            own = vm(name, host, ip=f"10.0.{number // 250}.{number % 250 + 1}", volume=f"disk-{number}")
+            running[name] = host, merged(own, rows(volumes=[{"volume": f"disk-{number}", "host": host}]))
+            desk.report(*running[name])
+        while len(running) > 60:
+            host, own = running.pop(random.choice(sorted(running)))
+            desk.report(host, removed=own, why=random.choice(["deleted", ""]))
+        desk.nights(1, *(own for _, own in running.values()))
+        claims = desk.world.claims
+        claims.adopt(Compaction(claims))
+        snapshot.write(desk.world, file := io.BytesIO())
+        sizes.append((claims.rows, len(claims.notes.dropped), file.tell()))
+    assert {each[:2] for each in sizes[5:]} == {(2 + 5 * (60 + 30), 0)}
+    assert sizes[-1][2] - sizes[9][2] < 30 * 100  # Each night leaves a line in the audit log.
