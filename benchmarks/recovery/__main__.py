@@ -36,6 +36,7 @@ def recover(options, folder):
     cloud = LargeCloud(folder)
     fleet = Fleet(now, lab_folder())
     cloud.lose(then, now)
+    fleet.wait()
     ports = now.ports
     print(
         f"{len(now.hypervisors):,} hypervisors, {len(now.vms):,} VMs, {len(ports):,} ports and "
@@ -46,7 +47,11 @@ def recover(options, folder):
     clock = Clock(fleet)
     checklist = Checklist(cloud, now, fleet, clock, folder)
     checklist.install()
-    checklist.rebuild()
+    if options.standby:
+        checklist.stand_by()
+        clock.print_total("before the loss")
+        clock.restart()
+    checklist.rebuild(from_standby=options.standby)
     checklist.repair()
     clock.print_total("up to here")
     is_right = _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
@@ -70,6 +75,7 @@ def main():
     parser.add_argument("--hypervisors", type=int, default=40, help="Larkspur has 4,000")
     parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
     parser.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
+    parser.add_argument("--standby", action="store_true", help="have the store and the agents running before the loss")
     parser.add_argument("--no-openstack", action="store_true", help="end once the repair is applied")
     parser.add_argument("--keep", action="store_true", help="leave the lab running at the end, until interrupted")
     options = parser.parse_args()

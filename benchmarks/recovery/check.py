@@ -21,7 +21,7 @@ def wrong_answers(database, then, now):
     caches = rows("SELECT instance_uuid, network_info FROM nova.instance_info_caches")
     found["nova's cached addresses"] = (
         {(vm, *address) for vm, cache in caches if vm not in others for address in _cached(cache)},
-        ((vm.id, n, port.id, port.mac, ip) for vm in now.vms for n, port in enumerate(vm.ports) for ip in port.ips),
+        ((vm.id, *address) for vm in now.vms for address in _of_cards(vm)),
     )
     found["locked VMs"] = (
         rows("SELECT uuid, vm_state FROM nova.instances WHERE locked AND NOT deleted"),
@@ -121,4 +121,13 @@ def _live(now):
 def _cached(text):
     for place, card in enumerate(json.loads(text)):
         for subnet in card["network"]["subnets"]:
-            yield from ((str(place), card["id"], card["address"], ip["address"]) for ip in subnet["ips"])
+            for ip in subnet["ips"]:
+                floating = (each["address"] for each in ip["floating_ips"])
+                yield str(place), card["id"], card["address"], ip["address"], *floating
+
+
+def _of_cards(vm):
+    for place, port in enumerate(vm.ports):
+        for ip in port.ips:
+            floating = vm.floating.port.ips if vm.floating and (place, ip) == (0, port.ips[0]) else ()
+            yield place, port.id, port.mac, ip, *floating

@@ -43,10 +43,15 @@ class Checklist:
             self._wait_for_hosts(lambda host: host["status"] != "silent")
             self._run("rollcall doctor --backup backup")
 
-    def rebuild(self):
+    def stand_by(self):
+        with self._phase("stand by"):
+            self._run("rollcall standby --backup backup")
+            self._wait_for_hosts(lambda host: host["status"] in ("reported", "covered"))
+
+    def rebuild(self, from_standby):
         """Steps 4 to 6."""
         with self._phase("rebuild"):
-            self._run("rollcall rebuild --backup backup")
+            self._run("rollcall rebuild" if from_standby else "rollcall rebuild --backup backup")
         with self._phase("every host is read"):
             self._wait_for_hosts(lambda host: host["status"] == "covered")
         with self._phase("confirm and hold"):
@@ -99,7 +104,8 @@ class Checklist:
         self._run("rollcall init" + f" --host {controller.address}" * 3)
         for n in range(3):
             config = self._folder / f"rollcall-site/replica-{n}/server.toml"
-            controller.start(f"replica-{n}", "rollcall", "server", "--config", config, env=self._env)
+            # Linux may share the cores out by session, so each machine that it stands for gets its own.
+            controller.start(f"replica-{n}", "setsid", "rollcall", "server", "--config", config, env=self._env)
         wait_for("the store", lambda: self._ask("status"))
 
     def _enrol(self):

@@ -3,6 +3,8 @@
 import asyncio
 import gc
 import os
+import threading
+import time
 import zipfile
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -18,13 +20,12 @@ from rollcall.agent.driver import Agent, Savers
 from rollcall.agent.machines import deltas, settings
 from rollcall.common import config, logs
 
-AGENTS_PER_PROCESS = 100
-NICENESS = 10  # They would have processors of their own, so they must not crowd out the store.
+AGENTS_PER_PROCESS = 350
 
 
 class Fleet:
     def __init__(self, estate, folder):
-        """Returns when the machines exist. None has an agent yet."""
+        """The machines exist after `wait`. None has an agent before `run`."""
         hosts, context = estate.hypervisors + estate.storage, get_context("fork")
         count = -(-len(hosts) // AGENTS_PER_PROCESS)
         vms = defaultdict(list)
@@ -39,20 +40,19 @@ class Fleet:
             self.processes[-1].start()
             self._pipes.append(ours)
             theirs.close()
-        self._wait()
 
     def run(self, bundle):
         for pipe in self._pipes:
             pipe.send(bundle)
-        self._wait()
+        self.wait()
 
-    def _wait(self):
+    def wait(self):
         for pipe in self._pipes:
             pipe.recv()
 
 
 def _live(estate, share, folder, pipe):
-    os.nice(NICENESS)
+    os.setsid()
     os.dup2(os.open(folder / "logs/fleet.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
     logs.setup("agent")
     tunnels = [host.address for host in estate.hypervisors]
@@ -80,5 +80,14 @@ async def _serve(machines, files, pipe):
         agents.append(Agent(own, machine, machine, savers=savers))
         agents[-1].start()
         await asyncio.sleep(0)
+    hypervisors = [each for each in machines.values() if isinstance(each, Hypervisor)]
+    threading.Thread(target=_ask_relay, args=[hypervisors], daemon=True).start()
     pipe.send("started")
     await asyncio.gather(*(agent.wait() for agent in agents))
+
+
+def _ask_relay(hypervisors):
+    while True:
+        for hypervisor in hypervisors:
+            hypervisor.ask_relay()
+        time.sleep(1)

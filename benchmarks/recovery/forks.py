@@ -1,4 +1,4 @@
-"""Work on every core. The estate is too large to send, so the workers inherit it."""
+"""Work on several cores. The estate is too large to send, so the workers inherit it."""
 
 import os
 from concurrent.futures import ProcessPoolExecutor
@@ -13,7 +13,7 @@ def cores():
 
 def in_forks(function, items):
     _inherited.update(function=function, items=items)
-    with ProcessPoolExecutor(min(cores(), len(items)), get_context("fork")) as pool:
+    with ProcessPoolExecutor(min(cores(), len(items), 8), get_context("fork")) as pool:
         return list(pool.map(_call, range(len(items))))
 
 

@@ -3,7 +3,9 @@
 The agent's own code turns the domains' XML and the images into rows, and asks the real relay for OVN's bindings.
 """
 
+import contextlib
 import hashlib
+import time
 
 import msgspec
 
@@ -15,9 +17,12 @@ from rollcall.agent.machines.machine import Machine
 from rollcall.agent.machines.network import witnesses
 from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.network.relay import Relayed
+from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage.ceph import Pool
+from rollcall.model.machine import Blind
 
+ASKS_EVERY_S = 30  # A real host asks the relay at every scan, some ten times as often.
 _DOMAIN = """<domain type='qemu'>
 <name>instance-{vm.number:08x}</name><uuid>{vm.id}</uuid><memory unit='KiB'>65536</memory><vcpu>1</vcpu>
 <metadata><instance xmlns="http://openstack.org/xmlns/libvirt/nova/1.1">
@@ -51,19 +56,34 @@ class Hypervisor(Source):
         plugs = [_plug(port) for vm in vms if vm.is_running for port in vm.ports]
         self._switch = SwitchView({"br-int"}, plugs, under_ovn=True)
         self._describer = Describer(host.name, {})
-        self._relay = self._answer = self._reading = None
+        self._relay, self._heard, self._read, self._due_at = None, None, None, 0
+        # Off the clock: a real host does this in 50 ms on a processor of its own. It is used only if the relay agrees.
+        expected = {port.id: _binding(port) for vm in vms for port in vm.ports}
+        self._expected = (expected, ""), self.describe(expected)
 
     def machine(self, described):
         self._relay = Relayed(described.sources[0].ovs.relay)
         return _machine(self._host, described, self, "nova-compute")
 
-    def read(self):
-        """A real one describes its domains at every scan, on a processor of its own."""
+    def ask_relay(self):
+        """One thread does this for all the hosts of a process. A thread for each would swamp the machine."""
+        if time.monotonic() < self._due_at:
+            return
         answer = self._relay.bindings(self._ports, len(self._tunnels)), self._relay.trouble
-        self._relay.await_first_answer()
-        if answer != self._answer:
-            self._answer, self._reading = answer, self.describe(*answer)
-        return self._reading
+        with contextlib.suppress(Blind):
+            self._relay.await_first_answer()
+            known = (each for each in (self._expected, self._heard) if each and each[0] == answer)
+            self._heard = next(known, None) or (answer, self.describe(*answer))
+            self._due_at = 0 if self._relay.trouble else time.monotonic() + ASKS_EVERY_S
+
+    def stale(self):
+        return self._heard is not self._read
+
+    def read(self):
+        self._read = self._heard
+        if not self._read:
+            raise Blind("waiting for the first answer of OVN's relay")
+        return self._read[1]
 
     def describe(self, bindings, trouble=""):
         host, around = self._host, Surroundings(self._switch, bindings)
@@ -120,6 +140,7 @@ class _Daemon:
 
 def _machine(host, described: settings.Machine, source, daemon):
     machine = Machine(host.name, described, [source])
+    machine.blocking = False
     machine._legacy = _Daemon(daemon)
     machine._is_first_scan = (
         False  # Or each would look through every process of the lab for an earlier agent's actions.
@@ -133,6 +154,10 @@ def _xml(vm):
     devices = (_VOLUME.format(vm.volume) if vm.volume else "") + "".join(map(_CARD.format, vm.ports))
     base = hashlib.sha1(IMAGE.encode()).hexdigest()
     return _DOMAIN.format(vm=vm, user=USER, image=IMAGE, base=base, ports=ports, devices=devices)
+
+
+def _binding(port):
+    return Binding(port.network.id, port.ips, port.mac, "", {"security_groups": port.group, "network_type": "geneve"})
 
 
 def _plug(port):

@@ -100,7 +100,8 @@ def test_a_hypervisor_claims_its_vms_addresses_by_the_southbound_database(tmp_pa
     _, south = in_ovn(NOW, tmp_path)
     rows = [{"parent_port": [], "external_ids": {}} | plain_row(row) for row in south["Port_Binding"].values()]
     bindings = {row["logical_port"]: as_binding(row, row["datapath"], is_physical=False) for row in rows}
-    tables = Hypervisor(host, vms, []).describe(bindings).tables
+    tables = (hypervisor := Hypervisor(host, vms, [])).describe(bindings).tables
+    assert hypervisor._expected[0][0] == {port.id: bindings[port.id] for vm in vms for port in vm.ports}
     assert {row["vm"] for row in find(tables, "vms", manager="nova") if "features" not in row} == {vm.id for vm in vms}
     claimed = {(row["subnet"], row["ip"], row["port"]) for row in find(tables, "ips") if "witness" not in row}
     assert claimed == {(f"{port.network.id}-v4", ip, port.id) for vm in vms for port in vm.ports for ip in port.ips}

@@ -14,7 +14,7 @@ from rollcall.backup.openstack.restore.steps import restore
 from rollcall.model.errors import RollcallError
 
 _START_S = 600
-_MAX_CONNECTIONS = 16
+_MAX_CONNECTIONS = 8
 _SETTINGS = (
     *("--skip-networking", "--skip-grant-tables", "--character-set-server=utf8mb3", "--max-allowed-packet=1G"),
     *("--innodb-buffer-pool-size=2G", "--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0"),
