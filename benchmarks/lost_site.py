@@ -20,7 +20,7 @@ def main() -> None:
     desk = rebuilt(estate, {row["host"] for row in hosts if row["rack"] in racks})
 
     def show(what: str) -> None:
-        start, items = time.thread_time(), queue.queue(desk.world)
+        start, items = time.thread_time(), queue.page(desk.world, requests.QueueQuery(limit=1000)).items
         print(f"{what}: {dict(Counter(item.cause for item in items))} in {time.thread_time() - start:.2f} s")
 
     print(f"{len(hosts):,} hosts, {len(racks)} dark racks")

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from rollcall.model.errors import Refused
+from rollcall.model.requests import QueueQuery
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import plans, queue
 from tests.api import scripted
@@ -188,9 +189,11 @@ def test_a_lost_site_is_one_item_and_one_command(cli, replicas, named):
     desk.settle()
     serve(replicas, desk)
 
-    def silent():
-        return sorted((item for item in queue.queue(desk.world) if item.cause == "silent"), key=lambda item: item.id)
+    def silent(cause="silent"):
+        items = queue.page(desk.world, QueueQuery()).items
+        return sorted((item for item in items if item.cause == cause), key=lambda item: item.id)
 
+    assert sum(item.cause == "silent" for item in queue.queue(desk.world)) == 6  # Scripts still get each rack.
     lone, site = silent()
     assert (lone.title, site.title) == (
         "h51 in rack r5: no answer",
@@ -203,5 +206,5 @@ def test_a_lost_site_is_one_item_and_one_command(cli, replicas, named):
     assert sorted(desk.state.operator.attested) == sorted(racks)[:8]
     for host in sorted(racks)[:8]:
         desk.join(host, rack=racks[host])
-    (back,) = (item for item in queue.queue(desk.world) if item.cause == "returned")
+    (back,) = silent("returned")
     assert cli(back.commands[1].removeprefix("rollcall ")).code == 0 and not desk.state.operator.attested

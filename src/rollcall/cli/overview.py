@@ -162,11 +162,13 @@ def _owners(item: QueueItem) -> str:
     return " | ".join(f"{label} {text}" for label, text in said.items() if text)
 
 
-def _write_sheet(path: Path, items: list[QueueItem]) -> None:
+def _write_sheet(path: Path, found: QueuePage) -> None:
     from rollcall.cli import worksheet
 
     if path.exists():
         raise BadInput(f"{path} exists, and may hold somebody's decisions", next_step="Name another file.")
+    if found.total > len(items := found.items):
+        raise BadInput(f"the queue has over {len(items):,} items", next_step="Choose some with --like or --project.")
     worksheet.write(path, items)
     say(
         f"Wrote {len(items):,} items to {path}. Put a side's letter in `keep`, and save it as CSV in UTF-8.",
@@ -199,7 +201,7 @@ def queue(
     given = {"--like": like, "--item": key, "--project": project, "--assignee": assignee}
     words = [word for option, value in given.items() if value for word in (option, value)]
     if csv:
-        return _write_sheet(csv, client.queue_page(wanted).items if words else client.queue())
+        return _write_sheet(csv, client.queue_page(replace(wanted, apart=True)))
     if json and not (page or words):
         return print_json(client.queue())
     page = page or 1

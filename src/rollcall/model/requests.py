@@ -105,6 +105,7 @@ class QueueQuery(Request, frozen=True, kw_only=True):
     item: KnownOrEmpty = ""  # Only the item with this id or key, even if it is one of a group.
     project: KnownOrEmpty = ""  # Only those that affect it, with each conflict by itself.
     assignee: Text = ""  # Likewise.
+    apart: bool = False  # Each conflict by itself.
     limit: Annotated[int, Meta(ge=1, le=100_000)] = 50
     offset: Annotated[int, Meta(ge=0, lt=2**32)] = 0
 

@@ -167,7 +167,7 @@ ROUTES = (
           lambda c: c.relay.scopes(), list[views.ScopeView], "survey"),
     Route("GET", "/v1/queue", "The decisions left to the operator, weightiest first, with each conflict by itself.",
           lambda c: c.relay.queue(), list[views.QueueItem], "survey"),
-    Route("GET", "/v1/queue-page", "A page of the queue, with like conflicts as one item.",
+    Route("GET", "/v1/queue-page", "A page of the queue, with like conflicts, or a lost site, as one item.",
           lambda c: c.relay.queue_page(c.query), views.QueuePage, "survey", query=requests.QueueQuery),
     Route("GET", "/v1/audit", "The newest audit records, oldest first.",
           lambda c: c.relay.audit(c.query.kind, c.query.limit), list[views.AuditRecord], "survey", query=AuditQuery),

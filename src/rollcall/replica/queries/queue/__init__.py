@@ -11,6 +11,7 @@ from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
 from rollcall.replica.queries.queue.lookalikes import lookalike_items
 from rollcall.replica.queries.queue.provisions import provision_items
+from rollcall.replica.queries.queue.sites import Show
 from rollcall.replica.queries.queue.subnets import subnet_items
 from rollcall.replica.queries.queue.traces import trace_items
 from rollcall.replica.queries.queue.troubles import Troubles
@@ -22,7 +23,7 @@ _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves
 _FOR_A_STANDBY = ("explain", "hosts", "queue", "retire", "abandon", "match", "handback")
 
 
-def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", racks: bool = False) -> list[Line]:
+def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", show: Show = "racks") -> list[Line]:
     if not world.state.epoch.ordered:
         return []
     everything = Scopes(world, names=1 << 30).all()
@@ -30,10 +31,10 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", racks: 
     lines = (troubles := Troubles(world, scopes)).lines(grouped=grouped, like=like, id=id)
     if not grouped and not like:
         troubles.look_up_holders()
-    if like == "racks" or (racks and not like):
-        lines += map(Line.of, host_items(world, scopes, of_sites=True))
+    if like == "racks":
+        lines += map(Line.of, host_items(world, scopes, "only racks"))
     if not like and not id.startswith(_TROUBLES):
-        items = [*store_items(world, scopes), *host_items(world, scopes), *subnet_items(world, scopes)]
+        items = [*store_items(world, scopes), *host_items(world, scopes, show), *subnet_items(world, scopes)]
         items += handback_items(world)
         items += provision_items(world)
         items = [item for item in items if not (world.state.stands_by and item.cause == "no-roster")]
@@ -60,14 +61,15 @@ def _write(world: World, line: Line) -> QueueItem:
 
 def _wanted(world: World, wanted: QueueQuery) -> list[Line]:
     if re.fullmatch(ITEM_KEY, wanted.item):
-        lists = (_lines(world, grouped=grouped, like=wanted.like, racks=True) for grouped in (True, False))
+        lists = (_lines(world, grouped=grouped, like=wanted.like, show="both") for grouped in (True, False))
         return list(islice((line for each in lists for line in each if item_names.key(line.id) == wanted.item), 1))
-    grouped = not (wanted.like or wanted.project or wanted.assignee)
-    return _lines(world, grouped=grouped, like=wanted.like, id=wanted.item, racks=bool(wanted.item or wanted.assignee))
+    grouped = not (wanted.apart or wanted.like or wanted.project or wanted.assignee)
+    show: Show = "both" if wanted.item or wanted.assignee else "sites"
+    return _lines(world, grouped=grouped, like=wanted.like, id=wanted.item, show=show)
 
 
 def queue(world: World) -> list[QueueItem]:
-    """Every item, with each conflict by itself."""
+    """Every item, with each conflict and each rack by itself."""
     return [_write(world, line) for line in _lines(world, grouped=False)]
 
 

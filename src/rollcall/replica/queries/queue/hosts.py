@@ -144,17 +144,18 @@ def _groups(world: World) -> sites.Groups:
     return groups
 
 
-def _about_hosts(world: World, of_sites: bool) -> list[tuple[QueueItem, list[HostView]]]:
+def _about_hosts(world: World, show: sites.Show) -> list[tuple[QueueItem, list[HostView]]]:
     groups, found = _groups(world), []
     for site in sites.find(world, groups):
         racks = [(_host_item(world, *name, views), groups.pop(name)) for name, views in site.groups.items()]
-        found += racks if of_sites else [(sites.item(site), [view for _, views in racks for view in views])]
-    return found if of_sites else found + [(_host_item(world, *name, views), views) for name, views in groups.items()]
+        if show in ("sites", "both"):
+            found.append((sites.item(site), [view for _, views in racks for view in views]))
+        found += racks if show != "sites" else ()
+    return found + [(_host_item(world, *name, views), views) for name, views in groups.items() if show != "only racks"]
 
 
-def host_items(world: World, scopes: dict[str, ScopeView], *, of_sites: bool = False) -> Iterator[QueueItem]:
-    """With `of_sites`, only the racks for which a site's item stands."""
-    waiting, about = _Waiting(scopes), _about_hosts(world, of_sites)
+def host_items(world: World, scopes: dict[str, ScopeView], show: sites.Show = "racks") -> Iterator[QueueItem]:
+    waiting, about = _Waiting(scopes), _about_hosts(world, show)
     items, advices = [], {}
     projects = affected.by_hosts(world, [view.host for _, views in about for view in views])
     for item, views in about:
@@ -166,7 +167,7 @@ def host_items(world: World, scopes: dict[str, ScopeView], *, of_sites: bool = F
         advices[item.id] = _HOST_ADVICE[advice]
         if not world.state.operator.roster and advice in ("silent", "blind") and _is_lone_switch(world, views):
             advices[item.id] = [*advices[item.id], _SILENT_SWITCH]
-    items += () if of_sites else _other_items(world, scopes, waiting)
+    items += () if show == "only racks" else _other_items(world, scopes, waiting)
     if silent := [item for item in items if item.cause in ("silent", "blind")]:
         max(silent, key=lambda item: item.weight).evidence += _unconfirmed_vms(world)
     for item in items:

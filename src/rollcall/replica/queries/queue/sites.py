@@ -1,7 +1,7 @@
 """Racks that have gone dark, or come back, together are one item."""
 
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from rollcall.model.made_up import attribute
 from rollcall.model.views import HostView, QueueItem
@@ -16,6 +16,7 @@ _STATES = {
     "returned": ("back after being attested as off", ("readmit",)),
 }
 _CHECK = "Its commands are for every one of these racks. First make sure that none is silent for another reason."
+Show = Literal["sites", "racks", "both", "only racks"]  # The last leaves out all hosts that are of no lost site.
 Groups = dict[tuple[str, str], list[HostView]]  # By cause and rack.
 
 
