@@ -83,7 +83,7 @@ class Scripted:
             ),
             **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
             **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.")),
-            **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search")},
+            **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search", "reservations")},
         }
 
     async def _echo(self, ref):

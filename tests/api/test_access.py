@@ -14,7 +14,7 @@ from rollcall.replica.api.routes import ROUTES
 from tests.api.scripted import eventually
 
 WRITES = (
-    {"/v1/provision"},
+    {"/v1/provision", "/v1/reserve", "/v1/cancel"},
     {"/v1/draft", "/v1/decide", "/v1/rebuild", "/v1/backup", "/v1/change-members", "/v1/snapshot"},
 )
 ALL = {route.path for route in ROUTES}

@@ -54,8 +54,8 @@ def test_a_slip_never_widens_a_decision(replicas, cli, line):
 @pytest.mark.parametrize(
     ("line", "option"),
     [
-        ("provision --subnet front --subnet back --vcpus 1 --ram-mb 64", "--subnet"),
-        ("provision --subnet s --volume=a --volume b --vcpus 1 --ram-mb 64", "--volume"),
+        ("provision --subnet s --host a --host b --vcpus 1 --ram-mb 64", "--host"),
+        ("provision --subnet s --image=a --image b --vcpus 1 --ram-mb 64", "--image"),
         ("release --subnet a --subnet b", "--subnet"),
         ("roster confirm -c one.toml --config two.toml", "--config"),
     ],
@@ -64,6 +64,16 @@ def test_a_second_value_is_never_dropped(replicas, cli, line, option):
     ran = cli(line)
     assert ran.code == 2 and f"{option} was given 2 times" in ran.err
     assert not replicas.got("decide") and not replicas.got("provision")
+
+
+@pytest.mark.parametrize("command", ["provision", "reserve"])
+def test_every_subnet_and_volume_is_asked_for_and_each_address_has_its_subnet(replicas, cli, command):
+    line = f"{command} --subnet front --subnet back --volume=a --volume b --vcpus 1 --ram-mb 64 --ip any"
+    assert cli(line).code == 2 and not replicas.got("provision")
+    assert cli(f"{line} --ip 10.0.0.7").code == 0
+    asked = replicas.got("provision")[0][0]
+    assert [(port.subnet, port.ip) for port in asked.all_ports] == [("front", ""), ("back", "10.0.0.7")]
+    assert (asked.all_volumes, asked.reserve) == (("a", "b"), command == "reserve")
 
 
 def test_flags_and_lists_may_be_repeated(replicas, cli):

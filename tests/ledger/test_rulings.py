@@ -137,7 +137,7 @@ def test_a_small_subnet_is_filled_by_one_entry_whatever_else_is_logged_meanwhile
         desk.join(f"new{number}", vm(f"x{number}", f"new{number}", ip=f"10.0.0.{number}", subnet="theirs"), rack="r2")
         desk.send(gateway.Quiet(desk.connections["st"], bool(number % 2)))
     desk.log_only(entry)
-    assert len({desk.state.requests.jobs[name].ip for name in names} - {""}) == 12
+    assert len({ip for name in names for ip in desk.state.requests.jobs[name].ips}) == 12
 
 
 def asks_for_leave(desk):

@@ -11,7 +11,7 @@ share=/var/cache/rollcall-lab  # Those environments, and files unpacked from pac
 
 packages=(
     libvirt-daemon libvirt-daemon-driver-qemu libvirt-clients libvirt-dev pkg-config gcc
-    qemu-system-x86 qemu-utils qemu-block-extra swtpm swtpm-tools genisoimage
+    qemu-system-x86 qemu-utils qemu-block-extra swtpm swtpm-tools genisoimage syslinux mtools
     openvswitch-switch ovn-central ovn-host dnsmasq-base dnsmasq-utils
     iproute2 iptables nftables procps util-linux bindfs
     lvm2 tgt libiscsi-bin ceph-mon ceph-osd ceph-mgr ceph-common python3-rbd
@@ -48,6 +48,8 @@ if [ ! -e $share/complete ]; then
     (cd $share && apt_get download "${unpacked[@]}" && for deb in *.deb; do dpkg-deb -x "$deb" . && rm "$deb"; done)
     touch $share/complete
 fi
+
+[ $share/guest.raw -nt "$root/tests/real/lab/guest.sh" ] || "$root/tests/real/lab/guest.sh" $share/guest.raw
 
 getent group libvirt-qemu >/dev/null || groupadd --system libvirt-qemu
 getent passwd libvirt-qemu >/dev/null || useradd --system --gid libvirt-qemu --shell /usr/sbin/nologin libvirt-qemu

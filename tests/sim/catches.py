@@ -49,6 +49,10 @@ CATCHES = {
     "what leaves is held": ("corners", 5),
     "an agent that has not watched is unsure": ("restores", 0),
     "only its own arrival cancels a hold": ("corners", 5),
+    "a restored store learns of reservations from their hosts": ("bookings", 6),
+    "every address of a request is held": ("bookings", 3),
+    "a cancel needs a roll call": ("bookings", 15),
+    "a reservation keeps what its VM still lacks": ("bookings", 29),
     "a write-off waits for what left": ("losses", 8),
 }
 

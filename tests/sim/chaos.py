@@ -18,6 +18,7 @@ from tests.sim.agents import OLD_MEMORY, Zombie
 from tests.sim.members import Reshuffles
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
+from tests.sim.scheduler import Bookings
 from tests.sim.simulation import Simulation
 from tests.sim.stalls import Delays, Hiccups, Stalls
 from tests.sim.standby import Nights
@@ -80,7 +81,7 @@ class Chaos:
         with ExitStack() as stack:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
-            stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups}
+            stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups, "bookings": Bookings}
             story = {"restores": Episodes, "members": Reshuffles, "standby": Nights, **stories}.get(self.profile.story)
             (story(self) if story else self).play()
             self._recover()

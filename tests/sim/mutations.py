@@ -21,6 +21,8 @@ from rollcall.replica.facts.fleet import ranges, sessions
 from rollcall.replica.facts.moves import holds as held
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, terms
+from rollcall.replica.facts.requests import reservations as recorded
+from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows import changes
 from rollcall.replica.ledger import reports
 from rollcall.replica.log.core import dates, history, leader, leases, member, quorum
@@ -28,7 +30,7 @@ from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover, proving
-from rollcall.replica.rules.grants import proofs, repeats
+from rollcall.replica.rules.grants import proofs, repeats, reservations
 from rollcall.replica.rules.moves import departures, latecomers, traces, waiting
 from rollcall.replica.rules.verdicts import verdicts
 
@@ -257,7 +259,18 @@ DATES = {
     "a lagging host is dated apart": [(dating, "LAGS_AFTER_S", 10**6)],
     "a scan's date is told at once": [(agent_core, "UNASKED_AFTER_S", 10**6)],
 }
-ALL = DATES | MUTATIONS | RULES | FIXES | HOLDS | RESTORES
+# The rules for reservations, and for requests of several parts.
+BOOKINGS = {
+    "a restored store learns of reservations from their hosts": [(recorded, "_recover", _never)],
+    "a cancel needs a roll call": [(reservations, "cancel_waits", _never)],
+    "a reservation keeps what its VM still lacks": [
+        (reservations, "taken", lambda world, held: (held.ips, held.volume_ids))
+    ],
+    "every address of a request is held": [
+        (Job, "addresses", property(lambda job, whole=Job.addresses: whole.fget(job)[:1]))
+    ],
+}
+ALL = BOOKINGS | DATES | MUTATIONS | RULES | FIXES | HOLDS | RESTORES
 
 
 @contextmanager

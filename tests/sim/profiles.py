@@ -1,6 +1,6 @@
 """How large a seed is, and what it may draw."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 # What a seed may draw besides faults, and how often it does. Each is named in journal/simulation.md.
 KINDS = {
@@ -121,3 +121,4 @@ PROFILES = {
     "delays": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="delays"),
     "hiccups": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="hiccups"),
 }
+PROFILES["bookings"] = replace(PROFILES["restores"], story="bookings", gap_s=3)

@@ -12,7 +12,7 @@ from rollcall.model.views import ReplicaView
 from rollcall.replica.control.node import Node
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, status
+from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, reservations, status
 from rollcall.replica.queries.scopes import Scopes
 
 _CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound)
@@ -69,6 +69,15 @@ class Reader:
     def queue(self):
         return queue.queue(self._world)
 
+    def answer(self, request):
+        return provisions.answer(self._world, request)
+
+    def reservations(self):
+        return reservations.listing(self._world)
+
+    def cancellation(self, id):
+        return reservations.cancellation(self._world, id)
+
     def diff(self):
         return diff.diff(self._world, "", 1000)
 
@@ -102,7 +111,7 @@ def outcome(world, request):
 
 
 def has_in_hand(world, request):
-    return outcomes.job_of(world.state, request) is not None
+    return outcomes.is_in_hand(world.state, request)
 
 
 def decision(world, id):

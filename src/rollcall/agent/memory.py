@@ -13,6 +13,7 @@ from rollcall.common import disk
 from rollcall.model.signed import Signed
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
+NOTES_FILE = "reservations-1.json"
 
 log = structlog.get_logger()
 
@@ -24,6 +25,8 @@ class StateFile:
         self._path = directory / MEMORY_FILE
         self._name = str(self._path)
         self._synced: int | None = None  # The save that is known to be whole on the disk.
+        self._notes_path = directory / NOTES_FILE
+        self._notes: tuple[tuple[str, str], ...] | None = None  # Likewise.
 
     def read(self) -> Memory | None:
         try:
@@ -42,7 +45,27 @@ class StateFile:
             disk.sync(self._path)
             disk.sync(self._path.parent)
             self._synced = page.save if is_whole(data, page) else None
-        return page.memory
+        return msgspec.structs.replace(page.memory, notes=self._read_notes())
+
+    def _read_notes(self) -> tuple[tuple[str, str], ...]:
+        try:
+            notes = msgspec.json.decode(self._notes_path.read_bytes(), type=dict[str, str])
+        except FileNotFoundError:
+            return ()
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+            log.warning("cannot read the reservations", path=str(self._notes_path), error=str(error))
+            return ()
+        self._notes = tuple(notes.items())
+        return self._notes
+
+    def _write_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
+        self._notes, fresh = None, self._notes_path.with_suffix(".new")
+        if notes or self._notes_path.exists():
+            fresh.write_bytes(msgspec.json.encode(dict(notes)))
+            disk.sync(fresh)
+            fresh.replace(self._notes_path)
+            disk.sync(fresh.parent)
+        self._notes = notes
 
     def write(self, memory: Memory) -> None:
         synced, self._synced = self._synced, None  # After a failure, nobody knows what the disk holds.
@@ -50,7 +73,9 @@ class StateFile:
             self._synced = synced + 1
         else:
             write_memory(self._path.parent, memory)
-            self._synced = 1
+            self._synced, self._notes = 1, None
+        if memory.notes != self._notes:
+            self._write_notes(memory.notes)
 
     def _overwrite(self, save: int, memory: Memory) -> bool:
         try:

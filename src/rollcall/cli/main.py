@@ -34,6 +34,8 @@ COMMANDS = {
         "rebuild": "rebuild.rebuild",
         "call": "rebuild.call",
         "provision": "provision.provision",
+        "reserve": "reservations.reserve",
+        "reservation": "reservations.app",
         "export": "export.export",
         "verify": "verify.verify",
         "report": "report.report",

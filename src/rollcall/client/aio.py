@@ -139,6 +139,10 @@ class AsyncClient(BaseClient):
         self._era = await self.call(calls.ERA)
         return calls.request_id(self._era)
 
+    async def reserve(self, request: Provision) -> Provisioned:
+        """Like `provision`, but you build the VM, once the outcome is `reserved`."""
+        return await self.provision(msgspec.structs.replace(request, reserve=True))
+
     async def provision(self, request: Provision) -> Provisioned:
         """A request with no id gets a new one, which the result has. See `calls.provision`."""
         if not request.request and self._era:

@@ -67,6 +67,8 @@ class BaseClient(ABC):
     search = _Method(calls.search)
     listing = _Method(calls.listing)
     hosts = _Method(calls.hosts)
+    reservations = _Method(calls.reservations)
+    cancel = _Method(calls.cancel)
     scopes = _Method(calls.scopes)
     queue = _Method(calls.queue)
     queue_page = _Method(calls.queue_page)

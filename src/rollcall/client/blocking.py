@@ -102,6 +102,10 @@ class Client(BaseClient):
         self._era = self.call(calls.ERA)
         return calls.request_id(self._era)
 
+    def reserve(self, request: Provision) -> Provisioned:
+        """Like `provision`, but you build the VM, once the outcome is `reserved`."""
+        return self.provision(msgspec.structs.replace(request, reserve=True))
+
     def provision(self, request: Provision) -> Provisioned:
         """A request with no id gets a new one, which the result has. See `calls.provision`."""
         if not request.request and self._era:

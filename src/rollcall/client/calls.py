@@ -212,6 +212,15 @@ def backup_part(backup: str, number: int, block: bytes) -> Call[None]:
     return Call("PUT", target, type(None), block, "application/octet-stream", patience_s=1.5, attempt_s=30, costly=True)
 
 
+def reservations() -> Call[list[views.ReservationView]]:
+    return survey("reservations", list[views.ReservationView])
+
+
+def cancel(request: str) -> Call[views.Cancellation]:
+    """Your word that you build nothing more on this request's reservation."""
+    return _order("cancel", views.Cancellation, requests.Cancel(request=request))
+
+
 def request_id(era: str) -> str:
     return f"{era}-{secrets.token_hex(16)}"
 

@@ -222,7 +222,7 @@ class Failover(Generic[T]):
                 self._error = Forbidden(message, code="bad-certificate", evidence=self._evidence())
 
     def _answered(self, server: str, reply: Reply, now: float) -> bool:
-        if reply.status not in (200, 202, 204, 409, 410) or (self._call.streams and not reply.stream):
+        if reply.status not in (200, 201, 202, 204, 409, 410) or (self._call.streams and not reply.stream):
             return False
         try:
             answer = reply.stream or msgspec.json.decode(reply.body or b"null", type=self._call.answer)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from rollcall.model import builds
 from rollcall.model.actions import LINK_DOWN, ON_LINKS
 from rollcall.model.machine import Change, Why
 from rollcall.model.signed import ON_DAEMONS, Action
@@ -78,7 +79,7 @@ class Machine:
 def effect(action: Action, rows: Tables) -> Change:
     """What an action that an agent lets through does to its machine."""
     if action in ("create", "bind", "export"):
-        return Change(added=rows)
+        return Change(added=builds.split(rows)[0])
     if action in ("stop", "start"):
         vms, power = rows.get("vms", []), "stopped" if action == "stop" else "running"
         return Change({"vms": vms}, {"vms": [(*vm[:_POWER], power, *vm[_POWER + 1 :]) for vm in vms]})

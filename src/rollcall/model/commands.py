@@ -8,6 +8,7 @@ _ID_AT: dict[tuple[str, ...], int] = {
     **{(verb,): 1 for verb in ("seal", "search", "approve", "apply")},
     **{("plan", verb): 2 for verb in ("stop", "start", "link-down", "link-up", "delete", "detach", "choices")},
     ("subnet", "add"): 2,
+    ("reservation", "cancel"): 2,
 }
 
 

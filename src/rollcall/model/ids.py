@@ -7,6 +7,7 @@ import uuid
 from collections.abc import Iterable
 
 UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_DERIVED = re.compile(f"(?=.{{14}}8){UUID}")  # Of version 8. See `request_ids`.
 
 
 def subnet_id(network: str, address_or_cidr: str) -> str:
@@ -39,8 +40,9 @@ def vm_for(store: str, request: str) -> str:
 
 
 def mac_for(port: str) -> str:
-    """A locally administered address, for a new port that was given none."""
-    return "02:" + hashlib.sha256(port.encode()).digest()[:5].hex(":")
+    """A locally administered address for a new port. Its registrar and its hypervisor each derive it."""
+    own = bytes.fromhex(port[-10:]) if _DERIVED.fullmatch(port) else hashlib.sha256(port.encode()).digest()[:5]
+    return "02:" + own.hex(":")
 
 
 def folder_mark(vm: str) -> str:

@@ -10,10 +10,11 @@ import re
 import msgspec
 
 from rollcall.model.addresses import canonical_ip
-from rollcall.model.requests import Provision
+from rollcall.model.errors import BadInput
+from rollcall.model.requests import MAX_DEVICES, Port, Provision
 from rollcall.model.tables import unpack_attributes
 
-# An attribute of each VM that a request makes: its first port and address. It keeps that when it loses them.
+# An attribute of each VM that a request makes: its first port and its addresses. It keeps that when it loses them.
 MADE_WITH = "made_with"
 OUR_PORT = re.compile(r"\w{8}-\w{4}-8\w{3}-8\w{3}-\w{12}")  # As `port_for` makes them.
 DERIVED_LENGTH, VERSION_AT = 36, 14  # A derived id is a UUID of version 8.
@@ -31,7 +32,26 @@ def era_of(request_id: str) -> str:
 
 
 def canonical(request: Provision) -> Provision:
-    return msgspec.structs.replace(request, ip=canonical_ip(request.ip.strip())) if request.ip else request
+    """Its first port and volume are in the single fields, so either way to give them has the same ids."""
+    ports = [Port(subnet=each.subnet, ip=each.ip and canonical_ip(each.ip.strip())) for each in request.all_ports]
+    (first, *ports), (volume, *volumes) = ports or [Port(subnet="")], request.all_volumes or [""]
+    return msgspec.structs.replace(
+        request, subnet=first.subnet, ip=first.ip, ports=tuple(ports), volume=volume, volumes=tuple(volumes)
+    )
+
+
+def check(request: Provision) -> None:
+    """What no one field's type can say."""
+    ports, volumes = canonical(request).all_ports, request.all_volumes
+    if not (ports and all(port.subnet for port in ports)):
+        raise BadInput("Object missing required field `subnet`", next_step="Give that, or a list of `ports`.")
+    if max(len(ports), len(volumes)) > MAX_DEVICES:
+        raise BadInput(f"A VM may have {MAX_DEVICES} ports and {MAX_DEVICES} volumes at most.")
+    if request.reserve and request.build:
+        raise BadInput("A reservation builds nothing, so it takes no template, root disk or payload.")
+    for names in ([port.ip for port in ports if port.ip], volumes):
+        if twice := [name for name in names if names.count(name) > 1]:
+            raise BadInput(f"{twice[0]} is asked for twice.")
 
 
 def _derive(what: str, request: Provision) -> bytes:
@@ -67,13 +87,17 @@ def has_derived_vm(request: Provision) -> bool:
     return request.vm == vm_for(msgspec.structs.replace(request, vm=""))
 
 
-def port_for(request: Provision) -> str:
+def port_for(request: Provision, place: int = 0) -> str:
     """So a port, or a binding to it, shows which request made it."""
-    digits = _derive("port", request).hex()
+    digits = _derive(f"port {place}" if place else "port", request).hex()
     return _marked(digits, request, f"{digits[13:16]}-8")
 
 
+def further_ports(request: Provision) -> list[str]:
+    return [port_for(request, place) for place in range(1, len(request.all_ports))]
+
+
 def made_with(attributes: str) -> tuple[str, str]:
-    """A VM's first port and address. Both are empty if no request made it, or its machine has not kept them."""
+    """A VM's first port, and its addresses with spaces between. Empty if no request made it, or nothing kept them."""
     port, _, ip = unpack_attributes(attributes).get(MADE_WITH, "").partition(" ")
     return port, ip

@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from rollcall.model.builds import MAX_PAYLOAD, Build, Name
 from rollcall.model.signed import ReplicaNumber, Signed, Zone
 from rollcall.model.tables import MAX_FIELD_BYTES
 
@@ -21,6 +22,7 @@ Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "sc
 MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
 WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # nova's slowest task that acts on guests runs every ten minutes.
+MAX_DEVICES = 16  # A new VM's ports, and its volumes.
 MAX_PARTS = 100_000
 MAX_ASSIGNED, MAX_ASSIGNEE, MAX_NOTE = 500, 100, 500  # Items in one decision, and characters.
 ITEM_KEY = "q[0-9a-f]{12}"
@@ -52,18 +54,51 @@ class Ref(Request, frozen=True, kw_only=True):
     within: KnownOrEmpty = ""  # For an ip, its subnet; for an attachment, the volume.
 
 
-class Provision(Request, frozen=True, kw_only=True):
+class Port(Request, frozen=True, kw_only=True, omit_defaults=True):
+    subnet: Id
+    ip: Text = ""  # Empty: any that is proven free.
+
+
+class Provision(Request, frozen=True, kw_only=True, omit_defaults=True):
+    """It needs `subnet` or `ports`. It gets all of its ports and volumes, or none."""
+
     request: Id = ""  # ERA-RANDOM, and the same on every retry. The API requires it. The clients can make it.
     vm: Text = ""  # Empty: derived from the rest.
     vcpus: Amount
     ram_mb: Amount
-    subnet: Id
+    subnet: Text = ""
     ip: Text = ""
     host: Text = ""
     volume: Text = ""
     name: Text = ""
     project: Text = ""  # Empty: its volume's.
     volume_project: Text = ""  # The volume's owner, to give it to another project.
+    ports: tuple[Port, ...] = ()  # They follow the one that `subnet` and `ip` give, if any,
+    volumes: tuple[Id, ...] = ()  # and these follow `volume`.
+    template: Name = ""  # A domain that the hypervisor keeps.
+    image: Name = ""  # Likewise, for a root disk.
+    root_gb: Annotated[int, Meta(ge=0, le=65_536)] = 0  # 0: as large as its image.
+    payload: Annotated[str, Meta(max_length=MAX_PAYLOAD, pattern=r"^[^\x00\x1e\x1f]*$")] = ""  # For an `act` script.
+    reserve: bool = False  # The caller builds the VM itself. `POST reserve` sets this.
+
+    @property
+    def all_ports(self) -> tuple[Port, ...]:
+        return (Port(subnet=self.subnet, ip=self.ip), *self.ports) if self.subnet or self.ip else self.ports
+
+    @property
+    def all_volumes(self) -> tuple[str, ...]:
+        return (self.volume, *self.volumes) if self.volume else self.volumes
+
+    @property
+    def build(self) -> Build | None:
+        terms = self.template, self.image, self.root_gb, self.payload
+        return Build(*terms) if any(terms) else None
+
+
+class Cancel(Request, frozen=True, kw_only=True):
+    """The caller's word that it builds nothing more on this reservation."""
+
+    request: Id
 
 
 class Rebuild(Request, frozen=True, kw_only=True):

@@ -82,6 +82,7 @@ class Explanation(View, kw_only=True):
     hint: str = ""  # What witnesses suggest. Never a state.
     related: list[Reading] = []  # A VM's ports, addresses and volumes, or the VMs that have one of those. At most 100.
     queue_item: str = ""  # In a conflict or a move: the id of its cause's item, once that has lasted.
+    reservations: list[str] = []  # The request ids of those that hold it, or room on it. At most 100.
 
 
 class Listing(View, kw_only=True):
@@ -201,7 +202,15 @@ class Status(View, kw_only=True):
     notices: list[str] = []  # What needs the operator, each with the next step.
 
 
-Outcome = Literal["created", "refused", "lapsed", "uncertain"]
+Outcome = Literal["created", "refused", "lapsed", "uncertain", "reserved", "cancelled"]
+
+
+class PortView(View, kw_only=True):
+    port: str
+    subnet: str
+    ip: str
+    mac: str
+    proof: str = ""
 
 
 class Provisioned(View, kw_only=True):
@@ -212,8 +221,33 @@ class Provisioned(View, kw_only=True):
     port: str = ""
     ip: str = ""
     proof: str = ""  # Why the address was free: roll-call, registrar, sealed or attested.
+    ports: list[PortView] = []  # All of them, as asked for. The three fields above are of the first.
     problem: Problem | None = None
     ignored: bool = False  # Its id was not known to be of the present era, so this attempt changed nothing.
+
+
+class ReservationView(View, kw_only=True):
+    request: str
+    vm: str
+    # uncertain: begin no VM on it. built: its VM is reported, but not with all of it.
+    state: Literal["reserved", "uncertain", "built", "cancelling"]
+    because: str
+    host: str
+    ports: list[PortView]  # Those that it still holds,
+    volumes: list[str]  # and likewise.
+    vcpus: int
+    ram_mb: int
+    name: str
+    project: str
+    who: str
+    at: float  # Unix time.
+
+
+class Cancellation(View, kw_only=True):
+    request: str
+    outcome: Literal["cancelled", "created", "pending"]  # A pending one ends by itself. Ask again to learn how.
+    because: str
+    waiting_for: list[str] = []  # At most 10 names.
 
 
 class QueueItem(View, kw_only=True):

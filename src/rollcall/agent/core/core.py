@@ -60,6 +60,8 @@ class AgentCore:
         self._seen_at = now.steady  # The inventory holds every change before then.
         self._hung_at, self._hung_reason = inf, ""
         self._saving: int | None = None
+        self._saving_notes: dict[str, str] = {}
+        self._notes_revision = 0
         self._save_at = now.steady + SAVE_EVERY_S * random.uniform(0.5, 1.0)
         self._save_retry_at, self._save_hung_at = -inf, inf
         self._disk_trouble = ""
@@ -198,7 +200,7 @@ class AgentCore:
             if not self.fence.generation_synced:
                 self._go_blind(f"cannot save the new generation: {error}", now)
         elif revision is not None:
-            self.fence.synced, self._disk_trouble = revision, ""
+            self.fence.synced, self.fence.synced_notes, self._disk_trouble = revision, self._saving_notes, ""
         self._proceed(now)
 
     def _cannot_save(self, why: str, now: Now) -> None:
@@ -299,7 +301,11 @@ class AgentCore:
         self._scan_at = now.steady
 
     def _in_session(
-        self, line: Line, session: Session, message: wire.Saved | wire.Call | wire.Slot | wire.Held, now: Now
+        self,
+        line: Line,
+        session: Session,
+        message: wire.Saved | wire.Call | wire.Slot | wire.Held | wire.Keep,
+        now: Now,
     ) -> None:
         told = session.unsaved.report.outcomes if session.unsaved else []
         match message:
@@ -315,6 +321,8 @@ class AgentCore:
                 if session.obeys:
                     self.inventory.drop_prepared()
                     self._commands.told(told)
+            case wire.Keep() if session.obeys and self.fence.keep(message.notes):
+                self._notes_revision = self.fence.revision
             case wire.Slot() if report := session.use_slot():
                 self._send(line, report)
             case wire.Held() if session.awaits_held:
@@ -404,7 +412,7 @@ class AgentCore:
         self._commands.prepare_create(now)
         for line in self.lines.values():
             if line.session:
-                line.session.disk_trouble = self._disk_trouble
+                line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes
             if line.dial_at <= now.steady:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:
@@ -426,10 +434,12 @@ class AgentCore:
         if fence.memory is None or fence.synced == fence.revision or self._saving is not None:
             return
         wanted = not fence.generation_synced or self._commands.needs_save or self._save_at <= now.steady
+        wanted |= fence.synced < self._notes_revision
         if (wanted or self._owes_a_save) and self._save_retry_at <= now.steady:
             self._saving, self._save_at = fence.revision, now.steady + SAVE_EVERY_S * self._random.uniform(0.5, 1.0)
             # A new generation's save gives no report until it ends, and the store has a deadline for that.
             self._save_hung_at = now.steady + SAVE_DEADLINE_S if fence.generation_synced else inf
+            self._saving_notes = dict(fence.memory.notes)
             self._effects.append(Save(fence.memory, self._commands.creating))
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from rollcall.agent.core.memory import Memory
 from rollcall.model.errors import Forbidden
-from rollcall.model.protocol.agent import Declined, Position, Welcome
+from rollcall.model.protocol.agent import MAX_NOTES, Declined, Position, Welcome
 from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, sign, verify
 
 
@@ -40,7 +40,8 @@ class Fence:
     def __init__(self, memory: Memory | None, operator: Ed25519PublicKey) -> None:
         self.memory = memory
         self.revision = 0  # Counts changes of `memory`.
-        self.synced = 0  # The revision on disk.
+        self.synced = 0  # The revision on disk,
+        self.synced_notes = dict(memory.notes) if memory else {}  # and its notes.
         self._generation_revision = 0
         self._latest_session = 0  # Of the remembered generation.
         self.operator = operator
@@ -96,11 +97,8 @@ class Fence:
                 (memory.creates, memory.creates_from) if memory and memory.store == admit.store else ((), 0)
             )
             since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
-            self._remember(
-                Memory(
-                    admit.generation, admit.store, welcome.position, welcome.term, creates, since, welcome.generation
-                )
-            )
+            kept = creates, since, welcome.generation, memory.notes if memory else ()
+            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept))
             self._generation_revision = self.revision
         elif not memory.creates_from:
             self._remember(replace(memory, creates_from=welcome.session))
@@ -128,6 +126,15 @@ class Fence:
             self._remember(
                 replace(self.memory, creates=tuple(each for each in self.memory.creates if each[0] != order))
             )
+
+    def keep(self, notes: dict[str, str]) -> bool:
+        """Returns whether that changes anything."""
+        if not self.memory:
+            return False
+        kept = tuple(each for each in (dict(self.memory.notes) | notes).items() if each[1])[:MAX_NOTES]
+        if is_new := kept != self.memory.notes:
+            self._remember(replace(self.memory, notes=kept))
+        return is_new
 
     def _remember(self, memory: Memory) -> None:
         self.memory = memory

@@ -32,6 +32,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     creates: tuple[tuple[str, bool | None], ...] = ()
     creates_from: int = 0  # The first session for which that list is whole. 0: none.
     signed: Signed | None = None  # The generation, to show to a store that has been replaced.
+    notes: tuple[tuple[str, str], ...] = ()  # See `Keep`. They have a file of their own, since no page could hold them.
 
 
 class Page(NamedTuple):
@@ -45,7 +46,7 @@ def offset(save: int) -> int:
 
 def encode(save: int, memory: Memory) -> bytes:
     """One slot."""
-    body = b"rollcall-agent/2 %d\n%b" % (save, msgspec.json.encode(memory))
+    body = b"rollcall-agent/2 %d\n%b" % (save, msgspec.json.encode(msgspec.structs.replace(memory, notes=())))
     body = body.ljust(PAGE_BYTES - _CHECKSUM_BYTES)
     if len(body) + _CHECKSUM_BYTES > PAGE_BYTES:
         raise BadInput("the store's id or nonce is too long to remember")

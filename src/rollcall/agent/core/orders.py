@@ -5,6 +5,7 @@ from typing import get_args
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.agent.core.rows import Rows
+from rollcall.model import builds
 from rollcall.model.actions import subject
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import AGAIN, UNSTARTED
@@ -83,6 +84,8 @@ def _lacks_only_its_start(missing: Tables, rows: Rows) -> bool:
 
 
 def for_actuator(order: Order, given: Tables, rows: Rows) -> Tables:
+    if order.build and order.action == "create":
+        given = builds.attach(given, order.build)
     if not (order.again and order.action == "create"):
         return given
     (vm,) = given["vms"]

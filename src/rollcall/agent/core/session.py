@@ -20,6 +20,7 @@ from rollcall.model.protocol.agent import (
     Report,
     Waiting,
     Welcome,
+    changes_of_notes,
 )
 from rollcall.model.tables import Tables
 
@@ -52,6 +53,8 @@ class Session:
         self.outcomes: dict[str, Outcome] = {}  # Shown by the latest scan, and in no report yet.
         self.intent = ""  # For the next report.
         self.creates_from = welcome.session
+        self.notes: dict[str, str] = {}  # Those on its disk.
+        self._told_notes: dict[str, str] = {}
         self._base = welcome.digest
         self._heard = self.version if welcome.heard is None else welcome.heard
         self._in_doubt = in_doubt
@@ -139,6 +142,7 @@ class Session:
         if self._scanned_round is None or self.awaits_held:
             return None
         changed = inventory.legacy != self._legacy or inventory.holds.told != self._holding or self.owes_fitness
+        changed |= self.notes != self._told_notes
         news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
@@ -191,7 +195,9 @@ class Session:
             self.unfit,
             self.intent,
             inventory.made_up,
+            notes=changes_of_notes(self._told_notes, self.notes),
         )
+        self._told_notes = self.notes
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""
         size = len(msgspec.msgpack.encode(report))
         self._awaits_slot = size > SLOT_BYTES

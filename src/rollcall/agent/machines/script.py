@@ -12,6 +12,7 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
+from rollcall.model import builds
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed, Blind, Change, Why
 from rollcall.model.signed import Action
@@ -109,7 +110,9 @@ class Script(Source):
         return action in self.actions
 
     def act(self, action: Action, rows: Tables) -> None:
+        rows, build = builds.split(rows) if action == "create" else (rows, builds.Build())
         given = {"action": action, "host": self._host, "rows": {table: fields_of(rows, table) for table in rows}}
+        given |= msgspec.to_builtins(build)
         timeout_s = max(self._described.timeout_s, self._described.act_timeout_s)
         try:
             run(self._described.act or (), timeout_s, msgspec.json.encode(given))

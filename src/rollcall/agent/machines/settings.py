@@ -72,6 +72,11 @@ class VolumeAccess(Table, frozen=True, kw_only=True):
     secret: str = ""  # The UUID of a libvirt secret.
 
 
+class RootDisks(Table, frozen=True, kw_only=True):
+    images: AbsolutePath  # Has NAME.qcow2 or NAME.raw. Root disks rest on these, so none may change.
+    folder: AbsolutePath  # For the root disks.
+
+
 def values_at(root: Element, path: str) -> list[str]:
     """For an ElementTree path, which may end in `/@ATTRIBUTE`. Its tags are those of any namespace."""
     elements, _, attribute = path.partition("/@")
@@ -101,6 +106,8 @@ class Libvirt(SourceTable, frozen=True, kw_only=True):
     unlisted_addresses: Literal["blind", "witnessed"] = "blind"
     neutron_removed: bool = False  # The operator's word that neutron's Open vSwitch agent will never start here again.
     volumes: VolumeAccess | None = None
+    root_disks: RootDisks | None = None
+    templates: AbsolutePath | None = None  # Has NAME.xml, each a domain that a new VM may be modelled on.
     plain_disks: list[str] = []  # Patterns. The operator's word that such a disk is no volume and rests on none.
     metadata: Metadata = Metadata()
     shutdown_s: Annotated[float, Meta(ge=0, le=3600)] = 20  # How long `stop` lets a guest shut itself down.

@@ -6,7 +6,17 @@ from rollcall.common import screen
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import MAX_GAP_S
-from rollcall.model.protocol.agent import MAX_HOLDS, Blinded, Declined, Hello, Holding, Proof, Report
+from rollcall.model.protocol.agent import (
+    MAX_HOLDS,
+    MAX_NOTE_BYTES,
+    MAX_NOTES,
+    Blinded,
+    Declined,
+    Hello,
+    Holding,
+    Proof,
+    Report,
+)
 from rollcall.model.tables import check_text
 
 MAX_UNCOMPRESSED_BYTES = 512 << 20
@@ -53,6 +63,8 @@ def check_report(report: Report, host: str) -> Iterator[int]:
         raise BadInput(f"a report may list {MAX_LISTED} outcomes, rejections or daemons at most")
     if max(len(report.base), len(report.digest)) > MAX_DIGEST_BYTES:
         raise BadInput(f"a digest may have {MAX_DIGEST_BYTES} bytes at most")
+    if len(report.notes) > 2 * MAX_NOTES or any(len(id + note) > MAX_NOTE_BYTES for id, note in report.notes.items()):
+        raise BadInput(f"a host may keep {MAX_NOTES} notes at most, each of {MAX_NOTE_BYTES} characters")
     _check_holding(report.holding)
     for departure in report.departures:
         check_text(departure.destination)

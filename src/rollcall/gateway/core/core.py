@@ -398,6 +398,7 @@ class GatewayCore:
             peer.ping(now, skips=self.uplink.crowd > 0 and not (peer.visit and peer.visit.orders))
         if peer.visit and peer.visit.orders:
             peer.command(now, sent_before=now - REPEAT_AFTER_S)
+        peer.repeat_notes()
 
     def _ping_the_slow(self, now: float) -> None:
         """The wait for the next ping adds to a date's age, and they have little time to spare."""

@@ -13,6 +13,7 @@ from rollcall.model.protocol.agent import (
     Call,
     Challenge,
     Command,
+    Keep,
     Order,
     Ping,
     Position,
@@ -65,6 +66,7 @@ class Visit:
     recalled: bool = False
     orders: list[Order] = field(default_factory=list)
     commanded_at: dict[str, float] = field(default_factory=dict)
+    notes: dict[str, str] = field(default_factory=dict)
 
     @property
     def date(self) -> float:
@@ -173,8 +175,15 @@ class Peer:
             self.tell(Saved(visit.session, visit.saved))
         visit.own_round, visit.orders = standing.round, standing.orders
         visit.commanded_at = {order.id: visit.commanded_at.get(order.id, -inf) for order in visit.orders}
+        sent, visit.notes = visit.notes, standing.notes
+        if visit.notes and (new := {name: note for name, note in visit.notes.items() if sent.get(name) != note}):
+            self.tell(Keep(visit.session, new))
         self.call(round)
         self.command(now, sent_before=-inf)
+
+    def repeat_notes(self) -> None:
+        if (visit := self.visit) and visit.notes and visit.session and not self.quiet:
+            self.tell(Keep(visit.session, visit.notes))
 
     def call(self, round: int) -> None:
         """A quiet agent gets only the latest call, once it speaks again."""

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from rollcall.model.builds import Build
 from rollcall.model.machine import Why
 from rollcall.model.signed import Action, Signed
 from rollcall.model.tables import Tables
@@ -17,6 +18,7 @@ SLOT_BYTES = 64 << 10  # A larger report needs a slot.
 MAX_REPORT_BYTES = 96 << 20
 MAX_HOLDS = 4096
 EMPTY_DIGEST = b""  # The digest of no rows. Digests are opaque to everyone but the agent.
+MAX_NOTES, MAX_NOTE_BYTES = 1024, 256 << 10  # See `Keep`.
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -114,6 +116,7 @@ class Report(Message, frozen=True):
     # The id of a create that it will begin once this report is saved, if any.
     intent: str = ""
     made_up: bool = False  # Its process has seen rows with ids that are made up. See `rollcall.model.made_up`.
+    notes: dict[str, str] = {}  # As in `Keep`: what has changed on its disk since the session's last report.
 
 
 class Answer(Message, frozen=True):
@@ -216,6 +219,18 @@ class Held(Message, frozen=True):
     blocks: list[bytes]
 
 
+class Keep(Message, frozen=True):
+    """The store's notes of this host's reservations, which must outlast a restore of the store. The agent does not
+    read them. Repeated until a report has them."""
+
+    session: int
+    notes: dict[str, str]  # By name. An empty one is to be dropped.
+
+
+def changes_of_notes(old: dict[str, str], new: dict[str, str]) -> dict[str, str]:
+    return {name: new.get(name, "") for name in old | new if old.get(name) != new.get(name)}
+
+
 class Challenge(Message, frozen=True):
     """Answer with `Proof`, with or without a session: two processes that both do are clones."""
 
@@ -237,6 +252,7 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     rows: Tables
     approval: Signed | None = None
     again: bool = False  # Of a create: an agent that has died may have begun it on this host.
+    build: Build | None = None
 
 
 class Command(Message, frozen=True):
@@ -271,6 +287,6 @@ class Kept(Message, frozen=True):
 
 
 FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | Proof
-ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Challenge | Reset | Command
+ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Keep | Challenge | Reset | Command
 FromAgentLink = FromAgent | Kept
 ToAgentLink = ToAgent | Revoking | Prolonged

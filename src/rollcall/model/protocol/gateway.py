@@ -142,6 +142,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     barred: bool = False  # With `ended`: its certificate is revoked, so close the link.
     heard: int | None = None  # For `Welcome`.
     quiet: bool = False  # A date that grows too old can make it so without the gateway's knowledge.
+    notes: dict[str, str] = {}  # For `Keep`.
 
 
 class Feed(Message, frozen=True):

@@ -45,7 +45,8 @@ def _operation(route: Route, schemas: dict[Any, Any], components: dict[str, Any]
         responses["204"] = {"description": "Saved."}
     else:
         outcomes = OUTCOME_STATUS if route.answer is Provisioned else {"The answer.": 200}
-        for meaning, status in outcomes.items():
+        for status in outcomes.values():
+            meaning = " or ".join(outcome for outcome in outcomes if outcomes[outcome] == status)
             responses[str(status)] = {"description": meaning, "content": content(route.answer)}
     operation: dict[str, Any] = {
         "operationId": route.path.rpartition("/")[2],

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta
+from msgspec.structs import replace
 
-from rollcall.model import handback, requests, standby, views
+from rollcall.model import handback, request_ids, requests, standby, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.feed import FeedPage, FeedQuery
@@ -32,7 +33,7 @@ LANE_LIMITS: dict[Lane, int] = {
     "upload": 32,
 }
 
-OUTCOME_STATUS = {"created": 200, "uncertain": 202, "refused": 409, "lapsed": 410}
+OUTCOME_STATUS = {"created": 200, "uncertain": 202, "refused": 409, "lapsed": 410, "reserved": 201, "cancelled": 410}
 Limit = Annotated[int, Meta(ge=0, le=100_000)]
 
 
@@ -127,12 +128,18 @@ async def _snapshot(call: Call) -> object:
 async def _provision(call: Call) -> views.Provisioned:
     if not call.body.request:
         raise BadInput("Object missing required field `request`", next_step="Give it an id of the form ERA-RANDOM.")
+    request_ids.check(call.body)
     try:
         return await call.service.provision(call.body, call.who, serial=call.serial)
     except Refused as error:
         return views.Provisioned(
             request=call.body.request, vm=call.body.vm, outcome="refused", problem=views.Problem.of(error)
         )
+
+
+async def _reserve(call: Call) -> views.Provisioned:
+    call.body = replace(call.body, reserve=True)
+    return await _provision(call)
 
 
 # fmt: off
@@ -198,6 +205,13 @@ ROUTES = (
           _snapshot, bytes, "export", "operate"),
     Route("POST", "/v1/provision", "Create a VM. Safe to repeat, at any replica, with the same `request`.",
           _provision, views.Provisioned, "provision", "provision", body=requests.Provision),
+    Route("POST", "/v1/reserve", "Reserve addresses, a host and volumes for a VM that you build. Safe to repeat.",
+          _reserve, views.Provisioned, "provision", "provision", body=requests.Provision),
+    Route("POST", "/v1/cancel", "Free what a reservation's VM has not taken, after a roll call. Safe to repeat.",
+          lambda c: c.service.cancel(c.body.request, c.who, serial=c.serial), views.Cancellation, "provision",
+          "provision", body=requests.Cancel),
+    Route("GET", "/v1/reservations", "Every reservation that still holds something, oldest first.",
+          lambda c: c.relay.reservations(), list[views.ReservationView], "survey"),
     Route("POST", "/v1/draft", "Draft a plan. Changes nothing.",
           lambda c: c.relay.draft(c.body), views.Plan, "survey", "operate", body=requests.Goal, max_bytes=4 << 20),
     Route("POST", "/v1/write-off", "What retiring these hosts would write off. Changes nothing.",

@@ -53,9 +53,9 @@ class _Pace:
 
 def _named_agents(world: World, request: Provision) -> list[str]:
     """Those that it needs wherever it is placed."""
-    subnet = world.topology.subnet(request.subnet)
-    volumes = world.claims.current("volumes", (request.volume,)) if request.volume else []
-    return list({subnet.registrar if subnet else "", request.host, *(volume.row.host for volume in volumes)} - {""})
+    subnets = filter(None, (world.topology.subnet(port.subnet) for port in request.all_ports))
+    nodes = (claim.row.host for volume in request.all_volumes for claim in world.claims.current("volumes", (volume,)))
+    return list({*(subnet.registrar for subnet in subnets), request.host, *nodes} - {""})
 
 
 def _hypervisors(world: World, subnet: str) -> Iterator[str]:

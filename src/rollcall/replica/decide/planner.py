@@ -10,6 +10,7 @@ from rollcall.replica.decide.calls import regulars
 from rollcall.replica.decide.calls.laggards import Laggards
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.provision.placement import RETRY_S, Calls, IsBusy, Placement
+from rollcall.replica.decide.provision.reservations import Watch
 from rollcall.replica.decide.rulings import Rulings, together
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.effects import Ruling
@@ -55,7 +56,7 @@ class Planner:
     """Lives for one term of leadership."""
 
     def __init__(self, random: Random, now: float, is_busy: IsBusy = lambda host, subnet: False) -> None:
-        self._placement = Placement(random, is_busy)
+        self._placement, self._reservations = Placement(random, is_busy), Watch()
         self._laggards = Laggards(now)
         self._began_at = self._chores_at = now
         self._calling: dict[str, tuple[float, int]] = {}
@@ -103,6 +104,7 @@ class Planner:
         if is_awaited and now < self._judged_at + self._retry_s:
             return []
         rulings = self._rulings.routine(world) + (self._placement.plan(world, now, calls) if calls else [])
+        rulings += self._reservations.plan(world, now, calls) if calls else []
         if last := self._rulings.last(world) or self._next_slice(world, now) or self._sweep(world):
             rulings.append(last)
         if not (rulings or proving.is_due(world)):

@@ -15,14 +15,15 @@ def together(world: World, rulings: list[Ruling]) -> entries.Judged:
     """None was judged with another in view. So of two that share a name, the second is left for the next entry."""
     taken, networks, kept = set[str](), dict[str, list[list[str]]](), []
     for ruling in rulings:
-        rivals = networks.get(ruling.addresses, []) if ruling.addresses else []
+        rivals = [each for address in ruling.addresses for each in networks.get(address, ())]
         if (
-            taken.isdisjoint((*ruling.names, ruling.addresses))
+            taken.isdisjoint((*ruling.names, *ruling.addresses))
             and networks.keys().isdisjoint(ruling.names)
             and not any(news.may_meet(ruling.networks, each) for each in rivals)
         ):
             taken.update(ruling.names)
-            networks[ruling.addresses] = [*rivals, ruling.networks]
+            for address in ruling.addresses:
+                networks.setdefault(address, []).append(ruling.networks)
             kept.append(ruling)
     return entries.Judged(sessions.position(world.state), kept)
 

@@ -16,7 +16,7 @@ from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.deeds import Subject
 from rollcall.replica.facts.moves.state import Wait
 from rollcall.replica.facts.operator import Chore, Release
-from rollcall.replica.facts.requests.state import Phase
+from rollcall.replica.facts.requests.state import Address, Phase
 from rollcall.replica.facts.standby import Name
 
 
@@ -242,9 +242,9 @@ class MachinesAbandoned(Message, frozen=True):
 class Granted(Message, frozen=True):
     vm: str
     host: str
-    ip: str
-    proof: str
-    bound_in: list[str]
+    ips: list[str]
+    proofs: list[str]
+    bound_in: list[Address]
     volume_ids: list[str]
     orders: list[tuple[str, Order]]
 
@@ -280,7 +280,7 @@ class Doubted(Message, frozen=True):
 class Succeeded(Message, frozen=True):
     vm: str
     host: str
-    ip: str
+    ips: list[str]
 
 
 class Failed(Message, frozen=True):
@@ -296,6 +296,26 @@ class Dismissed(Message, frozen=True):
 
 class JobAbandoned(Message, frozen=True):
     vm: str
+
+
+class ReservationMade(Message, frozen=True):
+    """It takes the place of the job, which has no order left."""
+
+    vm: str
+
+
+class ReservationTaken(Message, frozen=True):
+    """Its VM has been reported, and it holds these no longer."""
+
+    request: str
+    host: str
+    ips: list[str]
+    volume_ids: list[str]
+    unused: list[str]  # Those of them that the VM has not taken.
+
+
+class ReservationCancelled(Message, frozen=True):
+    request: str
 
 
 # Plans.
@@ -411,9 +431,23 @@ OfResources = (
     Sealed | SubnetAdded | AddressesReleased | SubnetsReleased | AttachmentsReleased | KindDeclared | Abandoned
 )
 OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
-OfJobs = Granted | OrderSent | CreateUnheard | Requeued | Doubted | Succeeded | Failed | Dismissed | JobAbandoned
+OfJobs = (
+    Granted
+    | OrderSent
+    | CreateUnheard
+    | Requeued
+    | Doubted
+    | Succeeded
+    | Failed
+    | Dismissed
+    | JobAbandoned
+    | ReservationMade
+)
+OfReservations = ReservationTaken | ReservationCancelled
 OfTheOperator = OfHandBacks | OfDecisions | OfTheOrder | OfTheBackup | OfStandby | OfHosts | OfResources
-Effect = LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs
+Effect = (
+    LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs | OfReservations
+)
 
 
 class Ruling(msgspec.Struct, omit_defaults=True):
@@ -422,6 +456,6 @@ class Ruling(msgspec.Struct, omit_defaults=True):
     effects: list[Effect] = []
     names: list[str] = []  # a row has come or ended that has one of these as its VM, port, address or volume;
     hosts: dict[str, list[list[int]]] = {}  # one of these hosts has another `news.presence`;
-    addresses: str = ""  # a row has come or ended with this address, or a new subnet overlaps this address or range,
+    addresses: list[str] = []  # a row has come or ended with one of these, or a new subnet overlaps one (or a range),
     networks: list[str] = []  # unless it is plainly on none of these networks. If none is given, any counts;
     racks: list[str] | None = []  # or a host in one of these racks has told of a doubt. None: in any.

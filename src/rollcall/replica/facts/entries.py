@@ -48,12 +48,22 @@ class Ask(Message, frozen=True):
     may_be_a_repeat: bool = False  # and when it found that the request may not be refused yet.
 
 
+class Cancel(Message, frozen=True):
+    request: str
+    who: str
+
+    @property
+    def id(self) -> str:
+        """What its sender waits for. No request's id has a NUL."""
+        return f"cancel\0{self.request}"
+
+
 class ByClient(Message, frozen=True):
     """Void if the certificate is revoked by now. The replica that took the request may not have known yet."""
 
     serial: str
     id: str  # What the client waits for.
-    entry: Begin | BackupPart | Decide | Ask
+    entry: Begin | BackupPart | Decide | Ask | Cancel
 
 
 class Waited(Message, frozen=True):
@@ -131,7 +141,7 @@ class Restored(Message, frozen=True):
 
 
 Planned = Waited | CallRound | Warm | Withdraw | Overdue | Trimmed | Judged
-Written = Begin | BackupPart | Decide | Ask
+Written = Begin | BackupPart | Decide | Ask | Cancel
 Entry = Written | ByClient | Renew | Probe | Batch | Turned | BeginReceipts | Migrated | Restored | Sampled | Planned
 
 _encoder = msgspec.msgpack.Encoder()

@@ -54,7 +54,7 @@ class Facts:
         self.joins = Joins(self.backup.columns, state.backup.matches)
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
-        self.reserved = Reserved(state.requests.jobs.values())
+        self.reserved = Reserved(state.requests)
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.effects = Effects()
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.

@@ -40,14 +40,16 @@ def presence(facts: Facts, hosts: Iterable[str]) -> dict[str, list[list[int]]]:
 
 
 def standing(facts: Facts, judged_at: int, rulings: list[Ruling]) -> list[Ruling]:
-    names = {name for ruling in rulings for name in (*ruling.names, ruling.addresses) if name}
+    names = {name for ruling in rulings for name in (*ruling.names, *ruling.addresses) if name}
     named = _named_since(facts, judged_at, names)
     return [
         ruling
         for ruling in rulings
         if named.keys().isdisjoint(ruling.names)
         and ruling.hosts == presence(facts, ruling.hosts)
-        and not any(may_meet(ruling.networks, _networks(facts, row)) for row in named.get(ruling.addresses, ()))
+        and not any(
+            may_meet(ruling.networks, _networks(facts, row)) for ip in ruling.addresses for row in named.get(ip, ())
+        )
         and not (_is_overlapped(facts, judged_at, ruling) or _is_doubted(facts, judged_at, ruling))
     ]
 
@@ -100,7 +102,7 @@ def _is_overlapped(facts: Facts, index: int, ruling: Ruling) -> bool:
     return bool(ruling.addresses) and any(
         at > index
         and may_meet(ruling.networks, [row.network])
-        and ranges.common(ranges.extent(row), [ranges.span(ruling.addresses)])
+        and any(ranges.common(ranges.extent(row), [ranges.span(each)]) for each in ruling.addresses)
         for row, at in facts.state.news.subnets.items()
     )
 

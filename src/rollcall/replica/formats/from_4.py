@@ -104,6 +104,10 @@ def _end_jobs(state: dict[str, Any]) -> None:
     for vm, job in state["jobs"].items():
         job["had_leave"] |= bool(job["doubt"])
         job |= {"phase": "ended", "doubt": ERA_ENDED, "port": released.port_for(vm)}
+        ip, proof, volume = job.pop("ip"), job.pop("proof"), job["request"].get("volume")
+        job["ips"], job["proofs"] = ([ip], [proof]) if ip else ([], [])
+        job["bound_in"], job["exported"] = [(subnet, ip) for subnet in job["bound_in"]], [volume] * job["exported"]
+        job["volume_ids"] = list(filter(None, job["volume_ids"] or [volume]))
         for name in _DROPPED_OF_JOBS.split():
             del job[name]
     for record in state["created"].values():

@@ -7,7 +7,7 @@ from rollcall.replica.facts import clock, entries, eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
-from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests import outcomes, reservations
 from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, standby, trimming
 
 
@@ -57,6 +57,8 @@ def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:
             _apply(facts, entry.entry, entry.serial)
         case entries.Ask():
             outcomes.ask(facts, entry)
+        case entries.Cancel():
+            reservations.cancel(facts, entry)
         case entries.CallRound():
             sessions.call(facts, entry.hosts)
             state.fleet.seal_call = state.index if entry.for_seal else state.fleet.seal_call

@@ -3,7 +3,7 @@
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Task
-from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests import outcomes, reservations
 from rollcall.replica.facts.requests.state import Phase
 
 
@@ -18,8 +18,8 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
     match effect:
         case effects.Granted():
             facts.reserved.remove(job)
-            job.exported &= job.host == effect.host
-            job.host, job.ip, job.proof, job.orders = effect.host, effect.ip, effect.proof, effect.orders
+            job.exported = job.exported if job.host == effect.host else []
+            job.host, job.ips, job.proofs, job.orders = effect.host, effect.ips, effect.proofs, effect.orders
             job.bound_in, job.volume_ids, job.choice = effect.bound_in, effect.volume_ids, None
             job.tries, job.generation = job.tries + 1, state.epoch.generation
             job.enter(Phase.ORDERED)
@@ -27,22 +27,24 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
         case effects.OrderSent():
             del job.orders[: bool(said)]
             order, source = job.orders[0][1], state.fleet.sources[effect.source]
-            job.exported |= order.action == "export"
+            job.exported += [order.resource] * (order.action == "export")
             source.tasks.append(
                 Task(order, source.session, effect.vm, intent="awaited" if order.action == "create" else "")
             )
             facts.changed(source)
         case effects.Requeued():
             facts.reserved.remove(job)
+            job.taken += [job.orders[0][1].resource] if effect.ip_is_taken else []
             job.orders, job.asked = [], state.index
-            job.taken += [job.ip] * effect.ip_is_taken
             job.enter(Phase.WAITING)
         case effects.Doubted():
             job.enter(effect.phase, effect.why)
         case effects.Succeeded():
-            outcomes.succeed(facts, job, effect.host, effect.ip)
+            outcomes.succeed(facts, job, effect.host, effect.ips)
         case effects.Failed():
             outcomes.fail(facts, job, effect.problem)
+        case effects.ReservationMade():
+            reservations.make(facts, job)
         case effects.Dismissed():
             outcomes.dismiss(facts, job)
         case effects.JobAbandoned():

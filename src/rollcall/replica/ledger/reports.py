@@ -9,6 +9,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
 from rollcall.replica.facts.moves import holds, waits
+from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
@@ -76,6 +77,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
                 index=state.index, at=state.at, kind="refused-command", who=who, what=what, why=why, count=count
             )
         )
+    reservations.take_notes(facts, source, report)
     if source.tasks:
         tasks.settle(facts, source, report, restarted)
     if state.map.stand_ins and (alters or is_baseline):

@@ -4,6 +4,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.requests import reservations
 from rollcall.replica.ledger import backup, decisions, handback, hosts, jobs, order, plans, resources, standby, trimming
 
 
@@ -21,6 +22,8 @@ def _record(facts: Facts, effect: effects.Effect) -> None:
     state = facts.state
     if isinstance(effect, effects.OfJobs):
         jobs.record(facts, effect)
+    elif isinstance(effect, effects.OfReservations):
+        reservations.record(facts, effect)
     elif isinstance(effect, effects.LeaveGiven):
         jobs.give_leave(facts, effect)
     elif isinstance(effect, effects.OfPlans):

@@ -47,7 +47,7 @@ def _note(facts: Facts, task: Task, said: Said) -> None:
     """A create that is done ends its job. What follows anything else is for the leader to say."""
     job, order, outcome = facts.state.requests.jobs[task.vm], task.order, said.outcome
     if order.action == "create" and outcome and outcome.done:
-        outcomes.succeed(facts, job, job.host, job.ip)
+        outcomes.succeed(facts, job, job.host, job.ips)
         return
     if order.action != "create" and outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN)):
         what = "binding of" if order.action == "bind" else "export of volume"

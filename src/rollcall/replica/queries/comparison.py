@@ -6,13 +6,14 @@ from collections import Counter
 import msgspec
 
 from rollcall.model.protocol import log
+from rollcall.model.requests import Provision
 from rollcall.model.tables import Key
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects, entries
-from rollcall.replica.queries import census, diff, readings
+from rollcall.replica.queries import census, diff, readings, reservations
 from rollcall.replica.rules.world import World
 
 
@@ -32,7 +33,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     """It uses the copy up."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
     _replace_backup(copy, parts)
-    found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy)]
+    found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
         if each.change == "lost":
@@ -50,7 +51,30 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
 def _reserved(world: World) -> set[tuple[str, Key]]:
     """Nothing runs with these, but the store holds them too, so a database that does is right."""
     found = (census.take(world, table, census.RESERVED) for table in ("ips", "attachments"))
-    return {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))}
+    return {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))} | _held(
+        world
+    ).keys()
+
+
+def _held(world: World) -> dict[tuple[str, Key], Provision]:
+    """By reservations."""
+    names = ((table, key) for table in reservations.HELD for key in reservations.promised(world, table))
+    return {name: held.request for name in names for held in reservations.holding(world, *name)}
+
+
+def _of_reservations(world: World) -> list[Difference]:
+    """A database that lacks one of these would give it out."""
+    found = []
+    for (table, key), request in _held(world).items():
+        ref = readings.ref_of(table, key)
+        if not world.backup.find(table, key) and readings.read(world, ref).state != "live":
+            own = {"reservation": request.request, "vm": request.vm}
+            found.append(
+                Difference(
+                    kind=ref.kind, id=ref.id, within=ref.within, project=request.project, change="created", after=own
+                )
+            )
+    return found
 
 
 def _replace_backup(copy: World, parts: list[bytes]) -> None:

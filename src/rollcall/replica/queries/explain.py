@@ -5,7 +5,7 @@ from rollcall.model.tables import Key, Row, row_fields
 from rollcall.model.views import ClaimView, Explanation
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.queries import readings, related
+from rollcall.replica.queries import readings, related, reservations
 from rollcall.replica.queries.scopes import Scopes, tainted_by, troubles
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import identity, verdicts
@@ -90,6 +90,17 @@ def _operators_word(world: World, table: str, key: Key, verdict: verdicts.Verdic
 
 
 def explain(world: World, ref: Ref) -> Explanation:
+    result = _explain(world, ref)
+    if held := reservations.holding(world, f"{ref.kind}s", readings.key_of(ref)):
+        result.reservations = [each.request.request for each in held[:MAX_NAMES]]
+        more = f", as have {len(held) - 1:,} more" * (len(held) > 1)
+        result.because += (
+            f". Request {result.reservations[0]} has a reservation on it, for VM {held[0].request.vm}{more}"
+        )
+    return result
+
+
+def _explain(world: World, ref: Ref) -> Explanation:
     reading = readings.read(world, ref)
     if ref.kind == "scope":
         return _explain_scope(world, Explanation(reading=reading, because=""))

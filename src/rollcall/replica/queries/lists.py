@@ -10,12 +10,12 @@ from rollcall.model.requests import Filter, Ref
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, row_key
 from rollcall.model.views import Listing, Reading
 from rollcall.replica.columns.column import view
-from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.columns.hashing import hash_keys, hash_text
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.reported import CURRENT
-from rollcall.replica.queries import census, readings, withheld
+from rollcall.replica.queries import census, readings, reservations, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts.troubles import hiding_sharing
@@ -57,6 +57,9 @@ class Selection:
 def _select(world: World, wanted: Filter) -> census.Census:
     table = readings.TABLE[wanted.kind]
     found = census.to_show(world, table, Grounds(world))
+    if held := [key for key in reservations.promised(world, table) if reservations.holding(world, table, key)]:
+        among = within(found.rest.hashes(world, range(KEY_WIDTH[table])), np.unique(hash_keys(held)))
+        found.rest.label[among & (found.rest.label == census.ABSENT)] = census.RESERVED
     labels = [at for at, label in enumerate(census.LABELS) if not wanted.state or wanted.state in label]
     rows, rest = census.labelled(found.label, labels), census.labelled(found.rest.label, labels)
     for name in ("host", "project", "subnet"):

@@ -7,6 +7,7 @@ from rollcall.model.requests import Provision
 from rollcall.model.views import Problem, Provisioned
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
+from rollcall.replica.queries import reservations
 from rollcall.replica.rules.grants import made, repeats
 from rollcall.replica.rules.world import World
 
@@ -18,11 +19,13 @@ def answer(world: World, request: Provision) -> Provisioned:
     state = world.state
     if saved := outcomes.outcome(state, request):
         return saved
+    if held := state.requests.reservations.get(request.request):
+        return reservations.answer(world, held)
     if (job := outcomes.job_of(state, request)) and job.phase is not Phase.ENDED:
         return uncertain(request, _under_way(job))
     job = job or outcomes.new_job(state, request)
     if found := made.whole(world, job):
-        return outcomes.created(request, found[0], job.port, found[1], job.proof if found[1] == job.ip else "")
+        return outcomes.created(request, found[0], job.port, outcomes.with_proofs(job, found[1]))
     if repeats.is_reused(world, job):
         raise terms.reused(request.request)
     if obstacle := repeats.may_have_a_vm(world, job):

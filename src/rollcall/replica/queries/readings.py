@@ -16,6 +16,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import dropped
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
+from rollcall.replica.queries import reservations
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
@@ -185,6 +186,8 @@ def read(world: World, ref: Ref, scopes: Scopes | None = None) -> Reading:
         table, key = TABLE[ref.kind], key_of(ref)
         verdict = verdicts.judge(world, table, identity.locate(world, table, key))
         reading.id, reading.state, reading.reason = key[-1], verdict.state, verdict.reason
+        if verdict.state == "absent" and table in reservations.HELD and reservations.holding(world, table, key):
+            reading.state = "reserved"
         if verdict.proven:
             reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
         if row := verdict.row:

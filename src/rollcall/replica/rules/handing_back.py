@@ -24,7 +24,9 @@ def _is_stuck(world: World, job: Job) -> bool:
 
 
 def unsettled(world: World) -> list[str]:
-    return [vm for vm, job in world.state.requests.jobs.items() if _is_stuck(world, job)]
+    known = world.state.requests
+    unbuilt = [held.request.vm for held in known.reservations.values() if not held.built]
+    return [vm for vm, job in known.jobs.items() if _is_stuck(world, job)] + unbuilt
 
 
 def draining(world: World) -> list[str]:

@@ -32,6 +32,7 @@ from rollcall.replica.queries import (
     queue,
     readiness,
     readings,
+    reservations,
     search,
     status,
 )
@@ -394,10 +395,27 @@ class StoreService:
         terms.check(node.world.state, request)
 
         def taken() -> bool:
-            return outcomes.job_of(node.world.state, request) is not None
+            return outcomes.is_in_hand(node.world.state, request)
 
         node.admission.admit(node.world, request, time.monotonic())
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
-        return provisions.answer(node.world, request)
+        answer = provisions.answer(node.world, request)
+        if answer.outcome == "reserved":  # A cancel can end that, so it needs a quorum's word like any read.
+            return provisions.answer(await self._world(), request)
+        return answer
+
+    async def reservations(self) -> list[views.ReservationView]:
+        return await self._surveys.ask(reservations.listing)
+
+    async def cancel(self, request: str, who: str, *, serial: str) -> views.Cancellation:
+        entry, held = entries.Cancel(request, who), (await self._world()).state.requests.reservations.get(request)
+        if held and not held.cancelled and (not await self._write(entry.id, entry, serial) or self.revoked(serial)):
+            raise self._not_done(serial)
+        deadline = time.monotonic() + ROLL_CALL_S
+        while True:
+            answer = reservations.cancellation(self._node.world, request)
+            if answer.outcome != "pending" or answer.waiting_for or time.monotonic() > deadline:
+                return answer
+            await asyncio.sleep(0.05)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import sys
 from functools import partial
 from pathlib import Path
@@ -11,17 +12,19 @@ import libvirt
 import msgspec
 
 from rollcall.agent.machines import programs, settings
-from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, vlans
+from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, root_disks, vlans
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
-from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml
+from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml, read_template
 from rollcall.agent.machines.hypervisor.watch import start_events
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.agent.machines.network.ovs import SwitchView
+from rollcall.agent.machines.source import Fields
+from rollcall.model import builds
 from rollcall.model.ids import as_uuid
 from rollcall.model.machine import AGAIN, ActionFailed
 from rollcall.model.signed import Action
-from rollcall.model.tables import ANY_NETWORK, MAX_FIELD_BYTES, NO_NETWORK, Tables, make_row, row_fields
+from rollcall.model.tables import ANY_NETWORK, MAX_FIELD_BYTES, NO_NETWORK, Tables, make_row, row_fields, spread
 
 ACTIONS: tuple[Action, ...] = ("create", "stop", "start", "link-down", "link-up", "delete", "detach", "unplug")
 _NEUTRON = "neutron-openvswitch-agent"
@@ -37,34 +40,60 @@ class Actions:
         self.withdrawn: set[str] = set()  # Domains that we defined, could not start, and undefined. They never were.
 
     def act(self, action: Action, rows: Tables) -> None:
-        call = calls.Call(
-            self._described.uri, action, rows, self._described.shutdown_s, Naming.of(self._described), self._state
-        )
         if action == "create":
-            fields = row_fields("vms", rows["vms"][0])
-            again = fields.pop(AGAIN, "")
-            if again and not logbook.never_ran(call.uri, name := domain_name(fields["vm"])):
-                raise TimeoutError(f"domain {name} has run here, or libvirt's log does not prove that it has not")
-            call.xml = "" if again == "start" else self._definition(rows | {"vms": [make_row("vms", fields)]})
-            self.withdrawn.discard(as_uuid(rows["vms"][0][0]))
+            self._create(*builds.split(rows))
+        else:
+            self._call(action, rows)
+
+    def _create(self, rows: Tables, build: builds.Build) -> None:
+        if build.payload:
+            raise ActionFailed("a payload is for an `act` script, and libvirt creates this host's VMs")
+        fields = row_fields("vms", rows["vms"][0])
+        again = fields.pop(AGAIN, "")
+        if again and not logbook.never_ran(self._described.uri, name := domain_name(fields["vm"])):
+            raise TimeoutError(f"domain {name} has run here, or libvirt's log does not prove that it has not")
+        xml, root = "", None
+        if again != "start":
+            root = root_disks.wanted(rows, build, self._described.root_disks)
+            xml = self._definition(rows | {"vms": [make_row("vms", fields)]}, build.template, root)
+        is_new = root and root.make()
+        self.withdrawn.discard(uuid := as_uuid(fields["vm"]))
+        try:
+            self._call("create", rows, xml)
+        except ActionFailed:
+            self.withdrawn.add(uuid)
+            if root and is_new:  # No guest has had it.
+                with contextlib.suppress(OSError):
+                    root.path.unlink()
+            raise
+
+    def _call(self, action: Action, rows: Tables, xml: str = "") -> None:
+        described = self._described
+        call = calls.Call(described.uri, action, rows, described.shutdown_s, Naming.of(described), self._state, xml)
         command = [sys.executable, "-Ic", _PROGRAM, *sys.path]
         try:
             answer = programs.run(command, _CALL_WITHIN_S + call.shutdown_s, msgspec.json.encode(call))
         except programs.ProgramFailed as error:  # libvirt finishes a call whose caller has died.
             raise (TimeoutError if error.started else ActionFailed)(str(error)) from error
         failure, why = msgspec.json.decode(answer, type=tuple[str, str])
-        if failure == "failed" and action == "create":
-            self.withdrawn.add(as_uuid(rows["vms"][0][0]))
         if failure:
             raise calls.FAILURES[failure](why)
 
-    def _definition(self, rows: Tables) -> str:
+    def _definition(self, rows: Tables, name: str, root: root_disks.RootDisk | None) -> str:
+        template, path = read_template(self._described.templates, name) if name else None, root.path if root else None
         start_events()
         with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
             if calls.find(connection, vm := rows["vms"][0][0]):
                 raise ActionFailed(f"a domain for VM {vm} exists already")
             wire, volumes = partial(self._wire, connection), self._described.volumes
-            return domain_xml(rows, _engine(connection), wire, volumes, self._secret(rows))
+            engine, secret = _engine(connection), self._secret(rows)
+            return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path)
+
+    def stock(self) -> Fields:
+        """Its templates and images, so that the store prefers a host that has the ones asked for."""
+        kept = self._described.root_disks
+        images = _names_in(kept.images if kept else None, *root_disks.FORMATS)
+        return spread("templates", _names_in(self._described.templates, "xml")) | spread("images", images)
 
     def _secret(self, rows: Tables) -> bytes:
         """Only if a volume's header must be read with it, since libvirt gives out no private one."""
@@ -126,6 +155,11 @@ class Actions:
                 "again; create the VM through OpenStack, or remove that daemon for good and set "
                 "`neutron_removed = true` in the libvirt source"
             )
+
+
+def _names_in(folder: str | None, *suffixes: str) -> str:
+    names = {path.stem for suffix in suffixes for path in Path(folder).glob(f"*.{suffix}")} if folder else ()
+    return " ".join(sorted(name for name in names if re.fullmatch(builds.NAME, name)))
 
 
 def _takes_ports(name: str, switch: SwitchView, running: set[str]) -> bool:

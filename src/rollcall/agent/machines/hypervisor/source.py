@@ -91,6 +91,7 @@ class Hypervisor(Source):
         reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
         reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
+        reading.about_host |= self._actions.stock()
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.

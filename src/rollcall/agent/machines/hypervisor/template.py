@@ -1,11 +1,16 @@
-"""The XML of a domain that Rollcall creates."""
+"""The XML of a domain that Rollcall creates, from the site's template or from a plain one.
+
+A template's card, and its disk with no source, are patterns for the VM's own. No caller's text is ever parsed as XML.
+"""
 
 import json
 import re
 from collections.abc import Callable
+from copy import deepcopy
 from dataclasses import dataclass
+from pathlib import Path
 from string import ascii_lowercase
-from xml.etree.ElementTree import Element, SubElement, tostring
+from xml.etree.ElementTree import Element, ParseError, SubElement, fromstring, tostring
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor import remote_volumes
@@ -15,6 +20,9 @@ from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed
 from rollcall.model.tables import Tables
+
+_SYSTEM = '<os><type>hvm</type><boot dev="hd"/><boot dev="network"/></os>', "<features><acpi/></features>"
+_DEVICE_PREFIX = {"scsi": "sd", "sata": "sd", "virtio": "vd"}
 
 
 @dataclass(frozen=True)
@@ -30,41 +38,95 @@ def domain_name(vm: str) -> str:
     return f"rollcall-{as_uuid(vm)}"
 
 
+def read_template(folder: str | None, name: str) -> Element:
+    if folder is None:
+        raise ActionFailed("this hypervisor's configuration names no folder of `templates`")
+    try:
+        root = fromstring((path := Path(folder, f"{name}.xml")).read_bytes())
+    except (OSError, ParseError) as error:
+        raise ActionFailed(f"cannot read template {name}: {error}") from error
+    if root.tag != "domain" or max(len(root.findall("devices/interface")), len(_disk_patterns(root))) > 1:
+        raise ActionFailed(f"{path} must be a <domain>, with at most one card and one disk that has no source")
+    disks = (each for each in root.iterfind("devices/disk[source]") if each.get("device") != "cdrom")
+    nvram = root.findtext("os/nvram", "").strip() or root.findall("os/nvram/source")
+    if nvram or any(each.find("readonly") is None for each in disks):
+        raise ActionFailed(f"{path} names a writable disk or NVRAM, which all its VMs would share")
+    return root
+
+
+def _disk_patterns(root: Element) -> list[Element]:
+    disks = root.iterfind("devices/disk")
+    return [each for each in disks if each.get("device", "disk") == "disk" and each.find("source") is None]
+
+
+def _child(parent: Element, tag: str) -> Element:
+    found = parent.find(tag)
+    return SubElement(parent, tag) if found is None else found
+
+
+def _drop(parent: Element, *tags: str) -> None:
+    parent[:] = [each for each in parent if each.tag not in tags]
+
+
+def _take_pattern(devices: Element, tag: str, found: list[Element]) -> Element:
+    devices[:] = [each for each in devices if each not in found]
+    return found[0] if found else Element(tag)
+
+
 def domain_xml(
-    rows: Tables, engine: str, wire: Callable[[str], Wiring], volumes: settings.VolumeAccess | None, secret: bytes = b""
+    rows: Tables,
+    engine: str,
+    wire: Callable[[str], Wiring],
+    volumes: settings.VolumeAccess | None,
+    secret: bytes = b"",
+    *,
+    template: Element | None = None,
+    root_disk: Path | None = None,
 ) -> str:
     """`secret` is the value of the one that `volumes` names. It serves only to read a volume's header."""
     created = {table: fields_of(rows, table) for table in ("vms", "ports", "ips", "attachments")}
     (vm,) = created["vms"]
-    root = Element("domain", type=engine)
+    root = Element("domain") if template is None else template
+    root.attrib = {"type": root.get("type", engine)}
+    _drop(root, "name", "uuid", "memory", "currentMemory", "vcpu")
     SubElement(root, "name").text = domain_name(vm["vm"])
     SubElement(root, "uuid").text = as_uuid(vm["vm"])
     SubElement(root, "memory", unit="MiB").text = vm["ram_mb"]
     SubElement(root, "vcpu").text = vm["vcpus"]
-    system = SubElement(root, "os")
-    SubElement(system, "type").text = "hvm"
-    SubElement(system, "boot", dev="hd")
-    SubElement(system, "boot", dev="network")
-    SubElement(SubElement(root, "features"), "acpi")
-    devices = SubElement(root, "devices")
-    # Unlike a virtio disk, a SCSI disk can be detached without the guest's help.
-    SubElement(devices, "controller", type="scsi", model="virtio-scsi")
+    root.extend([part for part in map(fromstring, _SYSTEM) if root.find(part.tag) is None])
+    devices = _child(root, "devices")
+    card = _take_pattern(devices, "interface", devices.findall("interface"))
+    disk = _take_pattern(devices, "disk", _disk_patterns(root))
+    if devices.find("controller[@type='scsi']") is None:
+        SubElement(devices, "controller", type="scsi", model="virtio-scsi")
     for port in created["ports"]:
-        _add_interface(devices, port, wire(port["network"]))
-    for letter, attachment in zip(ascii_lowercase, created["attachments"], strict=False):
-        _add_disk(devices, f"sd{letter}", attachment["volume"], volumes, secret)
-    ours = SubElement(SubElement(root, "metadata"), "rollcall:rows", {"xmlns:rollcall": OUR_NAMESPACE})
-    ours.text = json.dumps(created)
+        devices.append(interface := deepcopy(card))
+        _wire(interface, port, wire(port["network"]))
+        _pin(interface, [each["ip"] for each in created["ips"] if each["port"] == port["port"]])
+    if root_disk:
+        SubElement(_add_disk(devices, disk, "file", "qcow2"), "source", file=str(root_disk))
+    for attachment in created["attachments"]:
+        _add_volume(devices, disk, attachment["volume"], volumes, secret)
+    _drop(metadata := _child(root, "metadata"), f"{{{OUR_NAMESPACE}}}rows")
+    SubElement(metadata, "rollcall:rows", {"xmlns:rollcall": OUR_NAMESPACE}).text = json.dumps(created)
     return tostring(root, encoding="unicode")
 
 
-def _add_interface(devices: Element, port: Fields, wiring: Wiring) -> None:
-    kind = "network" if wiring.kind == "network" else "bridge"
-    interface = SubElement(devices, "interface", type=kind)
+def _pin(interface: Element, ips: list[str]) -> None:
+    """Tells the card's filter, if it has one, which addresses are its own."""
+    for reference in interface.iterfind("filterref"):
+        reference[:] = [each for each in reference if each.get("name") not in ("IP", "IPV6", "MAC")]
+        for ip in ips:
+            SubElement(reference, "parameter", name="IPV6" if ":" in ip else "IP", value=ip)
+
+
+def _wire(interface: Element, port: Fields, wiring: Wiring) -> None:
+    interface.set("type", kind := "network" if wiring.kind == "network" else "bridge")
+    _drop(interface, "mac", "source", "target", "virtualport", "vlan", "ip", "address", "alias", "boot")
     SubElement(interface, "mac", address=port["mac"] or mac_for(port["port"]))
     SubElement(interface, "source", {kind: wiring.name})
     SubElement(interface, "target", dev="tap" + as_uuid(port["port"])[:11])
-    SubElement(interface, "model", type="virtio")
+    _child(interface, "model").attrib.setdefault("type", "virtio")
     if wiring.kind == "openvswitch":
         plug = SubElement(interface, "virtualport", type="openvswitch")
         SubElement(plug, "parameters", interfaceid=as_uuid(port["port"]))
@@ -72,16 +134,32 @@ def _add_interface(devices: Element, port: Fields, wiring: Wiring) -> None:
         SubElement(SubElement(interface, "vlan"), "tag", id=str(wiring.tag))
 
 
-def _add_disk(devices: Element, device: str, volume: str, access: settings.VolumeAccess | None, secret: bytes) -> None:
+def _add_disk(devices: Element, pattern: Element, kind: str, format: str) -> Element:
+    taken = {target.get("dev") for target in devices.iterfind("disk/target")}
+    devices.append(disk := deepcopy(pattern))
+    disk.attrib |= {"type": kind, "device": "disk"}
+    _drop(disk, "serial", "wwn", "address", "alias", "boot", "backingStore")
+    _child(disk, "driver").attrib |= {"name": "qemu", "type": format}
+    target = _child(disk, "target")
+    # Unlike a virtio disk, a SCSI disk can be detached without the guest's help.
+    if not (prefix := _DEVICE_PREFIX.get(target.attrib.setdefault("bus", "scsi"))):
+        raise ActionFailed(f"a template's disk must be on one of these buses: {', '.join(_DEVICE_PREFIX)}")
+    if not (free := [prefix + letter for letter in ascii_lowercase if prefix + letter not in taken]):
+        raise ActionFailed("a VM can have 26 disks on one bus")
+    target.set("dev", free[0])
+    return disk
+
+
+def _add_volume(
+    devices: Element, pattern: Element, volume: str, access: settings.VolumeAccess | None, secret: bytes
+) -> None:
     if access is None:
         raise ActionFailed("this hypervisor's configuration has no `volumes` table to say how to reach a volume")
     if not re.fullmatch(r"\w[\w.+-]*", volume, re.ASCII):
         raise ActionFailed(f"the volume id {volume!r} cannot be part of a path or an image name")
     name = access.source.replace("{volume}", volume)
     is_remote = access.protocol in remote_volumes.PROTOCOLS
-    disk = SubElement(devices, "disk", type="network" if is_remote else access.protocol, device="disk")
-    SubElement(disk, "driver", name="qemu", type=format_of(name, access, secret))
-    SubElement(disk, "target", dev=device, bus="scsi")
+    disk = _add_disk(devices, pattern, "network" if is_remote else access.protocol, format_of(name, access, secret))
     SubElement(disk, "serial").text = as_uuid(volume)
     if is_remote:
         _describe_server(SubElement(disk, "source", protocol=access.protocol, name=name), access)

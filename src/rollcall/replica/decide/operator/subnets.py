@@ -90,7 +90,7 @@ def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result
             old = " ".join(ranges.listed(other.row, "cidrs")) or other.row.cidr
             message = f"{new} overlaps {old}, subnet {other.name} of the same network."
             raise Refused(message, code="subnet-overlaps", next_step="Choose another range.")
-    ruling.addresses, ruling.networks = row.cidr, [row.network]
+    ruling.addresses, ruling.networks = [row.cidr], [row.network]
     ruling.effects.append(effects.SubnetAdded(row))
     summary = f"Added subnet {what.subnet}, {new}, to network {what.network}"
     if is_used:

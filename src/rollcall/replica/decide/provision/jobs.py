@@ -4,14 +4,16 @@ A create that may have made a VM is never tried again or refused. If its agent c
 *doubt* until the whole VM is reported, or the operator abandons it.
 """
 
-import msgspec
+from itertools import chain
+
 from msgspec.structs import replace
 
+from rollcall.model.ids import mac_for
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order
 from rollcall.model.request_ids import MADE_WITH, era_of
 from rollcall.model.signed import Creating
-from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields
+from rollcall.model.tables import Tables, make_row
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
@@ -28,82 +30,97 @@ _RESTARTED = "the agent on {} has restarted, and no roll call of every hyperviso
 
 
 def _guarded(world: World, job: Job, decided: list[Effect]) -> Ruling:
-    """What lets an agent act falls with any news of the job's address or volume. The rest, only with news of its VM."""
+    """What lets an agent act falls with any news of the job's addresses or volumes. The rest, only of its VM."""
     ruling, request = Ruling(decided, [job.request.vm, *repeats.ports(world, job)]), job.request
-    if isinstance(last := decided[-1], effects.OrderSent | effects.LeaveGiven):
-        subnet = world.topology.subnet(request.subnet)
-        ruling.hosts = news.presence(world, [world.state.fleet.sources[last.source].host])
-        ruling.addresses, ruling.networks = job.ip, list(world.spaces.networks(subnet)) if subnet else []
+    if isinstance(last := decided[-1], effects.OrderSent | effects.LeaveGiven | effects.ReservationMade):
+        networks = [list(world.spaces.networks(subnet)) for subnet in proofs.subnets_of(world, request)]
+        host = job.host if isinstance(last, effects.ReservationMade) else world.state.fleet.sources[last.source].host
+        ruling.hosts = news.presence(world, [host])
+        ruling.addresses, ruling.networks = job.ips, list(chain(*networks)) if all(networks) else []
         if request.volume:
-            ruling.names += world.claims.names.all(request.volume)
+            ruling.names += _volume_ids(world, job)
             ruling.racks = None
     return ruling
+
+
+def _volume_ids(world: World, job: Job) -> list[str]:
+    return [name for volume in job.request.all_volumes for name in world.claims.names.all(volume)]
 
 
 def refuse(world: World, job: Job, problem: Problem) -> Ruling:
     return _guarded(world, job, _finds_its_port(world, job) or [effects.Failed(job.request.vm, problem)])
 
 
-def reserve(world: World, job: Job, grant: proofs.Grant, host: str, ip: str) -> Ruling:
-    overlapping = [subnet for subnet, spans in grant.supply.registrars if ranges.holds(spans, ip)]
-    granted = replace(job, tries=job.tries + 1, host=host, ip=ip, proof=grant.supply.proof)
-    granted.bound_in = [subnet.name for subnet in overlapping]
-    granted.volume_ids = list(world.claims.names.all(job.request.volume))
+def reserve(world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling:
+    overlapping = [
+        [subnet for subnet, spans in supply.registrars if ranges.holds(spans, ip)]
+        for supply, ip in zip(grant.supplies, ips, strict=True)
+    ]
+    granted = replace(job, tries=job.tries + 1, host=host, ips=ips, proofs=[each.proof for each in grant.supplies])
+    granted.bound_in = [(subnet.name, ip) for subnets, ip in zip(overlapping, ips, strict=True) for subnet in subnets]
+    granted.volume_ids = _volume_ids(world, job)
     granted.orders = _orders(granted, grant, overlapping)
     ruling = _guarded(world, granted, _finds_its_port(world, job) or _grant(world, granted))
-    if ruling.racks is not None and granted.proof != "sealed":
-        ruling.racks = list(grant.subnet.racks) if world.cover.trusts_reach(grant.subnet) else None
+    for subnet, proof in zip(grant.subnets, granted.proofs, strict=True):
+        if ruling.racks is not None and proof != "sealed":
+            ruling.racks = [*ruling.racks, *subnet.racks] if world.cover.trusts_reach(subnet) else None
     return ruling
 
 
 def _grant(world: World, job: Job) -> list[Effect]:
-    granted = effects.Granted(job.request.vm, job.host, job.ip, job.proof, job.bound_in, job.volume_ids, job.orders)
-    return [granted, *_issue(world, replace(job, generation=world.state.epoch.generation), job.orders[0][0])]
+    granted = effects.Granted(job.request.vm, job.host, job.ips, job.proofs, job.bound_in, job.volume_ids, job.orders)
+    return [granted, *_issue(world, replace(job, generation=world.state.epoch.generation), job.orders)]
 
 
 def _order_id(job: Job, step: str) -> str:
     return f"{job.asked}.{job.tries}.{step}.{job.port}"
 
 
-def _orders(job: Job, grant: proofs.Grant, overlapping: list[Subnet]) -> list[tuple[str, Order]]:
-    request, port = job.request, job.port
-    digits = "02" + port[-10:]  # Locally administered.
-    fields = {name: str(value) for name, value in msgspec.structs.asdict(request).items()} | {
-        "port": port,
-        "ip": job.ip,
-        "client": job.host,
-        "volume": grant.volume,
-        "power": "running",
-        "name": request.name or request.vm,
-        "project": grant.project,
-        "network": grant.subnet.row.network,
-        "mac": ":".join(digits[at : at + 2] for at in range(0, 12, 2)),
-    }
+def _orders(job: Job, grant: proofs.Grant, overlapping: list[list[Subnet]]) -> list[tuple[str, Order]]:
+    """Every binding, then every export, and last the create, unless that is the caller's."""
+    orders: list[tuple[str, Order]] = []
 
-    def order(host: str, action: Creating, resource: str, *tables: str, other: int = 0) -> tuple[str, Order]:
-        own = fields | {"host": host, "subnet": overlapping[other - 1].name if other else request.subnet}
-        rows: Tables = {table: [make_row(table, {c: own.get(c, "") for c in COLUMNS[table]})] for table in tables}
-        if action == "create":
-            rows["vms"] = [make_row("vms", row_fields("vms", rows["vms"][0]) | {MADE_WITH: f"{port} {job.ip}"})]
-        return host, Order(_order_id(job, f"{action}{other or ''}"), action, resource, rows)
+    def add(host: str, action: Creating, resource: str, rows: Tables) -> None:
+        step = f"{action}{sum(order.action == action for _, order in orders) or ''}"
+        build = job.request.build if action == "create" else None
+        orders.append((host, Order(_order_id(job, step), action, resource, rows, build=build)))
 
-    orders = [order(grant.subnet.registrar, "bind", job.ip, "ips")] if grant.subnet.registrar else []
-    orders += [order(each.registrar, "bind", job.ip, "ips", other=n) for n, each in enumerate(overlapping, 1)]
-    if request.volume:
-        orders.append(order(grant.storage, "export", grant.volume, "exports"))
-    attachments = ["attachments"] if request.volume else []
-    orders.append(order(job.host, "create", request.vm, "vms", "ports", "ips", *attachments))
-    if grant.shared:  # Quoted, never added: a hypervisor cannot see that a volume is multi-attach, nor can Ceph.
-        fields = {"volume": grant.volume, "host": grant.storage, "multiattach": "true"}
-        for _, each in orders[-2:]:
-            each.rows["volumes"] = [make_row("volumes", fields)]
+    for port, ip, own, others in zip(job.ports, job.ips, grant.subnets, overlapping, strict=True):
+        for subnet in (each for each in (own, *others) if each.registrar):
+            row = make_row("ips", {"subnet": subnet.name, "ip": ip, "port": port, "host": subnet.registrar})
+            add(subnet.registrar, "bind", ip, {"ips": [row]})
+    for each in grant.volumes:
+        row = make_row("exports", {"volume": each.volume, "host": each.storage, "client": job.host})
+        add(each.storage, "export", each.volume, {"exports": [row]} | _quoted([each]))
+    if not job.request.reserve:
+        add(job.host, "create", job.request.vm, _rows_of_vm(job, grant) | _quoted(grant.volumes))
     return orders
 
 
-def _issue(world: World, job: Job, host: str) -> list[Effect]:
-    source = proofs.commandable(world, host, "host")
+def _rows_of_vm(job: Job, grant: proofs.Grant) -> Tables:
+    request, own = job.request, {"vm": job.request.vm, "host": job.host}
+    vm = own | {"name": request.name or request.vm, "project": grant.project, "power": "running"}
+    vm |= {"vcpus": str(request.vcpus), "ram_mb": str(request.ram_mb), MADE_WITH: " ".join([job.port, *job.ips])}
+    rows: Tables = {"vms": [make_row("vms", vm)], "ports": [], "ips": []}
+    for port, ip, subnet in zip(job.ports, job.ips, grant.subnets, strict=True):
+        rows["ports"] += [make_row("ports", own | {"port": port, "network": subnet.row.network, "mac": mac_for(port)})]
+        rows["ips"] += [make_row("ips", {"subnet": subnet.name, "ip": ip, "port": port, "host": job.host})]
+    if grant.volumes:
+        rows["attachments"] = [make_row("attachments", own | {"volume": each.volume}) for each in grant.volumes]
+    return rows
+
+
+def _quoted(volumes: list[proofs.Served]) -> Tables:
+    """Never added: a hypervisor cannot see that a volume is multi-attach, nor can Ceph."""
+    shared = [{"volume": each.volume, "host": each.storage, "multiattach": "true"} for each in volumes if each.shared]
+    return {"volumes": [make_row("volumes", fields) for fields in shared]} if shared else {}
+
+
+def _issue(world: World, job: Job, orders: list[tuple[str, Order]]) -> list[Effect]:
+    """The first of these. With none left, all is ready for the caller to build the VM."""
+    source = proofs.commandable(world, orders[0][0] if orders else job.host, "host")
     if isinstance(source, Source) and world.state.may_order and job.generation == world.state.epoch.generation:
-        return [effects.OrderSent(job.request.vm, source.id)]
+        return [effects.OrderSent(job.request.vm, source.id) if orders else effects.ReservationMade(job.request.vm)]
     return _requeue(world, job)
 
 
@@ -161,10 +178,11 @@ def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
 def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
     (host, order), outcome = job.orders[0], said.outcome
     if outcome and outcome.done and proofs.still_holds(world, job):
-        return _issue(world, job, job.orders[1][0])
+        return _issue(world, job, job.orders[1:])
     if not outcome or outcome.done or (said.unfit and not outcome.reason.startswith(UNCERTAIN)):
         return _requeue(world, job)
-    if order.action == "bind" and not job.request.ip and len(job.taken) < MAX_TAKEN:
+    is_named = any(port.ip == order.resource for port in job.request.all_ports)
+    if order.action == "bind" and not is_named and len(job.taken) < MAX_TAKEN:
         return _requeue(world, job, ip_is_taken=True)
     message = f"{host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
     problem = Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`.")

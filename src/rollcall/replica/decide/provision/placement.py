@@ -6,7 +6,7 @@ from itertools import chain
 from random import Random
 
 from rollcall.model.requests import Provision
-from rollcall.model.tables import ANY_NETWORK, unpack_attributes
+from rollcall.model.tables import ANY_NETWORK, gathered, unpack_attributes
 from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve, resolve
 from rollcall.replica.facts.effects import Granted, Ruling
 from rollcall.replica.facts.fleet import ranges
@@ -60,6 +60,7 @@ class Draft:
     hosts: list[str] = field(default_factory=list)  # Chosen and called.
     chosen_at: float = 0
     sweeps_from: int | None = None  # Where its search for an address began, until that ends.
+    found: list[str] = field(default_factory=list)  # Meanwhile, the addresses of the ports before that one.
     placed_at: float = 0  # When it was first seen with a host.
 
 
@@ -100,10 +101,20 @@ def _waits_its_turn(world: World, job: Job) -> bool:
     return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
 
 
-def _would_refuse(world: World, host: str, subnet: Subnet) -> bool:
+def _would_refuse(world: World, host: str, subnets: list[Subnet], request: Provision) -> bool:
     attributes = world.topology.hosts[host].row.attributes
-    networks = unpack_attributes(attributes).get("creates_on") if "creates_on" in attributes else None
-    return networks not in (None, ANY_NETWORK) and f" {subnet.row.network} " not in f" {networks} "
+    about = unpack_attributes(attributes) if "creates_on" in attributes else {}
+    if not (networks := about.get("creates_on")):
+        return False
+    stock = (request.template, "templates"), (request.image, "images")
+    lacks_one = any(name and name not in gathered(about, kind) for name, kind in stock)
+    unwired = networks != ANY_NETWORK and any(f" {each.row.network} " not in f" {networks} " for each in subnets)
+    return lacks_one or unwired
+
+
+def _racks(subnets: list[Subnet]) -> tuple[str, ...]:
+    """The narrowest reach among them. Empty: any rack."""
+    return min((subnet.racks for subnet in subnets if subnet.racks), key=len, default=())
 
 
 def _new_draft(job: Job, now: float) -> Draft:
@@ -167,17 +178,13 @@ class Placement:
         state = world.state
         if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.jobs) >= MOST_CHOICES:
             return None
-        job, subnet, calls = (
-            outcomes.new_job(state, request, state.index),
-            world.topology.subnet(request.subnet),
-            Calls(),
-        )
+        job, subnets, calls = outcomes.new_job(state, request, state.index), proofs.subnets_of(world, request), Calls()
         obstacles = found if isinstance(found := proofs.check_request(world, job), list) else []
-        if not subnet or not all(obstacle.call for obstacle in obstacles):
+        if not subnets or not all(obstacle.call for obstacle in obstacles):
             return None
         for obstacle in obstacles:
             calls.want(obstacle)
-        hosts = [request.host] if request.host else self._choose_host(world, subnet, job, [])
+        hosts = [request.host] if request.host else self._choose_host(world, subnets, job, [])
         call = [host for host in dict.fromkeys([*hosts, *calls.hosts]) if world.topology.answers(host)]
         return Choice(hosts[0], call) if hosts else None
 
@@ -216,15 +223,14 @@ class Placement:
         misfit = None if job.host else proofs.foreign_backup(world)
         grant = [misfit] if misfit else proofs.check_request(world, job)
         obstacles = grant if isinstance(grant, list) else []
-        subnet = world.topology.subnet(request.subnet)
-        if subnet and all(obstacle.call != () for obstacle in obstacles):
-            host = self._host(world, subnet, job, draft, now, calls)
-            ip = (
-                "" if isinstance(grant, list) or isinstance(host, Obstacle) else self._address(world, grant, job, draft)
-            )
-            obstacles += [choice for choice in (host, ip) if isinstance(choice, Obstacle)]
-            if not (obstacles or isinstance(grant, list)):
-                return self._reserve(world, job, grant, str(host), str(ip))
+        subnets = proofs.subnets_of(world, request)
+        if subnets and all(obstacle.call != () for obstacle in obstacles):
+            if isinstance(host := self._host(world, subnets, job, draft, now, calls), Obstacle):
+                obstacles.append(host)
+            elif not isinstance(grant, list):
+                if not isinstance(ips := self._all_addresses(world, grant, job, draft), Obstacle):
+                    return self._reserve(world, job, grant, host, ips)
+                obstacles.append(ips)
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
         called = all(obstacle.call != () for obstacle in obstacles)
         outwaited = not called and draft.sweeps_from is None and self._is_outwaited(draft, now)
@@ -234,7 +240,7 @@ class Placement:
             calls.want(obstacle)
         return None
 
-    def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ip: str) -> Ruling | None:
+    def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling | None:
         """None if this plan has given the host's room to others. The next will know whether they got it."""
         guests = [*self._guests.get(host, ()), job.request]
         if guests[1:]:
@@ -242,8 +248,8 @@ class Placement:
             if vcpus < sum(each.vcpus for each in guests) or ram_mb < sum(each.ram_mb for each in guests):
                 return None
         self._guests[host] = guests
-        self._addresses.add((grant.subnet.name, ip))
-        return reserve(world, job, grant, host, ip)
+        self._addresses.update((subnet.name, ip) for subnet, ip in zip(grant.subnets, ips, strict=True))
+        return reserve(world, job, grant, host, ips)
 
     def _is_outwaited(self, draft: Draft, now: float) -> bool:
         return now > max(draft.since, self._busy_at) + PATIENCE_S
@@ -267,15 +273,17 @@ class Placement:
             return not (source.covered and source.holding.is_unsure)  # That lasts longer than a caller waits.
         return bool(source.last_report) and now < self._silent_since.get(host, now) + PATIENCE_S
 
-    def _host(self, world: World, subnet: Subnet, job: Job, draft: Draft, now: float, calls: Calls) -> str | Obstacle:
+    def _host(
+        self, world: World, subnets: list[Subnet], job: Job, draft: Draft, now: float, calls: Calls
+    ) -> str | Obstacle:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
-            obstacle = proofs.check_host(world, subnet, fixed, job)
+            obstacle = proofs.check_host(world, subnets, fixed, job)
             return obstacle or proofs.answering(world, fixed, "hypervisor", job.asked) or fixed
-        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnet, host, job)]
+        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnets, host, job)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
-            draft.hosts += self._choose_host(world, subnet, job, draft.hosts)
+            draft.hosts += self._choose_host(world, subnets, job, draft.hosts)
         obstacle = None
         for host in draft.hosts:
             if not (obstacle := proofs.answering(world, host, "hypervisor", job.asked)):
@@ -283,37 +291,52 @@ class Placement:
             calls.want(obstacle)
         if obstacle:
             return obstacle
-        reach = world.cover.racks(subnet.racks) if subnet.racks else world.cover.everyone()
+        reach = world.cover.racks(racks) if (racks := _racks(subnets)) else world.cover.everyone()
         size = f"{job.request.vcpus} vcpus and {job.request.ram_mb} MiB"
-        message = f"No reachable, fenced hypervisor that subnet {subnet.name} reaches has {size} free"
+        reached = " and that ".join(f"subnet {subnet.name} reaches" for subnet in subnets)
+        message = f"No reachable, fenced hypervisor that {reached} has {size} free"
         passing = any(self._due_back(world, host, now) for host in reach.missing)
         return Obstacle("no-room", message, "Ask for less, or choose another subnet.", reach.missing, passing)
 
-    def _choose_host(self, world: World, subnet: Subnet, job: Job, tried: list[str]) -> list[str]:
+    def _choose_host(self, world: World, subnets: list[Subnet], job: Job, tried: list[str]) -> list[str]:
         """Random choices spread the load, and keep requests that are planned together apart."""
-        racks, found, best = list(subnet.racks or world.topology.racks), list[str](), _REFUSES if tried else _NONE
+        racks = list(_racks(subnets) or world.topology.racks)
+        found, best = list[str](), _REFUSES if tried else _NONE
         at = self._random.randrange(len(racks)) if racks else 0
         for rack in racks[at:] + racks[:at]:
             hosts = list(world.topology.racks.get(rack, ()))
             while hosts:  # A shuffle that stops at the first to fit.
                 host, hosts[place] = hosts[place := self._random.randrange(len(hosts))], hosts[-1]
                 hosts.pop()
-                rank = _BUSY if self._is_busy(host, subnet.name) else _READY
-                rank = _REFUSES if _would_refuse(world, host, subnet) else rank
-                if rank < best and host not in tried and not proofs.check_host(world, subnet, host, job):
+                rank = _BUSY if self._is_busy(host, subnets[0].name) else _READY
+                rank = _REFUSES if _would_refuse(world, host, subnets, job.request) else rank
+                if rank < best and host not in tried and not proofs.check_host(world, subnets, host, job):
                     if rank == _READY:
                         return [host]
                     found, best = [host], rank
         return found
 
-    def _address(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> str | Obstacle:
-        if job.request.ip:
-            return job.request.ip
-        subnet, spans = grant.subnet, grant.supply.spans
-        left = [binding.row.ip for binding in world.claims.bindings_to(job.port)]
-        for ip in filter(None, (job.ip, *left)):  # An earlier try or request may have bound one already.
-            if ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job):
+    def _all_addresses(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> list[str] | Obstacle:
+        """No two are the same, whatever their networks."""
+        ips = [port.ip for port in job.request.all_ports]
+        for at, asked in enumerate(ips):
+            if isinstance(ip := asked or self._address(world, grant, job, draft, at, ips), Obstacle):
+                draft.found = ips[:at]
                 return ip
+            ips[at] = ip
+        draft.found = []
+        return ips
+
+    def _address(
+        self, world: World, grant: proofs.Grant, job: Job, draft: Draft, at: int, others: list[str]
+    ) -> str | Obstacle:
+        subnet, spans = grant.subnets[at], grant.supplies[at].spans
+        left = [binding.row.ip for binding in world.claims.bindings_to(job.ports[at])]
+        for ip in (*job.ips[at : at + 1], *left, *draft.found[at : at + 1]):  # An earlier try may have bound one.
+            if ip not in others and ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job, at):
+                return ip
+        if at != len(draft.found):  # The search under way is another port's.
+            draft.sweeps_from = None
         size = ranges.size(spans)
         guesses = (self._random.randrange(1, size) for _ in range(_RANDOM_TRIES if size > 64 else 0))
         sweep = self._sweeps.setdefault(subnet.name, _Sweep()) if size > _SWEEP_STEP else _Sweep()
@@ -322,13 +345,15 @@ class Placement:
         draft.sweeps_from = None
         for place in places:
             ip = ranges.nth(spans, place)
-            if (subnet.name, ip) not in self._addresses and proofs.is_unnamed(world, subnet, ip, job):
+            is_given = ip in others or (subnet.name, ip) in self._addresses
+            if not is_given and proofs.is_unnamed(world, subnet, ip, job, at):
                 sweep.found = sweep.seen
                 return ip
         if sweep.left(began, size):
             draft.sweeps_from = began
             message = f"The search for a free address of subnet {subnet.name} has not ended"
             return Obstacle("subnet-blocked", message, "Try again, or name an address.", passing=True)
-        passing = any(key[0] in world.spaces.mates(subnet) for key in chain(world.reserved.addresses, self._addresses))
+        briefly = (key for key, holders in world.reserved.addresses.items() if isinstance(holders[0], Job))
+        passing = any(key[0] in world.spaces.mates(subnet) for key in chain(briefly, self._addresses))
         next_step = "Release reserved addresses (`rollcall release`), or add a range (`rollcall subnet add`)."
         return Obstacle("subnet-full", f"Subnet {subnet.name} has no free address", next_step, passing=passing)

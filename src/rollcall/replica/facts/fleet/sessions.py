@@ -364,6 +364,7 @@ def standing(state: State, connection: Connection) -> Standing:
         orders,
         heard=source.heard_version,
         quiet=connection.quiet,
+        notes=state.requests.to_note.get(source.id, {}),
     )
 
 

@@ -4,10 +4,11 @@ import sys
 
 from msgspec.structs import replace
 
-from rollcall.model.request_ids import era_of, port_for
+from rollcall.model.ids import mac_for
+from rollcall.model.request_ids import era_of, further_ports, port_for
 from rollcall.model.requests import Provision
 from rollcall.model.rows import VmRow
-from rollcall.model.views import AuditRecord, Outcome, Problem, Provisioned
+from rollcall.model.views import AuditRecord, Outcome, PortView, Problem, Provisioned
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.deeds import Deed, Subject
@@ -25,10 +26,16 @@ LAPSED = Problem(
     message="Every replica has restarted since this request was made. It has no VM, and will make none.",
     next_step="Ask again under a new request id.",
 )
+CANCELLED = Problem(code="cancelled", message="The reservation was cancelled, and no host had its VM.")
 # By problem. Any other is a refusal.
 _OUTCOMES: dict[str, Outcome] = dict.fromkeys((LOST, ABANDONED, *released.UNDECIDED), "uncertain")
-_OUTCOMES[LAPSED.code] = "lapsed"
-_AUDITED = {"refused": "Refused", "uncertain": "Lost track of", "lapsed": "Did not make"}
+_OUTCOMES |= {LAPSED.code: "lapsed", CANCELLED.code: "cancelled"}
+_AUDITED = {
+    "refused": "Refused",
+    "uncertain": "Lost track of",
+    "lapsed": "Did not make",
+    "cancelled": "Freed the reservation of",
+}
 
 
 def is_of_another_era(state: State, request: Provision) -> bool:
@@ -40,8 +47,19 @@ def job_of(state: State, request: Provision) -> Job | None:
     return job if job and request.request in job.ids else None
 
 
+def is_in_hand(state: State, request: Provision) -> bool:
+    """Its waiters will be woken with no further entry of theirs."""
+    held = state.requests.reservations.get(request.request)
+    return not held.is_noted if held else job_of(state, request) is not None
+
+
 def new_job(state: State, request: Provision, asked: int = 0, who: str = "") -> Job:
-    return Job(request, [request.request], port_for(request), asked, state.epoch.generation, who=who)
+    port, further = port_for(request), further_ports(request)
+    return Job(request, [request.request], port, asked, state.epoch.generation, who=who, further_ports=further)
+
+
+def is_uncertain(problem: Problem) -> bool:
+    return _OUTCOMES.get(problem.code) == "uncertain"
 
 
 def not_created(request: Provision, problem: Problem) -> Provisioned:
@@ -49,9 +67,21 @@ def not_created(request: Provision, problem: Problem) -> Provisioned:
     return Provisioned(request=request.request, vm=request.vm, outcome=kind, problem=problem)
 
 
-def created(request: Provision, host: str, port: str, ip: str, proof: str = "") -> Provisioned:
+def with_proofs(job: Job, ips: list[str]) -> list[tuple[str, str]]:
+    """An address that this history did not grant has none."""
+    proofs = dict(zip(job.ips, job.proofs, strict=True))
+    return [(ip, proofs.get(ip, "")) for ip in ips]
+
+
+def created(request: Provision, host: str, port: str, addresses: list[tuple[str, str]]) -> Provisioned:
+    ports = [
+        PortView(port=id, subnet=asked.subnet, ip=ip, mac=mac_for(id), proof=proof)
+        for id, asked, (ip, proof) in zip([port, *further_ports(request)], request.all_ports, addresses, strict=True)
+        if ip
+    ]
+    ip, proof = addresses[0]
     return Provisioned(
-        request=request.request, vm=request.vm, outcome="created", host=host, port=port, ip=ip, proof=proof
+        request=request.request, vm=request.vm, outcome="created", host=host, port=port, ip=ip, proof=proof, ports=ports
     )
 
 
@@ -65,7 +95,7 @@ def outcome(state: State, request: Provision) -> Provisioned | None:
         return None
     is_its_own = request.request in state.requests.created_terms if found.by_request else not era_of(request.request)
     port = found.port or released.port_for(request.vm)
-    return created(request, found.host, port, found.ip, found.proof) if is_its_own else None
+    return created(request, found.host, port, [(found.ip, found.proof), *found.further]) if is_its_own else None
 
 
 def ask(facts: Facts, entry: entries.Ask) -> None:
@@ -73,6 +103,8 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
     job = new_job(state, request, state.index, sys.intern(entry.who))
     is_current = not 0 < entry.judged_at < state.gaps.cold
     if id in state.requests.open_terms:
+        if (held := state.requests.reservations.get(id)) and held.is_noted:
+            facts.effects.finished.append(id)
         return
     if terms.is_reused(state, request) or terms.is_forgotten(state, request) or is_of_another_era(state, request):
         facts.effects.finished.append(id)
@@ -80,9 +112,9 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
         if answer.outcome == "created":
             terms.keep(state, state.requests.created_terms, id, terms.digest(request), MAX_CREATED)
         facts.effects.finished.append(id)
-    elif request.vm in state.requests.jobs or request.vm in state.requests.created:
+    elif any(request.vm in each for each in (state.requests.jobs, state.requests.created, facts.reserved.for_vm)):
         if era_of(id) or (is_current and not entry.may_be_a_repeat):
-            _conclude(facts, job, _vm_exists(state, request.vm))
+            _conclude(facts, job, _vm_exists(facts, request.vm))
         else:
             facts.effects.finished.append(id)
     else:
@@ -93,9 +125,12 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
             sessions.call(facts, entry.choice.call)
 
 
-def _vm_exists(state: State, vm: str) -> Problem:
+def _vm_exists(facts: Facts, vm: str) -> Problem:
     """The same whether the first request is under way or done."""
-    first = job.ids[0] if (job := state.requests.jobs.get(vm)) else state.requests.created[vm].request
+    known, held = facts.state.requests, (each.request.request for each in facts.reserved.for_vm.get(vm, ()))
+    first = (
+        known.jobs[vm].ids[0] if vm in known.jobs else known.created[vm].request if vm in known.created else min(held)
+    )
     message = f"VM id {vm} belongs to {f'request {first}' if first else 'an earlier request'}. Nothing was created."
     next_step = "If that request is yours, send it again to learn its outcome. For a further VM, use another VM id."
     return Problem(code="vm-exists", message=message, next_step=next_step)
@@ -106,26 +141,35 @@ def dismiss(facts: Facts, job: Job) -> None:
     _wake(facts, job)
 
 
-def succeed(facts: Facts, job: Job, host: str, ip: str) -> None:
+def succeed(facts: Facts, job: Job, host: str, ips: list[str]) -> None:
     _remove(facts, job)
-    job.host, job.ip, job.proof = host, ip, job.proof if ip == job.ip else ""
-    record = Created(terms.digest(job.request), sys.intern(host), ip, job.proof, True, job.ids[0], job.port)
+    save_success(facts, job, host, ips)
+    _note_deed(facts, job)
+
+
+def save_success(facts: Facts, job: Job, host: str, ips: list[str]) -> None:
+    first, *further = with_proofs(job, ips)
+    job.host, job.ips = host, ips
+    record = Created(terms.digest(job.request), sys.intern(host), *first, True, job.ids[0], job.port, tuple(further))
     for forgotten in remember(facts.state.requests.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(facts.state, forgotten)
     _conclude(facts, job, None)
-    _note_deed(facts, job)
 
 
 def _note_deed(facts: Facts, job: Job) -> None:
     """A request that names no project has been given its volume's."""
     request = job.request
     ordered = (VmRow._make(row).project for _, order in job.orders for row in order.rows.get("vms", ()))
-    made = Subject(next(ordered, request.project), "vm", request.vm, request.name, job.ip)
+    made = Subject(next(ordered, request.project), "vm", request.vm, request.name, " ".join(job.ips))
     facts.state.note_deeds([Deed(facts.state.at, "create", job.host, made)])
 
 
 def fail(facts: Facts, job: Job, problem: Problem) -> None:
     _remove(facts, job)
+    save_failure(facts, job, problem)
+
+
+def save_failure(facts: Facts, job: Job, problem: Problem) -> None:
     if job.left:
         evidence = [*problem.evidence, *(f"It leaves {each}." for each in job.left)]
         next_step = f"{problem.next_step} `rollcall plan leftovers` removes what it leaves.".lstrip()
@@ -151,6 +195,12 @@ def _wake(facts: Facts, job: Job) -> None:
     facts.effects.finished += job.ids
 
 
+def describe(request: Provision, host: str, ips: list[str]) -> str:
+    parts = [f"{ip} in subnet {port.subnet[:100]}" for port, ip in zip(request.all_ports, ips, strict=True) if ip]
+    parts += [f"volume {volume[:100]}" for volume in request.all_volumes]
+    return f"VM {request.vm[:100]} on {host[:100]}" + f", with {' and '.join(parts)}" * bool(parts)
+
+
 def _conclude(facts: Facts, job: Job, problem: Problem | None) -> None:
     state, request, digest = facts.state, job.request, terms.digest(job.request)
     _wake(facts, job)
@@ -163,7 +213,6 @@ def _conclude(facts: Facts, job: Job, problem: Problem | None) -> None:
     if problem:
         what = f"{_AUDITED[_OUTCOMES.get(problem.code, 'refused')]} VM {request.vm[:100]}: {problem.code}"
     else:
-        what = f"Created VM {request.vm[:100]} on {job.host[:100]}, with {job.ip} in subnet {request.subnet[:100]}"
-        what += f" and volume {request.volume[:100]}" * bool(request.volume)
+        what = f"Created {describe(request, job.host, job.ips)}"
     why = f"request {job.ids[0][:100]}"
     facts.audit(AuditRecord(index=state.index, at=state.at, kind="provision", who=job.who, what=what, why=why))

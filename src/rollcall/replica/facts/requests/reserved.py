@@ -1,44 +1,58 @@
-"""What jobs with an order in flight hold. It is derived from the jobs, so snapshots leave it out."""
+"""What granted jobs and reservations hold. It is derived from those, so snapshots leave it out.
 
-from collections.abc import Iterable
+A thing can have several holders only after a restore, if each history has given it to another.
+"""
 
-from rollcall.model.requests import Provision
+from typing import TypeVar
+
 from rollcall.model.tables import Key
-from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.facts.requests.state import Job, Requests, Reservation
+
+K = TypeVar("K")
+H = TypeVar("H")
+Holder = Job | Reservation
 
 
 class Reserved:
-    def __init__(self, jobs: Iterable[Job]) -> None:
-        self.addresses: dict[Key, str] = {}
+    def __init__(self, requests: Requests) -> None:
+        self.addresses: dict[Key, list[Holder]] = {}
         self.subnets: dict[str, set[str]] = {}  # By address: where it is in `addresses`.
-        self.volumes: dict[str, set[str]] = {}
-        self.hosts: dict[str, dict[str, Provision]] = {}
-        for job in jobs:
+        self.volumes: dict[str, list[Holder]] = {}
+        self.hosts: dict[str, list[Holder]] = {}
+        self.for_vm: dict[str, list[Reservation]] = {}
+        self.on_host: dict[str, list[Reservation]] = {}  # Unlike `hosts`, with those that hold no room.
+        for job in requests.jobs.values():
             if job.orders:
                 self.add(job)
+        for reservation in requests.reservations.values():
+            self.add(reservation)
 
-    def add(self, job: Job) -> None:
-        request = job.request
-        for subnet in (request.subnet, *job.bound_in):
-            self.addresses[subnet, job.ip] = request.vm
-            self.subnets.setdefault(job.ip, set()).add(subnet)
-        for volume in job.volume_ids or [request.volume]:
-            self.volumes.setdefault(volume, set()).add(request.vm)
-        self.hosts.setdefault(job.host, {})[request.vm] = request
+    def add(self, holder: Holder) -> None:
+        for subnet, ip in holder.addresses:
+            self.addresses.setdefault((subnet, ip), []).append(holder)
+            self.subnets.setdefault(ip, set()).add(subnet)
+        for volume in holder.volume_ids:
+            self.volumes.setdefault(volume, []).append(holder)
+        if isinstance(holder, Job) or not holder.built:
+            self.hosts.setdefault(holder.host, []).append(holder)
+        if isinstance(holder, Reservation):
+            self.for_vm.setdefault(holder.request.vm, []).append(holder)
+            self.on_host.setdefault(holder.host, []).append(holder)
 
-    def remove(self, job: Job) -> None:
-        request = job.request
-        if not job.orders:
-            return
-        del self.hosts[job.host][request.vm]
-        for subnet in (request.subnet, *job.bound_in):
-            del self.addresses[subnet, job.ip]
-            _take(self.subnets, job.ip, subnet)
-        for volume in job.volume_ids or [request.volume]:
-            _take(self.volumes, volume, request.vm)
+    def remove(self, holder: Holder) -> None:
+        """If it was added. Do this before changing what it holds."""
+        for subnet, ip in holder.addresses:
+            _take(self.addresses, (subnet, ip), holder)
+            if kept := {name for name in self.subnets.pop(ip, ()) if (name, ip) in self.addresses}:
+                self.subnets[ip] = kept
+        for volume in holder.volume_ids:
+            _take(self.volumes, volume, holder)
+        _take(self.hosts, holder.host, holder)
+        if isinstance(holder, Reservation):
+            _take(self.for_vm, holder.request.vm, holder)
+            _take(self.on_host, holder.host, holder)
 
 
-def _take(sets: dict[str, set[str]], key: str, member: str) -> None:
-    sets[key].remove(member)
-    if not sets[key]:
-        del sets[key]
+def _take(holders: dict[K, list[H]], key: K, holder: H) -> None:
+    if others := [each for each in holders.pop(key, ()) if each is not holder]:
+        holders[key] = others

@@ -8,6 +8,8 @@ from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.requests import Provision
 from rollcall.model.views import Problem
 
+Address = tuple[str, str]  # With its subnet first.
+
 
 class Phase(Enum):
     """Where a job stands. In the last three it is in *doubt*: no order is in flight, and its reservation stands."""
@@ -50,7 +52,7 @@ class Said(msgspec.Struct):
 
 
 class Job(msgspec.Struct):
-    """A VM being provisioned."""
+    """A request under way. It ends with its VM, or with a `Reservation` if its caller is to build that."""
 
     request: Provision
     ids: list[str]  # Its request's. Under 0.4.0 or earlier, others with the same terms may have joined it.
@@ -60,13 +62,13 @@ class Job(msgspec.Struct):
     phase: Phase = Phase.WAITING
     tries: int = 0
     host: str = ""
-    ip: str = ""
-    proof: str = ""
+    ips: list[str] = []  # One for each port,
+    proofs: list[str] = []  # and why it was free.
     orders: list[tuple[str, Order]] = []  # By host; the first is in flight.
-    exported: bool = False  # Its volume may be exported to `host` already.
+    exported: list[str] = []  # Its volumes that may be exported to `host` already.
     taken: list[str] = []  # Addresses that the registrar refused.
-    bound_in: list[str] = []  # The overlapping subnets whose registrars bind `ip` as well.
-    volume_ids: list[str] = []  # Every id of its volume.
+    bound_in: list[Address] = []  # In overlapping subnets, whose registrars bind them as well.
+    volume_ids: list[str] = []  # Every id of its volumes.
     who: str = ""  # The first caller.
     left: list[str] = []  # Its bindings and exports, in words.
     doubt: str = ""  # Why it is in doubt, for people to read.
@@ -74,6 +76,15 @@ class Job(msgspec.Struct):
     had_leave: bool = False  # An agent has been let begin its create.
     choice: Choice | None = None  # Until its first grant.
     said: Said | None = None  # Of its first order, until the leader has decided what follows.
+    further_ports: list[str] = []
+
+    @property
+    def ports(self) -> list[str]:
+        return [self.port, *self.further_ports]
+
+    @property
+    def addresses(self) -> list[Address]:
+        return [(port.subnet, ip) for port, ip in zip(self.request.all_ports, self.ips, strict=False)] + self.bound_in
 
     @property
     def in_doubt(self) -> bool:
@@ -85,6 +96,25 @@ class Job(msgspec.Struct):
         self.phase, self.doubt = phase, doubt
 
 
+class Reservation(msgspec.Struct, omit_defaults=True):
+    """What a request holds for its caller, until reports show that its VM has it. Its host keeps a copy."""
+
+    request: Provision
+    host: str
+    ips: list[str]  # One for each port. Empty if it was given up.
+    proofs: list[str]
+    addresses: list[Address]  # What it still holds,
+    volume_ids: list[str]  # under every id.
+    who: str
+    left: list[str]  # As its job's.
+    at: float
+    index: int = 0
+    era: str = ""  # In which it was granted. Empty if it is known only from its host.
+    is_noted: bool = False  # Its host has had the copy on its disk.
+    built: bool = False  # Its VM has been reported, so its outcome is saved and it holds no room.
+    cancelled: int = 0  # Where in the log that was asked for.
+
+
 class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     terms: bytes  # A digest of what was asked for.
     host: str
@@ -93,11 +123,15 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     by_request: bool = False  # Its requests' ids are in `created_terms`. Versions before 0.4.0 kept none.
     request: str = ""  # The id that made it,
     port: str = ""  # and its port. Both are empty if 0.4.0 or an earlier release did.
+    further: tuple[tuple[str, str], ...] = ()  # The address and proof of each further port.
 
 
 class Requests(msgspec.Struct):
     jobs: dict[str, Job] = {}  # By VM.
     due: dict[str, None] = {}  # Jobs whose order has ended, or whose agent asks for leave.
+    reservations: dict[str, Reservation] = {}  # By request id.
+    noted: dict[int, list[str]] = {}  # By source: the reservations of which it has a copy,
+    to_note: dict[int, dict[str, str]] = {}  # and what it should change. See `Keep`.
     created: dict[str, Created] = {}  # By VM.
     refused: dict[str, Problem] = {}  # By request id.
     # A digest of each request id's first terms: of those under way, of those that made a VM, and of `refused`.

@@ -11,6 +11,7 @@ from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
 from rollcall.replica.queries.queue.lookalikes import lookalike_items
 from rollcall.replica.queries.queue.provisions import provision_items
+from rollcall.replica.queries.queue.reservations import reservation_items
 from rollcall.replica.queries.queue.sites import Show
 from rollcall.replica.queries.queue.subnets import subnet_items
 from rollcall.replica.queries.queue.traces import trace_items
@@ -36,7 +37,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", show: S
     if not like and not id.startswith(_TROUBLES):
         items = [*store_items(world, scopes), *host_items(world, scopes, show), *subnet_items(world, scopes)]
         items += handback_items(world)
-        items += provision_items(world)
+        items += [*provision_items(world), *reservation_items(world)]
         items = [item for item in items if not (world.state.stands_by and item.cause == "no-roster")]
         if world.state.reports_count:
             items += [*trace_items(world, scopes), *lookalike_items(world, scopes), *leftover_items(world)]

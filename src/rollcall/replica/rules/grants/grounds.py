@@ -46,18 +46,18 @@ class Promised:
 
     @cached_property
     def _ports(self) -> set[str]:
-        return {job.port for job in self._jobs}
+        return {port for job in self._jobs for port in job.ports}
 
     @cached_property
     def _volumes(self) -> set[str]:
         names = self._world.claims.names
-        return {name for job in self._jobs for name in names.all(job.request.volume)}
+        return {name for job in self._jobs for volume in job.request.all_volumes for name in names.all(volume)}
 
     def binding(self, row: IpRow) -> bool:
         return row.port in self._ports or row[:2] in self._world.reserved.addresses
 
     def volume(self, volume: str) -> bool:
-        return volume in self._volumes
+        return volume in self._volumes or volume in self._world.reserved.volumes
 
 
 def is_leftover(step: Approval) -> bool:
@@ -260,7 +260,7 @@ class Grounds:
                 return f"VM {vm} has left {host} since the draft, and may still need"
         if self._tidies:
             return "a provision under way needs" * self._promised.volume(row[0])
-        jobs = (world.state.requests.jobs[vm] for vm in world.reserved.volumes.get(row[0], ()))
+        jobs = world.reserved.volumes.get(row[0], ())
         return "a provision under way needs" * any(job.host in clients for job in jobs)
 
     def _has_left_since(self, step: Approval, claim: Claim) -> bool:

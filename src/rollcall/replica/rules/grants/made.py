@@ -1,5 +1,6 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
+from operator import contains
 from typing import Literal
 
 from rollcall.model.machine import UNSTARTED
@@ -11,7 +12,7 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import proofs, reservations
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -21,8 +22,8 @@ def _marked(world: World, job: Job) -> list[Claim[VmRow]]:
 
 
 def has_trace(world: World, job: Job) -> bool:
-    """Only its request makes this port, or a VM with it, wherever they have gone since."""
-    return bool(world.claims.find("ports", (job.port,)) or _marked(world, job))
+    """Only its request makes these ports, or a VM with them, wherever they have gone since."""
+    return any(world.claims.find("ports", (port,)) for port in job.ports) or bool(_marked(world, job))
 
 
 def _made_nothing_before(world: World, job: Job) -> int:
@@ -37,7 +38,7 @@ def is_anothers(world: World, job: Job) -> bool:
     vm, claims = job.request.vm, world.claims
     ports, copies = claims.children_of("ports", vm), claims.find("vms", (vm,))
     had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
-    if job.port in had:
+    if not had.isdisjoint(job.ports):
         return False
     first_sent, kept = _made_nothing_before(world, job), {each.row.port for each in ports if not each.ending}
     is_older = world.backup.find("vms", (vm,)) or any(
@@ -109,13 +110,15 @@ def _says(world: World, source: Source, name: str, word: str) -> bool:
     return row is not None and word in ranges.listed(row, name)
 
 
-def whole(world: World, job: Job) -> tuple[str, str] | None:
-    """Its host and address, if it has had its port, address and volume, and has run.
+def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
+    """Its host and addresses, if it has had its ports, addresses and volumes, and has run.
 
     One that a restarted agent finds stopped has been stopped since, unless its machine says that it never started.
     Where a create starts its VM last, one that has run has had all its parts, even if no report of them is left.
     """
     request, claims = job.request, world.claims
+    if request.reserve:
+        return reservations.built_unrecorded(world, request)
     is_earlier = job.phase is Phase.ENDED or not job.host  # What another era chose is known only from the reports.
     hosts = {claim.source.host for claim in claims.find("ports", (job.port,))}
     finished = [each for each in _marked(world, job) if is_earlier and _says(world, each.source, "starts", "last")]
@@ -123,16 +126,20 @@ def whole(world: World, job: Job) -> tuple[str, str] | None:
     seen = [each for each in seen if not _is_unstarted(each.row) and _may_be_as_asked(job, each.row)]
     was_away = is_earlier or job.create_unheard
     ran = [each.source.host for each in seen if each.row.power != "stopped" or (was_away and not each.ending)]
-    ips = [made_with(each.row.attributes)[1] for each in finished]
-    ips += [each.row.ip for each in claims.children_of("ips", job.port) if each.role == "claim" or not is_earlier]
-    attached = finished or not request.volume or claims.find("attachments", (request.volume, request.vm))
-    if not (ran and ips and attached):
+    marked = [made_with(each.row.attributes)[1].split() for each in finished]
+    had = [
+        [ip for ips in marked for ip in ips[place : place + 1]]
+        + [each.row.ip for each in claims.children_of("ips", port) if each.role == "claim" or not is_earlier]
+        for place, port in enumerate(job.ports)
+    ]
+    attached = finished or all(claims.find("attachments", (volume, request.vm)) for volume in request.all_volumes)
+    if not (ran and all(had) and attached):
         return None
-    if job.ip in ips:  # A further try on another host usually gets the same address.
-        return request.host or (job.host if job.host in ran or not is_earlier else ran[0]), job.ip
+    if job.ips and all(map(contains, had, job.ips)):  # A further try on another host usually gets the same addresses.
+        return request.host or (job.host if job.host in ran or not is_earlier else ran[0]), job.ips
     if not is_earlier or _is_released(job):
         return None
-    return request.host or ran[0], request.ip or ips[0]
+    return request.host or ran[0], [asked.ip or ips[0] for asked, ips in zip(request.all_ports, had, strict=True)]
 
 
 def _is_released(job: Job) -> bool:

@@ -3,7 +3,10 @@
 import re
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from rollcall.model.commands import command
+from rollcall.model.protocol.agent import MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
@@ -13,7 +16,8 @@ from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
-from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.facts.requests.reserved import Holder
+from rollcall.replica.facts.requests.state import Job, Reservation
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
@@ -271,18 +275,18 @@ def _kin(world: World, subnet: Subnet) -> set[str]:
 
 def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRow], job: Job) -> bool:
     """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
-    if not (job.exported and job.orders and key[1] == job.ip):
+    if not (job.exported and job.orders and key[1] in job.ips):
         return verdicts.is_held(world, key, rows, listed)
     is_relisted = bool(listed) and world.state.backup.index >= job.asked
     news = is_relisted or any(not row.ending or row.ending.log_index >= job.asked for row in rows)
     return news and verdicts.is_held(world, key, rows, listed)
 
 
-def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
+def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
     """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
-    spaces, vm, port = world.spaces, job.request.vm, job.port
+    spaces, vm, port = world.spaces, job.request.vm, job.ports[place]
     for name in sorted(world.reserved.subnets.get(ip, ())):
-        if world.reserved.addresses[name, ip] != vm and name in _kin(world, subnet):
+        if any(each.request.vm != vm for each in world.reserved.addresses[name, ip]) and name in _kin(world, subnet):
             return name
     astray = [claim.row.subnet for claim in world.held_astray.find(spaces.networks(subnet), ip)]
     for name in (subnet.name, *spaces.namers(subnet, ip), *astray):
@@ -295,12 +299,18 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job) -> str:
     return ""
 
 
-def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job) -> bool:
-    """Nothing names the address. That it is free takes a `supply` as well."""
-    return not (ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job))
+def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job, place: int = 0) -> bool:
+    """Nothing names the address, but for the job's port at this place. That it is free takes a `supply` as well."""
+    return not (ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job, place))
 
 
-def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle | None:
+def _promised(code: str, what: str, holders: list[Holder], next_step: str) -> Obstacle:
+    if held := [each.request.request for each in holders if isinstance(each, Reservation)]:
+        return Obstacle(code, f"{what} is reserved by request {held[0]}", next_step)
+    return Obstacle(code, f"{what} is being given to another VM", next_step, passing=True)
+
+
+def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> Obstacle | None:
     another = "Choose another address"
     if not ranges.holds([ranges.usable(subnet.row.cidr)], ip):
         return Obstacle("ip-invalid", f"{ip} is not a usable address of {subnet.row.cidr}", f"{another}.")
@@ -313,10 +323,10 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle |
         return Obstacle("ip-invalid", message, f"{another}.")
     if ip in job.taken:
         return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
-    if not (name := _namer(world, subnet, ip, job)):
+    if not (name := _namer(world, subnet, ip, job, place)):
         return None
     if (name, ip) in world.reserved.addresses:
-        return Obstacle("ip-taken", f"{ip} is being given to another VM", f"{another}.", passing=True)
+        return _promised("ip-taken", ip, world.reserved.addresses[name, ip], f"{another}.")
     kin = (name, *(each.name for each in world.spaces.neighbours(subnet) if ranges.holds(each.spans, ip)))
     name = next((k for k in kin if any(claim.role == "claim" for claim in world.claims.current("ips", (k, ip)))), name)
     verdict = verdicts.judge(world, "ips", (name, ip))
@@ -329,6 +339,10 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle |
 
 def check_vm_id(world: World, job: Job) -> Obstacle | None:
     vm = job.request.vm
+    if held := world.reserved.for_vm.get(vm):
+        return Obstacle(
+            "vm-exists", f"VM id {vm} is reserved by request {held[0].request.request}", "Choose another id."
+        )
     named = world.claims.find("vms", (vm,)) or world.backup.find("vms", (vm,)) or terms.is_spent_vm_id(world.state, vm)
     key = identity.locate(world, "vms", (vm,))
     if named or key != (vm,) or world.claims.find("ports", (job.port,)):
@@ -363,9 +377,9 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     return None
 
 
-def storage_node(world: World, job: Job) -> str | Obstacle:
-    """The node that serves the job's volume, if that is free."""
-    (volume,) = world.claims.names.own("volumes", (job.request.volume,))
+def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
+    """The node that serves the volume, if that is free for the job."""
+    (volume,) = world.claims.names.own("volumes", (volume,))
     next_step = _another_volume(volume)
     verdict = verdicts.judge(world, "volumes", (volume,))
     if verdict.state != "live":
@@ -395,10 +409,10 @@ def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
     return volume_kinds.kind(served, attached, world.backup.find("volumes", key), word)
 
 
-def _check_owner(request: Provision, owning: list[str]) -> Obstacle | None:
+def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle | None:
     if owners.may_have(request, owning):
         return None
-    message = f"Volume {request.volume} belongs to project {' or '.join(owning)}"
+    message = f"Volume {volume} belongs to project {' or '.join(owning)}"
     next_step = "Choose another volume. To give its data to another project, name its owner with --volume-project."
     return Obstacle("volume-of-other-project", message, next_step)
 
@@ -414,11 +428,11 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
         message = f"The backup holds volume {volume} for {unseen}, which is shelved or has no agent"
         mend = "Choose another volume, or empty its `held_for` and load the backup with `--replace-backup`."
         return Obstacle("volume-taken", message, mend)
-    if world.reserved.volumes.get(volume, {vm}) != {vm}:
-        return Obstacle("volume-taken", f"Volume {volume} is being given to another VM", next_step, passing=True)
-    granted = 0
+    if any(each.request.vm != vm for each in world.reserved.volumes.get(volume, ())):
+        return _promised("volume-taken", f"Volume {volume}", world.reserved.volumes[volume], next_step)
+    granted, is_exported = 0, any(name in job.exported for name in world.claims.names.all(volume))
     for export in world.claims.current("exports", (volume,)):
-        if not (job.exported and export.row.client == job.host):
+        if not (is_exported and export.row.client == job.host):
             return Obstacle("volume-taken", f"Volume {volume} is exported to {export.row.client}", next_step)
         granted = world.claims.provenance("exports", export).after
     for holder in former_holders.to_judge(world, volume, granted):
@@ -468,38 +482,52 @@ def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle
     return Obstacle("host-out-of-reach", message, next_step)
 
 
-def check_host(world: World, subnet: Subnet, host: str, job: Job) -> Obstacle | None:
+def check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obstacle | None:
     request, known = job.request, world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
         return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
     source = commandable(world, host, "hypervisor")
     if isinstance(source, Obstacle):
         return source
-    if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
-        return obstacle
+    for subnet in subnets:
+        if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
+            return obstacle
+    if request.reserve and len(world.reserved.on_host.get(host, ())) >= MAX_NOTES:
+        return Obstacle("no-room", f"{host} has {MAX_NOTES:,} reservations", "See `rollcall reservation list`.")
     vcpus, ram = room.free(world, source, request.vm)
     if vcpus < request.vcpus or ram < request.ram_mb:
         return Obstacle("no-room", f"{host} has only {vcpus} vcpus and {ram} MiB free", "Choose another host.")
     return None
 
 
+def subnets_of(world: World, request: Provision) -> list[Subnet]:
+    """One for each port. Empty unless all are known."""
+    found = [subnet for port in request.all_ports if (subnet := world.topology.subnet(port.subnet))]
+    return found if len(found) == len(request.all_ports) else []
+
+
 def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
     """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
-    if not (subnet := world.topology.subnet(job.request.subnet)) or not is_unnamed(world, subnet, job.ip, job):
+    subnets = subnets_of(world, job.request)
+    if not (subnets and all(is_unnamed(world, subnets[at], ip, job, at) for at, ip in enumerate(job.ips))):
         return False
-    storage = storage_node(world, job) if job.request.volume else ""
-    if isinstance(storage, Obstacle) and storage.call == ():
+    nodes = (storage_node(world, job, volume) for volume in job.request.all_volumes)
+    if any(isinstance(node, Obstacle) and node.call == () for node in nodes):
         return False
-    obstacle = check_vm_id(world, job) or check_host(world, subnet, job.host, job)
+    obstacle = check_vm_id(world, job) or check_host(world, subnets, job.host, job)
     return not obstacle or (host_is_asking and obstacle.code == "host-unreachable")
 
 
-class Grant(NamedTuple):
-    supply: Supply
-    subnet: Subnet
+class Served(NamedTuple):
     storage: str
     volume: str  # The id that the storage node has for it.
-    shared: bool  # The volume is multi-attach.
+    shared: bool  # It is multi-attach.
+
+
+class Grant(NamedTuple):
+    subnets: list[Subnet]  # One for each port, with the registrar that is to bind its address, if any.
+    supplies: list[Supply]
+    volumes: list[Served]
     project: str  # The new VM's.
 
 
@@ -508,28 +536,34 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     request = job.request
     if obstacle := _closed(world) or open_for_business(world) or check_vm_id(world, job):
         return [obstacle]
-    subnet = world.topology.subnet(request.subnet)
-    if not subnet:
+    if unknown := [port.subnet for port in request.all_ports if not world.topology.subnet(port.subnet)]:
         silent = world.cover.everyone().missing
-        return [Obstacle("subnet-unknown", f"No subnet {request.subnet} is known", "See `rollcall scopes`.", silent)]
-    binder = "" if subnet.registrar in world.topology.map.retired else subnet.registrar
+        return [Obstacle("subnet-unknown", f"No subnet {unknown[0]} is known", "See `rollcall scopes`.", silent)]
+    retired, asked = world.topology.map.retired, [port.ip for port in request.all_ports]
+    known, volumes = subnets_of(world, request), request.all_volumes
+    subnets = [each._replace(registrar="") if each.registrar in retired else each for each in known]
+    owning = {volume: owners.of_volume(world, volume) for volume in volumes}
+    project = owners.project_for(request, next(filter(None, owning.values()), []))
+    nodes = [storage_node(world, job, volume) for volume in volumes]
+    supplies = [supply(world, subnet, job.asked, ip) for subnet, ip in zip(known, asked, strict=True)]
     found = [
-        _check_owner(request, owning := owners.of_volume(world, request.volume) if request.volume else []),
-        check_address(world, subnet, request.ip, job) if request.ip else None,
-        check_host(world, subnet, request.host, job) if request.host else None,
-        storage := storage_node(world, job) if request.volume else "",
-        answering(world, storage, "storage node", job.asked) if storage and isinstance(storage, str) else None,
-        free := supply(world, subnet, job.asked, request.ip),
-        answering(world, binder, "registrar", job.asked) if binder else None,
+        _check_distinct(world, volumes),
+        *(_check_owner(replace(request, project=project), volume, owning[volume]) for volume in volumes),
+        *(check_address(world, known[at], ip, job, at) for at, ip in enumerate(asked) if ip),
+        check_host(world, known, request.host, job) if request.host else None,
+        *(answering(world, node, "storage node", job.asked) if isinstance(node, str) else node for node in nodes),
+        *supplies,
+        *(answering(world, each.registrar, "registrar", job.asked) for each in subnets if each.registrar),
         _prove_vm_id(world, job),
     ]
-    obstacles = [item for item in found if isinstance(item, Obstacle)]
-    if obstacles or isinstance(free, Obstacle):
+    if obstacles := [item for item in found if isinstance(item, Obstacle)]:
         return obstacles
-    subnet = subnet._replace(registrar=binder)
-    if not request.volume:
-        return Grant(free, subnet, "", "", False, request.project)
-    volume = verdicts.judge(world, "volumes", (request.volume,))
-    row = volume.shown[0].row
-    shared, project = volume_kind(world, request.volume) == "multi", owners.project_for(request, owning)
-    return Grant(free, subnet, str(storage), row.volume, shared, project)
+    rows = [verdicts.judge(world, "volumes", (volume,)).shown[0].row for volume in volumes]
+    served = [Served(row.host, row.volume, volume_kind(world, row.volume) == "multi") for row in rows]
+    return Grant(subnets, [each for each in supplies if isinstance(each, Supply)], served, project)
+
+
+def _check_distinct(world: World, volumes: tuple[str, ...]) -> Obstacle | None:
+    if len({world.claims.names.own("volumes", (volume,)) for volume in volumes}) == len(volumes):
+        return None
+    return Obstacle("volume-taken", "Two of its volumes' ids are those of one volume", "Name it once.")

@@ -22,15 +22,15 @@ def ports(world: World, job: Job) -> list[str]:
     """A release may have served a chosen id, unless the store knows who made that VM."""
     state, vm = world.state, job.request.vm
     if era_of(job.ids[0]) or vm in state.requests.created or terms.is_spent_vm_id(state, vm):
-        return [job.port]
-    return [job.port, released.port_for(vm)]
+        return job.ports
+    return [*job.ports, released.port_for(vm)]
 
 
 def _of_other_terms(world: World, job: Job) -> list[str]:
     """The VMs and ports that were made for its id, but not for its terms."""
     vm, mark = job.request.vm, mark_in(job.port)
     firsts = {made_with(each.row.attributes)[0] for each in world.claims.find("vms", (vm,))} - {job.port}
-    others = [name for name in world.marks.find(job.ids[0]) if name not in (job.port, vm)]
+    others = [name for name in world.marks.find(job.ids[0]) if name not in (*job.ports, vm)]
     return others + [vm] * bool(mark and mark in map(mark_in, firsts))
 
 

@@ -65,7 +65,7 @@ def free(facts: Facts, source: Source, vm: str = "") -> tuple[int, int]:
     if not row or row.kind != "hypervisor":
         return 0, 0
     _, *reported = facts.state.map.usage.get(source.id, (0, 0, 0))
-    promised = [request for request in facts.reserved.hosts.get(source.host, {}).values() if request.vm != vm]
+    promised = [each.request for each in facts.reserved.hosts.get(source.host, ()) if each.request.vm != vm]
     listed = _used_by_the_backups_word(facts, source)
     vcpus, ram = (
         int(has or 0) - used - sum(int(each.get(size, 0)) for each in listed) - sum(getattr(r, size) for r in promised)

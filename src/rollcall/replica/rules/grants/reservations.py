@@ -1,0 +1,158 @@
+"""What the reports show of a reservation's VM, which its caller builds, on any host and with any of its parts.
+
+A reservation lets go of a part once the VM is reported with it, since that report then holds it. The rest needs a
+cancel, and then a roll call of every hypervisor.
+"""
+
+from typing import NamedTuple
+
+from rollcall.model.ids import mac_for
+from rollcall.model.request_ids import further_ports, has_derived_vm, port_for
+from rollcall.model.requests import Provision
+from rollcall.model.rows import IpRow, PortRow
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.news import may_meet
+from rollcall.replica.facts.requests.state import Reservation
+from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.cover.cover import join
+from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+_NOT_STARTED = ("stopped", "paused")  # Its builder may yet remove it, and try again elsewhere.
+
+
+class Wait(NamedTuple):
+    because: str
+    hosts: tuple[str, ...] = ()
+
+
+def port_ids(request: Provision) -> list[str]:
+    return [port_for(request), *further_ports(request)]
+
+
+def _cards(world: World, port: str) -> list[Claim[PortRow]]:
+    """Those with its id or its MAC. Plain libvirt knows only the second."""
+    macs = hash_keys([(mac_for(port),), (mac_for(port).upper(),)])
+    return [
+        *world.claims.current("ports", (port,)),
+        *world.claims.at("ports", world.macs.find("ports", macs)[1].tolist()),
+    ]
+
+
+def _claimed(world: World, ports: list[Claim[PortRow]]) -> list[Claim[IpRow]]:
+    return [each for port in ports for each in world.claims.children_of("ips", port.row.port) if each.role == "claim"]
+
+
+def _has_a_card(world: World, request: Provision) -> bool:
+    return any(card.row.vm == request.vm for port in port_ids(request) for card in _cards(world, port))
+
+
+def host_of_vm(world: World, held: Reservation) -> str:
+    """Where its VM has run, or is at all if its caller has finished. After a restore, two may have one VM id."""
+    vm, known = held.request.vm, world.state.requests
+    copies = world.claims.find("vms", (vm,))
+    found = [each for each in copies if each.row.power not in _NOT_STARTED or (held.cancelled and not each.ending)]
+    if not found or vm in known.created or vm in known.jobs:
+        return ""
+    is_rivalled = len(world.reserved.for_vm[vm]) > 1
+    return "" if is_rivalled and not _has_a_card(world, held.request) else found[-1].source.host
+
+
+def taken(world: World, held: Reservation) -> tuple[list[str], list[str]]:
+    """The addresses and volumes that its VM is reported with, or was if it has gone."""
+    vm, claims = held.request.vm, world.claims
+    has_gone = not claims.current("vms", (vm,))
+    had = [each.row for each in _claimed(world, claims.children_of("ports", vm)) if has_gone or not each.ending]
+    ips = {ip for name, ip in held.addresses for row in had if row.ip == ip and row.subnet in mates(world, name)}
+    attached = [each.row.volume for each in claims.children_of("attachments", vm) if has_gone or not each.ending]
+    return sorted(ips), sorted({name for volume in attached for name in claims.names.all(volume)} & {*held.volume_ids})
+
+
+def mates(world: World, name: str) -> set[str]:
+    subnet = world.topology.subnet(name)
+    return {name, *(world.spaces.mates(subnet) if subnet else ())}
+
+
+def used_unseen(world: World, held: Reservation) -> dict[str, str]:
+    """Its addresses that a guest may have although no report can show them, each with that VM."""
+    vm, found = held.request.vm, {}
+    ports = [each for each in world.claims.children_of("ports", vm) if not each.ending]
+    ports += [card for port in port_ids(held.request) for card in _cards(world, port)]
+    for name, ip in held.addresses:
+        networks = list(world.spaces.networks(subnet)) if (subnet := world.topology.subnet(name)) else []
+        near = (each.row for each in ports if may_meet([each.row.network], networks) or _is_unknown(world, each.row))
+        if users := [row.vm for row in near if unseen.hides_addresses(row)] + [vm] * (vm in world.state.map.unsure_vms):
+            found[ip] = users[0]
+    return found
+
+
+def _is_unknown(world: World, port: PortRow) -> bool:
+    """Its network is none that was asked for, so it may be its host's own name for one."""
+    reserved = (each.request for each in world.reserved.for_vm.get(port.vm, ()))
+    subnets = [world.topology.subnet(asked.subnet) for request in reserved for asked in request.all_ports]
+    return all(subnet and subnet.row.network != port.network for subnet in subnets)
+
+
+def cancel_waits(world: World, held: Reservation) -> Wait | None:
+    """None once a roll call that began after the cancel has shown all there is of its VM."""
+    if not world.state.reports_count:
+        return Wait(verdicts.why_not_counting(world))
+    tables = ["vms", "ports", "ips"] + ["attachments"] * bool(held.volume_ids)
+    windows = join(world.cover.anywhere("hypervisor", table=table) for table in tables)
+    if silent := tuple(dict.fromkeys(windows.missing + windows.attested)):
+        return Wait(
+            f"its VM may be on a host that does not answer or cannot see everything, such as {silent[0]}", silent
+        )
+    if not windows.answered(held.cancelled):
+        return Wait("a roll call is under way")
+    verdict = verdicts.judge(world, "vms", (held.request.vm,))
+    if verdict.state == "unknown":
+        return Wait(f"its VM reads unknown: {verdict.because}", verdict.waiting_for)
+    return None
+
+
+def rival(world: World, held: Reservation) -> str:
+    """Says what another VM has taken of it, with no word to Rollcall."""
+    vm, claims = held.request.vm, world.claims
+    own = {*port_ids(held.request), *(each.row.port for each in claims.children_of("ports", vm))}
+    for key in held.addresses:
+        for each in claims.current("ips", key) + world.spaces.rivals(key):
+            if each.role == "claim" and each.row.port not in own:
+                return f"port {each.row.port} on {each.source.host} has {key[1]}"
+    for volume in held.volume_ids:
+        for row in (each.row for each in claims.current("attachments", (volume,))):
+            if row.vm != vm and proofs.volume_kind(world, volume) != "multi":
+                return f"VM {row.vm} on {row.host} has volume {volume}"
+    return ""
+
+
+def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] | None:
+    """The host and addresses of a VM that took its whole reservation in a lost history, so that no copy is left.
+    Until every hypervisor has answered, one may be."""
+    ran = [
+        each
+        for each in world.claims.find("vms", (request.vm,))
+        if each.row.power not in _NOT_STARTED or not each.ending
+    ]
+    if not (ran and (has_derived_vm(request) or _has_a_card(world, request))):
+        return None
+    if absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round <= world.state.gaps.cold:
+        return None
+    ports = world.claims.children_of("ports", request.vm)
+    had, macs, ips = (
+        [each.row for each in _claimed(world, ports)],
+        {each.row.port: each.row.mac for each in ports},
+        list[str](),
+    )
+    for port, asked in zip(port_ids(request), request.all_ports, strict=True):
+        near = [
+            row
+            for row in had
+            if row.subnet in mates(world, asked.subnet) and asked.ip in ("", row.ip) and row.ip not in ips
+        ]
+        own = [row for row in near if row.port == port or macs[row.port].lower() == mac_for(port)]
+        ips.append(next((row.ip for row in own or near), ""))
+    return ran[-1].source.host, ips
