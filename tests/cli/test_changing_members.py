@@ -133,7 +133,8 @@ class Load:
 
 
 @contextmanager
-def loaded(cluster, **how):
+def loaded(cluster, power_cuts=0, **how):
+    """Each power cut may leave one request open, and nothing else may."""
     load, failures = Load(cluster.site.client_config("provision"), **how), []
 
     def run():
@@ -150,6 +151,9 @@ def loaded(cluster, **how):
         load.ending = True
         thread.join()
         assert not failures and not load.wrong
+    assert sum(result.outcome == "uncertain" for result in load.outcomes.values()) <= power_cuts
+    made = [rows for machine in cluster.machines.values() for action, rows in machine.acts if action == "create"]
+    assert len({rows["ips"][0][:2] for rows in made}) == len(made), "an address was given twice"
 
 
 @pytest.fixture

@@ -37,7 +37,7 @@ def restore(number, file="saved"):
 
 
 def test_a_dead_machine_and_then_a_power_cut_need_no_operator(cluster):
-    with loaded(cluster) as load:
+    with loaded(cluster, power_cuts=1) as load:
         cluster.change(f"add --spare --zone b --host {cluster.host}")
         cluster.run("replicas zone a 0")
         eventually(lambda: roles(cluster)[3].startswith("working"), 60)

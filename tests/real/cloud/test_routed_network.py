@@ -81,6 +81,16 @@ class Segments(Tenant):
             return False
         return f"inet {self.prefix(case, side, n)}" in held
 
+    def has_restarted_dnsmasq(self):
+        """neutron's agent kills it, changes its addresses, and then needs its server to start the next one."""
+        nodes = {"east": self.cloud.network, "west": self.cloud.hypervisors["hv2"]}
+        commands = {side: node.run("ps", "-ww", "-eo", "args") for side, node in nodes.items()}
+        return all(
+            (f"--dhcp-range=set:subnet-{id}," in commands[side]) != (case.startswith("off") and n == 1)
+            for (case, side, n), id in self.subnets.items()
+            if case != "was-off"
+        )
+
     def look(self):
         """Whether each subnet is served, whether it is meant to be, and its segment."""
         rows = {each["id"]: each for each in self.api.get("network", "/subnets")}
@@ -121,6 +131,7 @@ def outcome(cloud, operator):
         wait_for(
             "DHCP", lambda: all(tenant.serves(*key) != key[0].startswith("off") for key in tenant.subnets if key[2])
         )
+        wait_for("dnsmasq to be back", tenant.has_restarted_dnsmasq)
         before = tenant.look()
         cloud.lose_databases()
         operator.machines[cloud.hypervisors["hv2"]][1].append({"type": "dnsmasq"})
