@@ -120,6 +120,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |
 | [lab-on-current-releases](lab-on-current-releases.md) | How does the lab run today's OpenStack, with OVN and cells? |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |
+| [races-in-the-tests](races-in-the-tests.md) | Why did CI pass once and then fail on the same commit? |
 | [simulation](simulation.md) | What did a simulator of the whole system find? |
 | [oracle](oracle.md) | How does the simulator judge restores and requests without trusting the rules? |
 | [faults-and-overload](faults-and-overload.md) | Do real processes keep the promises under bad input and too much load? |
