@@ -13,6 +13,7 @@ from rollcall.replica.queries import comparison, explain, lists, plans, provisio
 from rollcall.replica.queries.queue import queue
 from rollcall.replica.queries.queue.reservations import OLD_S
 from rollcall.replica.rules import handing_back
+from tests.handback.incident import Incident
 from tests.ledger.desk import rows, vm
 from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_several_parts import BACK, HOSTS, cloud
@@ -236,11 +237,16 @@ def test_it_is_not_confirmed_once_another_vm_has_taken_a_part():
     assert told(desk, request) == "uncertain reservation-taken"
 
 
-def test_a_damaged_copy_is_dropped():
+@pytest.mark.parametrize(
+    "damage",
+    [("[1,", "[2,"), (f'["{FRONT}",', "["), (FRONT, "junk"), ('"era', '"x'), ('"who"', '"x":' + "[" * 50_000)],
+    ids=range(5),
+)
+def test_a_damaged_copy_is_dropped(damage):
     lost, desk = cloud(), cloud()
     id = reserve(lost).request
-    desk.report("a", notes={"junk": "[1", "renamed": lost.notes[id], id: lost.notes[id].replace(f'["{FRONT}",', "[")})
-    assert not reservations.listing(desk.world) and notes_due(desk) == dict.fromkeys(["junk", "renamed", id], "")
+    desk.report("a", notes={"renamed": lost.notes[id], id: lost.notes[id].replace(*damage)})
+    assert not reservations.listing(desk.world) and notes_due(desk) == {"renamed": "", id: ""}
 
 
 def test_an_old_one_is_in_the_queue():
@@ -262,3 +268,14 @@ def test_a_hand_back_names_it_and_a_database_must_have_it():
         desk.world, blocks.encode(rows(ips=[{"subnet": "s", "ip": FRONT, "port": port_for(request)}]))
     ).differences
     assert [(each.id, each.change) for each in found if each.kind == "ip"] == [(BACK.ip, "created")]
+
+
+def test_the_return_to_standby_leaves_it_to_the_clouds_own_database():
+    desk = Incident(hypervisors=1)
+    request = desk.ask("web", reserve=True)
+    desk.work(3)
+    desk.tell("hv00", notes=notes_due(desk, "hv00"))
+    assert told(desk, request) == "reserved"
+    desk.hand_back()
+    desk.finish()
+    assert told(desk, request) == "uncertain handed-back" and not desk.world.reserved.addresses

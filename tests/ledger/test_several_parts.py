@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.model.errors import BadInput
+from rollcall.model.ids import mac_for
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol import agent
 from rollcall.model.request_ids import canonical, check, port_for, vm_for
@@ -173,3 +174,10 @@ def test_another_payload_is_another_request():
     request = desk.ask("web", payload="one")
     with pytest.raises(BadInput, match="other terms"):
         provisions.answer(desk.world, replace(request, payload="two"))
+
+
+def test_a_card_has_the_mac_that_ovn_binds_to_its_port():
+    desk = cloud()
+    desk.ask("web", subnet="t", host="a")
+    ((port, *_, mac, _),) = sent(desk, "a").rows["ports"]
+    assert mac == mac_for(port) and mac.replace(":", "") == f"02{port[-10:]}"

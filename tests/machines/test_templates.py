@@ -6,8 +6,11 @@ from xml.etree.ElementTree import fromstring
 import pytest
 
 from rollcall.agent.machines import settings
+from rollcall.agent.machines.hypervisor import disks, root_disks
 from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml, read_template
+from rollcall.model.builds import Build
 from rollcall.model.machine import ActionFailed
 from tests.machines.samples import create_order
 
@@ -59,3 +62,12 @@ def test_an_unfit_template_is_refused(tmp_path, text, why):
         (tmp_path / "linux.xml").write_text(text)
     with pytest.raises(ActionFailed, match=why):
         read_template(str(tmp_path), "linux")
+
+
+def test_a_root_disk_on_a_file_server_is_known_to_be_no_volume(monkeypatch):
+    monkeypatch.setattr(disks, "is_local_file", lambda _: False)
+    kept, order = settings.RootDisks(images="/nfs/images", folder="/nfs/roots/"), create_order("h1", "web", "10.1.0.50")
+    path = root_disks.wanted(order, Build(root_gb=1), kept).path
+    domain = parse(domain_xml(order, "qemu", lambda _: Wiring("bridge", "br0"), None, root_disk=path), "")
+    assert disks.unmatched(domain.disks, is_novas=False)
+    assert not disks.unmatched(Naming.of(settings.Libvirt(root_disks=kept)).mark(domain).disks, is_novas=False)

@@ -83,7 +83,7 @@ def test_a_scheduler_gets_vms_and_reservations(tmp_path):
         cloud.start_agent("a")
         until(lambda: help_the_store(cloud) or held(cloud) == {each["request"]: "uncertain" for each in (kept, spare)})
         rival = "provision", *TERMS, "--ip", "any", "--ip", spare["ports"][1]["ip"]
-        assert decided(cloud, *rival)["outcome"] == "refused"
+        assert decided(cloud, *rival, "--request", "rival")["outcome"] == "refused"
 
         build(cloud, "b", kept)
         assert decided(cloud, *again) == kept | {"outcome": "created", "host": "b", "ignored": True}

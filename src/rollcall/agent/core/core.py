@@ -321,8 +321,9 @@ class AgentCore:
                 if session.obeys:
                     self.inventory.drop_prepared()
                     self._commands.told(told)
-            case wire.Keep() if session.obeys and self.fence.keep(message.notes):
-                self._notes_revision = self.fence.revision
+            case wire.Keep():  # A store that has returned to standby is not obeyed, but has notes to drop.
+                if self.fence.keep({name: note for name, note in message.notes.items() if session.obeys or not note}):
+                    self._notes_revision = self.fence.revision
             case wire.Slot() if report := session.use_slot():
                 self._send(line, report)
             case wire.Held() if session.awaits_held:

@@ -59,7 +59,8 @@ def _next_batch(world: World, release: Release) -> Ruling | None:
 def to_standby(world: World) -> list[Effect]:
     left = handing_back.left(world)
     what = "Returned to standby" + f". Left for later: {', '.join(left)}" * bool(left)
-    return [effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
+    held = map(effects.ReservationHandedOver, world.state.requests.reservations)
+    return [*held, effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
 
 
 def _watch(world: World, release: Release, batch: Batch) -> Ruling | None:

@@ -314,6 +314,12 @@ class ReservationTaken(Message, frozen=True):
     unused: list[str]  # Those of them that the VM has not taken.
 
 
+class ReservationHandedOver(Message, frozen=True):
+    """To the cloud's own database."""
+
+    request: str
+
+
 class ReservationCancelled(Message, frozen=True):
     request: str
 
@@ -443,7 +449,7 @@ OfJobs = (
     | JobAbandoned
     | ReservationMade
 )
-OfReservations = ReservationTaken | ReservationCancelled
+OfReservations = ReservationTaken | ReservationHandedOver | ReservationCancelled
 OfTheOperator = OfHandBacks | OfDecisions | OfTheOrder | OfTheBackup | OfStandby | OfHosts | OfResources
 Effect = (
     LeaveGiven | Called | SessionEnded | Proved | Audited | OfSweeps | OfTheOperator | OfPlans | OfJobs | OfReservations

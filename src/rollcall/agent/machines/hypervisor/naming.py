@@ -4,6 +4,8 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from fnmatch import fnmatchcase
+from glob import escape
+from pathlib import Path
 from urllib.parse import quote
 
 from rollcall.agent.machines import settings
@@ -19,7 +21,8 @@ class Naming:
 
     @classmethod
     def of(cls, described: settings.Libvirt) -> "Naming":
-        return cls(described.volumes.source if described.volumes else "", tuple(described.plain_disks))
+        roots = [str(Path(escape(kept.folder), "rollcall-*.qcow2"))] if (kept := described.root_disks) else []
+        return cls(described.volumes.source if described.volumes else "", (*described.plain_disks, *roots))
 
     def mark(self, domain: Domain) -> Domain:
         """Call again once more has been found behind its disks."""

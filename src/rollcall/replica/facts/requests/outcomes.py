@@ -27,8 +27,9 @@ LAPSED = Problem(
     next_step="Ask again under a new request id.",
 )
 CANCELLED = Problem(code="cancelled", message="The reservation was cancelled, and no host had its VM.")
+HANDED_OVER = Problem(code="handed-back", message="The cloud was handed back, and this reservation with it.")
 # By problem. Any other is a refusal.
-_OUTCOMES: dict[str, Outcome] = dict.fromkeys((LOST, ABANDONED, *released.UNDECIDED), "uncertain")
+_OUTCOMES: dict[str, Outcome] = dict.fromkeys((LOST, ABANDONED, HANDED_OVER.code, *released.UNDECIDED), "uncertain")
 _OUTCOMES |= {LAPSED.code: "lapsed", CANCELLED.code: "cancelled"}
 _AUDITED = {
     "refused": "Refused",

@@ -9,7 +9,9 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from rollcall.model.errors import BadInput
 from rollcall.model.protocol.agent import MAX_NOTES, Report
+from rollcall.model.tables import check_text, make_row
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
@@ -71,16 +73,26 @@ def take_notes(facts: Facts, source: Source, report: Report) -> None:
     _send_notes(facts, source.host)
 
 
-def _recover(facts: Facts, host: str, id: str, note: str) -> None:
-    """Unless this history has ended its request, or has granted it afresh."""
+def _read(id: str, note: str) -> Reservation | None:
+    """None if it is damaged. Every replica applies what an agent sends, so that is checked like a row."""
     try:
         _, held = _NOTE.decode(note)
-    except msgspec.DecodeError:
+        addresses = [make_row("ips", {"subnet": subnet, "ip": ip})[:2] for subnet, ip in held.addresses]
+        for text in (*held.ips, *held.volume_ids, held.who):
+            check_text(text)
+    except (msgspec.DecodeError, BadInput):
+        return None
+    is_whole = 0 < len(held.request.all_ports) == len(held.ips) == len(held.proofs) and addresses == held.addresses
+    return held if is_whole and held.request.request == id and held.request.vm else None
+
+
+def _recover(facts: Facts, host: str, id: str, note: str) -> None:
+    """Unless this history has ended its request, or has granted it afresh."""
+    if not (held := _read(id, note)):
         return
     state, known, request = facts.state, facts.state.requests, held.request
-    is_sound = request.request == id and 0 < len(request.all_ports) == len(held.ips) == len(held.proofs)
     is_over = id in known.created_terms or id in known.refused or terms.is_forgotten(state, request)
-    if not is_sound or is_over or len(facts.reserved.on_host.get(host, ())) >= 2 * MAX_NOTES:
+    if is_over or len(facts.reserved.on_host.get(host, ())) >= 2 * MAX_NOTES:
         return
     for job in [job for job in known.jobs.values() if id in job.ids] if id in known.open_terms else ():
         if job.phase not in (Phase.WAITING, Phase.ENDED):
@@ -104,6 +116,9 @@ def record(facts: Facts, effect: effects.OfReservations) -> None:
     job = replace(outcomes.new_job(facts.state, held.request, who=held.who), ips=held.ips, proofs=held.proofs)
     if isinstance(effect, effects.ReservationCancelled):
         outcomes.save_failure(facts, replace(job, left=held.left), outcomes.CANCELLED)
+    elif isinstance(effect, effects.ReservationHandedOver):
+        if not held.built:
+            outcomes.save_failure(facts, job, outcomes.HANDED_OVER)
     else:
         held.ips = ["" if ip in effect.unused else ip for ip in held.ips]
         held.addresses = [each for each in held.addresses if each[1] not in effect.ips]

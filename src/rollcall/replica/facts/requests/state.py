@@ -96,7 +96,7 @@ class Job(msgspec.Struct):
         self.phase, self.doubt = phase, doubt
 
 
-class Reservation(msgspec.Struct, omit_defaults=True):
+class Reservation(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True):
     """What a request holds for its caller, until reports show that its VM has it. Its host keeps a copy."""
 
     request: Provision
