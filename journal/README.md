@@ -28,6 +28,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
 | [eras](eras.md) | How does a request keep one outcome through a restore that nobody notices? |
 | [reservations](reservations.md) | How is a VM that nobody has built yet kept safe through a restore? |
+| [needless-refusals](needless-refusals.md) | Why are three plain requests in ten not granted around a restore? |
 | [marked-vms](marked-vms.md) | How is a lost request's VM known once it has changed? |
 | [holes-in-the-next-rules](holes-in-the-next-rules.md) | What is wrong with the planned rules, before they are built? |
 | [columnar-ledger](columnar-ledger.md) | How are millions of rows merged in seconds, and where did the time go? **Partly replaced** by [native-kernel](native-kernel.md) |

@@ -74,4 +74,5 @@ Once a replaced port no longer proved a VM to be another's, two of the simulator
 A lost history can branch off only at a cold start, so the store now keeps where each era ended, and a VM that it saw before the end of a request's era is another's.
 The first version did so for chosen ids too, and a second reader (a model) showed that a replaced store may have served those. That ends `medium` 12.
 In `long` 5 the cold start comes before the VM's first report, and no message tells the two stories apart. `uncertain` is right there, so the
-simulator's check of progress now lets such a request wait: after a cold start, if it names a living VM that neither the backup nor any request accounts for.
+simulator's check of progress now lets such a request wait: after a cold start, if it names a living VM that neither the backup nor any request accounts for,
+and which the store had not seen on its present host before that cold start. Chosen ids [have since been let end too](marked-vms.md#what-the-mark-does-not-show).

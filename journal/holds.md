@@ -77,6 +77,8 @@ That test passed only because cases within a gap were counted apart, with no cei
 | `unknown` reads | 45% | 45.9% | 48% |
 | The same, with no host silent | 28% | 41.0% | 43% |
 
+Two of these have [since come down](needless-refusals.md).
+
 ## What it gives up
 
 Safety rests on `gap_s`. With a false one, a deleted twin now passes for the VM, where a migration id used to prevent that. An export to a host that the VM never reached is no longer a trace of a VM

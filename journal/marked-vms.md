@@ -39,4 +39,6 @@ A first rebuild never waits, and nor does a derived VM id. A restore that nobody
 
 ## Tests
 
-`tests/ledger/test_marked_vms.py` and `test_after_a_snapshot.py`.
+`tests/ledger/test_marked_vms.py` and `test_after_a_snapshot.py`, and on libvirt `tests/real/machines/test_created_vms_later.py`.
+In three of ten `restores` seeds, owners now replace new VMs' ports and detach their volumes. Every survey checks that no living VM's request id passes for unused.
+Rivals also name derived VM ids on silent hosts, and random ones after a known loss.

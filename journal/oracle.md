@@ -39,11 +39,12 @@ A lucky grant, which rests on an unknown but hits nothing, is not seen. Nor do s
 | `restores` | Two episodes. The store is copied, also in the middle of a create that then fails. VMs are made, moved and deleted, and hosts retired. Agents restart or are wiped, and hosts go dark. Then comes a restore to any earlier copy, or a power cut. The epoch is advanced early, late or never. Rivals ask for the same VM ids, addresses and volumes, every request is repeated, and the power may fail again |
 | `aborts` | Many migrations, of which some are aborted. In 3 of 10 seeds the hosts are as under libvirt |
 | `stalls` | VMs change just after a scan. Then hosts, gateways, the leader, the disks or the batches stall |
+| `interruptions` | Sessions end in the middle of a bind, export or create. Two mutations whose first catch was at seeds 176 and 203 are caught by 7 and 8 of its first 10 |
 | `dense` | Most kinds of stale backup at once, with many requests |
 
     python -m tests.sim.mass mix fresh 20000        # on all cores: breaches by cause, and needless answers
     python -m tests.sim.mass mix fresh 20000 --strict   # a known issue fails it too
-    python -m tests.sim.gate "a rival may be the maker"   # a seed that catches this mutation
+    python -m tests.sim.gate                        # pins a seed for each mutation and known issue again
 
 A change to the product shifts every seed's timing. So each part of a `restores` story draws from a stream of its own, and a pinned seed is only where a test
 begins to search, over up to 150.

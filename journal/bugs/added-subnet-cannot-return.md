@@ -10,6 +10,7 @@ The range can be added under another id, and its live addresses are then refused
 **Cause.** `add_subnet` refuses any id that a reported address names, also if nothing describes that subnet.
 
 **What ended it.** `subnet add` takes such an id if the range has all its reported addresses. The subnet gets no seal, and the attribute `used_before`,
-since two other rules took any added subnet for new. So a grant needs a roll call of its reach. The queue still does not offer the command.
+since two other rules took any added subnet for new. So a grant needs a roll call of its reach.
+Once every host has answered, the queue offers the command for any undescribed subnet in which a port of Rollcall's has an address.
 
 **Tests.** The last two in tests/ledger/test_after_a_snapshot.py.

@@ -1,6 +1,7 @@
 """Who gets a renewed certificate, and which one an agent keeps."""
 
 import errno
+import threading
 import time
 from pathlib import Path
 
@@ -83,3 +84,15 @@ def test_a_crash_at_any_step_leaves_one_that_works_and_can_be_renewed(tmp_path, 
     assert years_left(tmp_path) == 0
     prolonging.keep(tmp_path, *new)
     assert years_left(tmp_path) == 5
+
+
+def test_a_credentials_folder_that_hangs_does_not_stall_the_store(monkeypatch, tmp_path):
+    back, loads = threading.Event(), []
+
+    def load(*_):
+        loads.append(back.wait(60))
+        raise BadInput("it has no key")
+
+    monkeypatch.setattr(pki.Issuer, "load", load)
+    assert Certifier(tmp_path).prolong(Desk().world, b"") is None and not loads
+    back.set()

@@ -49,9 +49,9 @@ def test_an_id_whose_vm_runs_keeps_its_first_terms(id, vm, again):
     assert ending(desk, first) == "created"
 
 
-@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("order-77", "created")])
+@pytest.mark.parametrize("id", ["ERA-1", "order-77"])
 @pytest.mark.parametrize("port", ["", "plugged-in-since"])
-def test_other_terms_do_nothing_until_the_first_vm_is_shown_to_be_gone(id, at_last, port):
+def test_other_terms_do_nothing_even_once_the_first_vm_is_gone(id, port):
     first = wish(desk := cloud(), id, vm="")
     again = wish(desk, first.request, vm="", name="web")
     assert ending(through(desk, "cold objection advance"), again) == "uncertain"
@@ -61,7 +61,12 @@ def test_other_terms_do_nothing_until_the_first_vm_is_shown_to_be_gone(id, at_la
     assert_reused(desk, again)
     desk.report("a", removed=lost, why="deleted")
     desk.run(3)
-    assert ending(desk, again) == at_last
+    if id == "ERA-1":
+        assert ending(desk, again) == "lapsed"
+    else:
+        with pytest.raises(BadInput, match="other terms"):
+            answer(desk, again)
+    assert not desk.world.claims.count("vms")
 
 
 @pytest.mark.parametrize("id", ["ERA-1", "order-77"])

@@ -5,8 +5,8 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.request_ids import MADE_WITH, made_with, port_for
-from tests.ledger.desk import host_row, rows
-from tests.ledger.test_eras import answer, cloud, ending, made, ordered, returns, through, wish
+from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.test_eras import HOSTS, SUBNETS, answer, cloud, ending, made, ordered, returns, through, wish
 from tests.ledger.test_grants import IP
 
 RESTORE = "cold objection advance"
@@ -58,6 +58,17 @@ def test_a_new_store_does_not_refuse_the_request_for_which_the_old_one_made_a_vm
     if events:
         returns(through(desk, events), vm)
     assert ending(desk, request) == at_last
+
+
+@pytest.mark.parametrize("exported", [made, lambda request: marked(request, port="plugged-in-since")])
+def test_nor_if_only_the_old_ones_export_shows_that_vm(exported):
+    request = wish(cloud(), "chosen")
+    desk = Desk(rows(hosts=HOSTS) | exported(request))
+    for host in HOSTS[1:]:
+        desk.join(host["host"], rows(subnets=SUBNETS), rack=host["rack"])
+    desk.settle()
+    assert ending(desk, request) == "uncertain"
+    assert ending(desk, wish(desk, "a rival")) == "refused vm-exists"
 
 
 @pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "refused vm-exists")])

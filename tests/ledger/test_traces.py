@@ -130,3 +130,12 @@ def test_a_vm_does_not_lack_an_address_that_is_bound_under_another_subnets_id(bo
     racks = Racks(held | {"b": on("b")}, hosts=["a", "b", "sw", "st"]).play("a? call")
     assert racks.readings()[0] == "live"
     assert ("traces" in items(racks)) == doubted
+
+
+@pytest.mark.parametrize("witness", TRACES)
+@pytest.mark.parametrize("story", ["+b=migrating-in b?", "a> +b b? +a"])
+def test_an_end_that_is_told_again_does_not_undo_a_deletion_that_history_has_dropped(story, witness):
+    racks = estate(witness, {"a": on("a")}).play(f"{story} call a! call call trim trim")
+    assert not racks.desk.world.claims.find("vms", ("v",))
+    assert racks.play("kill:b start:b call call").readings()[0] == "absent"
+    assert racks.play("+b call b? call").readings() == UNKNOWN

@@ -109,10 +109,14 @@ def judge_exports(storm):
 
 
 def may_be_held(storm):
-    """An agent of 0.3.0 names no machine. So what its successor's first report lacks is held, and the queue says so."""
+    """An agent of 0.3.0 names no machine. So what its successor's first report lacks is held, and the queue says so.
+    That is no VM which was deleted after a read had shown that report."""
     items = json.loads(storm.cloud.cli("queue", "--json")) if storm.recorded_from else []
     hosts = {word for item in items if item["cause"] == "displaced" for word in item["commands"][0].split()}
-    return [vm.name for vm in storm.vms.values() if vm.fate == "delete" and vm.host in hosts]
+    later = [call for call in storm.reads if call.status == 200 and call.sent > storm.recorded_from]
+    shown = [(call.answer["host"], call.done) for call in later if call.answer["state"] == "live"]
+    deleted = [vm for vm in storm.vms.values() if vm.fate == "delete" and vm.host in hosts]
+    return [vm.name for vm in deleted if not any(host == vm.host and at < vm.changed_at for host, at in shown)]
 
 
 def judge_the_end(storm):

@@ -3,6 +3,7 @@
 from itertools import chain
 from math import inf
 
+from rollcall.model.request_ids import era_name
 from tests.sim.owed import Violation
 from tests.sim.reader import Reader, Witness, row_of
 from tests.sim.reserved import GONE, Reserved
@@ -34,6 +35,7 @@ class Answers:
         self._hidden_until = index  # No reader sees what a restored store passes through before its first entry.
         self._said, self._versions, self._shown_since, self._proven_absent = {}, {}, {}, {}
         self._held, self._generation = {}, 0
+        self._era, self.ports_seen = "", {}  # By each era that has ended since the rebuild, in order.
 
     @property
     def index(self):
@@ -50,10 +52,19 @@ class Answers:
         return self._witness.expired
 
     def follow(self, committed):
-        changed = self._witness.follow(committed)
+        changed, first = False, 0
+        for at in (at for at, entry in enumerate(committed) if entry.kind == "cold"):
+            changed |= self._witness.follow(committed[first:at])
+            self._end_era(committed[first := at])
+        changed |= self._witness.follow(committed[first:])
         self.sim.excuses.follow()
         if changed and self.index > self._hidden_until:
             self._audit(self.reader())
+
+    def _end_era(self, cold):
+        if (reader := self.reader()).status().generation:
+            self.ports_seen[self._era] = {name for name in self.truth.known if name[0] == "ports" and reader.rows(name)}
+        self._era = era_name(cold.data)
 
     def compare(self, world, always=False):
         """Now and then a replica is read, as by a client."""
@@ -72,6 +83,8 @@ class Answers:
         sim, hosts = self.sim, reader.hosts()
         sim.counts["audits"] += 1
         status = reader.status()
+        if status.phase == "rolled-back":
+            sim.promises.history.known_lost = sim.promises.history.era
         if status.generation > self._generation > 0:
             self.owed.new_generation()
         self._generation = status.generation
@@ -93,6 +106,7 @@ class Answers:
             self._check_reading(name, reading)
             self._check_order(name, reading)
         self.reserved.review(reader)
+        sim.promises.receipts.check_errors_stay(reader)
         for scope, state in scopes.items():
             if state == "complete":
                 self._check_complete(scope, readings)

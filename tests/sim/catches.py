@@ -1,6 +1,6 @@
-"""Which random seeds catch each mutation. `python -m tests.sim.gate` searches for them."""
+"""Which random seeds catch each mutation. After a change has shifted them, run `python -m tests.sim.gate`."""
 
-# The profile, and the first seed that did.
+# The profile, and a seed that does.
 CATCHES = {
     "a date grows stale": ("delays", 0),
     "a change that waits at its agent holds the date back": ("delays", 1),
@@ -13,32 +13,32 @@ CATCHES = {
     "a lagging host is dated apart": ("hiccups", 18),
     "a new leader waits for dates of its own": ("hiccups", 32),
     "baseline-after-grant": ("medium", 1),
-    "only-a-whole-scan": ("medium", 12),
-    "gateway-lease": ("delays", 0),
+    "only-a-whole-scan": ("medium", 17),
+    "gateway-lease": ("delays", 5),
     "reads-honour-an-expiry": ("stalls", 1),
-    "reads-honour-a-warning": ("stalls", 37),
+    "reads-honour-a-warning": ("stalls", 42),
     "warnings-pass-the-bulk": ("stalls", 5),
     "agent-lease": ("stalls", 4),
     "everyone-reachable": ("medium", 0),
-    "address-needs-proof": ("medium", 2),
+    "address-needs-proof": ("medium", 9),
     "bind-first": ("medium", 0),
     "fsync-generation": ("medium", 0),
-    "finish-older-commands": ("dense", 176),
+    "finish-older-commands": ("interruptions", 0),
     "continuity": ("restores", 6),
     "approval": ("medium", 0),
-    "majority": ("medium", 2),
+    "majority": ("medium", 34),
     "linearizable-reads": ("medium", 0),
     "rejoin": ("medium", 3),
-    "reservation-stays": ("short", 203),
+    "reservation-stays": ("interruptions", 0),
     "2-place": ("medium", 2),
-    "3-network": ("dense", 23),
+    "3-network": ("dense", 24),
     "3-gateway": ("medium", 3),
     "3-pools": ("medium", 0),
     "4-trace": ("restores", 5),
     "4-flight": ("restores", 0),
-    "5-attested": ("dense", 11),
-    "6-left-behind": ("dense", 5),
-    "7-first-terms": ("dense", 6),
+    "5-attested": ("dense", 88),
+    "6-left-behind": ("dense", 34),
+    "7-first-terms": ("dense", 47),
     "an unbound address may have moved": ("restores", 0),
     "trimming spares what a verdict needs": ("corners", 0),
     "an id acts only in its era": ("restores", 0),
@@ -46,6 +46,9 @@ CATCHES = {
     "a chosen id may be a repeat": ("restores", 2),
     "a request lapses only once every host has answered": ("restores", 0),
     "no registrar vouches for a chosen id after a restore": ("restores", 7),
+    "an error for other terms is final": ("restores", 0),
+    "a VM shows the id of its request": ("restores", 0),
+    "a random UUID is not new after a known loss": ("restores", 15),
     "what leaves is held": ("corners", 5),
     "an agent that has not watched is unsure": ("restores", 0),
     "only its own arrival cancels a hold": ("corners", 5),
@@ -54,6 +57,11 @@ CATCHES = {
     "a cancel needs a roll call": ("bookings", 15),
     "a reservation keeps what its VM still lacks": ("bookings", 29),
     "a write-off waits for what left": ("losses", 8),
+}
+
+# The same for each known issue that seeds reach.
+SHOWS = {
+    "evidence-lost": ("restores", 17),
 }
 
 # Seeds reach these too seldom, or never. Each has a scripted incident that fails without its rule.

@@ -15,6 +15,7 @@ from rollcall.replica.rules.conflicts import judging
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY, Zombie
+from tests.sim.interruptions import Interruptions
 from tests.sim.members import Reshuffles
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
@@ -31,6 +32,7 @@ class Chaos:
     def __init__(self, seed, profile, without=()):
         self.seed, self.profile, shape = seed, profile, Random(f"shape {seed}")
         self.kinds = [kind for kind, share in profile.kinds.items() if shape.random() < share and kind not in without]
+        self.kinds += ["replugged"] * (profile.story == "restores" and Random(f"replugged {seed}").random() < 0.3)
         estate, backup, self.hard = estates.drawn(shape, shape.choice(profile.hypervisors), profile.vms, self.kinds)
         sim = self.sim = Simulation(estate, backup, seed, shape.choice(profile.replicas), shape.choice([2, 2, 3]))
         self.random, self.clock, self.network = sim.random, sim.clock, sim.network
@@ -82,6 +84,7 @@ class Chaos:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
             stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups, "bookings": Bookings}
+            stories |= {"interruptions": Interruptions}
             story = {"restores": Episodes, "members": Reshuffles, "standby": Nights, **stories}.get(self.profile.story)
             (story(self) if story else self).play()
             self._recover()

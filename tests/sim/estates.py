@@ -99,6 +99,8 @@ def drawn(random, hypervisors, vms, kinds=()):
     base, old = _subnets(random, base, old, kinds)
     for host in [row[0] for row in base["hosts"] if row[1] == "hypervisor" and "libvirt" in kinds]:
         base, old = (changed(tables, "hosts", host, migrations="overlap") for tables in (base, old))
+    for host in [row[0] for row in base["hosts"] if row[1] == "hypervisor" and "replugged" in kinds]:
+        base = changed(base, "hosts", host, starts="last")
     reach, listed = {row[0]: row[3].split() for row in base["subnets"]}, {row[0] for row in old["subnets"]}
     live, old = [base], [old]
     volumes = ["v1", "v2", "shared", "shared", "", "", "", "", "", "", "", ""]

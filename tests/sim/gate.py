@@ -1,13 +1,20 @@
-"""Finds a seed that catches each mutation: `python -m tests.sim.gate [RULE...]`. It prints lines for `catches.py`."""
+"""Finds the seeds of `catches.py` again, and writes them there: `python -m tests.sim.gate [RULE...]`.
+
+It tries each one's present seed first, and then those that follow, as the tests do.
+"""
 
 import argparse
 import gc
+import sys
 from functools import partial
 from multiprocessing import Pool
+from pathlib import Path
 
-from tests.sim import chaos
+from tests.sim import catches, chaos
 from tests.sim.mutations import ALL, without
 from tests.sim.owed import Violation
+
+PINNED = catches.CATCHES | catches.SHOWS
 
 
 def breach_without(rule, profile, seed):
@@ -21,27 +28,39 @@ def breach_without(rule, profile, seed):
     return None
 
 
-def _search(options, rule):
-    for seed in range(options.first, options.first + options.seeds):
-        for profile in options.profiles:
-            try:
-                if violation := breach_without(rule, profile, seed):
-                    return f'    "{rule}": ("{profile}", {seed}),  # {violation.promise}'
-            except Exception as error:
-                print(f"    # {rule}: {profile} {seed} raises {error!r}"[:200], flush=True)
-    return f"    # {rule}: none"
+def _search(tries, name):
+    profile, first = PINNED[name]
+    for seed in range(first, first + tries):
+        try:
+            if breach_without(name, profile, seed) if name in ALL else name in chaos.run(seed, profile).breaches:
+                return name, seed
+        except Exception as error:
+            print(f"{name}: {profile} {seed} raises {error!r}"[:300], flush=True)
+    return name, None
+
+
+def _pin(name, seed):
+    (profile, old), path = PINNED[name], Path(catches.__file__)
+    path.write_text(path.read_text().replace(*(f'"{name}": ("{profile}", {each})' for each in (old, seed))))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("rules", nargs="*", metavar="RULE")
+    parser.add_argument("--seeds", type=int, default=400, help="to try for each rule")
+    parser.add_argument("--processes", type=int)
+    options, missed = parser.parse_args(), []
+    gc.freeze()
+    gc.set_threshold(100_000)
+    with Pool(options.processes) as pool:
+        for name, seed in pool.imap_unordered(partial(_search, options.seeds), options.rules or PINNED):
+            if seed is None:
+                missed.append(name)
+            elif seed != PINNED[name][1]:
+                print(f"{name}: from {PINNED[name][1]} to {seed}", flush=True)
+                _pin(name, seed)
+    sys.exit(f"No seed shows: {missed}" if missed else 0)
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("rules", nargs="*", metavar="RULE")
-    parser.add_argument("--profiles", nargs="+", default=["short", "medium", "corners", "restores"])
-    parser.add_argument("--first", type=int, default=0)
-    parser.add_argument("--seeds", type=int, default=50, help="of each profile")
-    parser.add_argument("--processes", type=int)
-    arguments = parser.parse_args()
-    gc.freeze()
-    gc.set_threshold(100_000)
-    with Pool(arguments.processes) as pool:
-        for line in pool.imap_unordered(partial(_search, arguments), arguments.rules or ALL):
-            print(line, flush=True)
+    main()

@@ -23,6 +23,8 @@ class History:
     era_began_at: float = 0.0  # and when that was committed.
     log: dict = field(default_factory=dict)
     committed_at: dict = field(default_factory=dict)
+    known_lost: bytes | None = None  # The era in which the store last found that it had been rolled back.
+    reused: set = field(default_factory=set)  # The request ids for which it has objected to other terms.
     issued: dict = field(default_factory=dict)  # By the id of an order.
 
     def entry(self, index):

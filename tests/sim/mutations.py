@@ -23,7 +23,7 @@ from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests import reservations as recorded
 from rollcall.replica.facts.requests.state import Job
-from rollcall.replica.facts.rows import changes
+from rollcall.replica.facts.rows import changes, marks
 from rollcall.replica.ledger import reports
 from rollcall.replica.log.core import dates, history, leader, leases, member, quorum
 from rollcall.replica.log.core.messages import Standing
@@ -216,6 +216,9 @@ RESTORES = {
     "an open request never goes on": [(eras, "_end_jobs", lambda state: None)],
     "a chosen id may be a repeat": [(repeats, "may_be_a_repeat", lambda *_, **__: None)],
     "a request lapses only once every host has answered": [(repeats, "_unanswered", lambda *_: None)],
+    "an error for other terms is final": [(terms, "is_contested", _never)],
+    "a VM shows the id of its request": [(marks, "made_with", lambda _: ("", ""))],
+    "a random UUID is not new after a known loss": [(proofs, "_may_hide_lost_vms", _never)],
     "no registrar vouches for a chosen id after a restore": [
         _after(eras, "begin", lambda facts, _: setattr(facts.state.gaps, "may_hide_grants", False))
     ],

@@ -14,7 +14,7 @@ FIGURES = {
     "unknown reads": "reads of VMs at rest",
     "unknown reads, with no host silent": "reads of VMs at rest, with no host silent",
     "VMs that had to be abandoned": "VMs that are gone",
-    # No safe store could answer these, since a VM that it cannot know of may be in the air. They are what that costs.
+    # No safe store can answer these at once, since a VM that it cannot know of may be in the air.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
     # What a caller meets, within a gap or not.
@@ -32,6 +32,7 @@ def shares(counts):
 class Needless:
     def __init__(self, sim):
         self.sim, self.truth = sim, sim.truth
+        self._sent_in_a_gap = {}  # By request id.
 
     def _count(self, figure, is_needless):
         for each in (figure, f"{figure}, with no host silent")[: 1 + self._is_everyone_up()]:
@@ -49,12 +50,20 @@ class Needless:
         lost = [box.forgot_at for box in boxes if not subnet or truth.reaches(subnet, box)]
         return self.sim.clock.now < max([since, *lost]) + self.sim.plane.declared_gap_s
 
+    def _meets_a_gap(self, request):
+        if request.vm.startswith("vm-"):  # Rule 7, for an id that is not random.
+            return self._is_within_a_gap()
+        is_unbound = request.subnet in self.truth.subnets and not self.truth.registrar(request.subnet)
+        return is_unbound and self._is_within_a_gap(request.subnet)
+
+    def sending(self, request):
+        self._sent_in_a_gap.setdefault(request.request, self._meets_a_gap(request))
+
     def answered(self, request, answer):
         """For the first time in this history."""
         receipts = self.sim.promises.receipts
         if len(receipts.told[request.request]) == 1 and self._is_plain(request):
-            waits = not self.truth.registrar(request.subnet) and self._is_within_a_gap(request.subnet)
-            waits |= request.vm.startswith("vm-") and self._is_within_a_gap()  # Rule 7, for an id that is not random.
+            waits = self._sent_in_a_gap[request.request] or self._meets_a_gap(request)
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
             self._count("all plain requests not granted", answer.outcome != "created")

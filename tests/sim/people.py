@@ -114,6 +114,7 @@ class Clients(Caller):
         if request.request not in self.answers:
             self._refused.pop(request.name, None)
         receipts.sending(request)
+        self.sim.needless.sending(request)
         self.write(
             request.request,
             entries.Ask(request),
@@ -172,6 +173,7 @@ class Clients(Caller):
             for name in [name for name in sim.truth.known if name[0] == "vms"]:
                 sim.promises.answers.read(name, reading := reader.read(name), asked_at)
                 sim.needless.read(name, reading)
+            sim.promises.receipts.check_other_terms(reader)
 
         self.look(read_all)
         self.clock.after(SURVEY_S, self.survey)

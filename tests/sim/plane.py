@@ -142,6 +142,15 @@ class Plane:
             self._unexport(held, box)
             self._unbind(held)
 
+    def replug(self, vm, box):
+        """Its owner detaches its volumes, and gives it another port."""
+        self.sim.counts["replugged"] += 1
+        devices = {table: listed for table, listed in box.vm(vm).items() if table != "vms"}
+        ports = [(f"after-{port}", *rest) for port, *rest in devices["ports"]]
+        self.truth.change(box, Change(devices, {"ports": ports}, why="deleted"), vm)
+        self._unexport(devices, box)
+        self._unbind(devices)
+
     def unbind(self, vm, box):
         """The registrar loses a binding that is in use."""
         self._unbind(box.vm(vm))

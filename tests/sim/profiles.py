@@ -117,6 +117,7 @@ PROFILES = {
     ),
     "members": Profile(10, 14, 3, 12, 8, 2, (3,), (3, 3, 5), 3, thorough=True, only=BESIDE_MEMBERS, story="members"),
     "standby": Profile(4, 6, 3, 10, 6, 2, (3, 4), (3,), 5, thorough=True, story="standby"),
+    "interruptions": Profile(0, 0, 2, 0, 0, 0, (3,), (3,), 2, thorough=False, kinds={}, story="interruptions"),
     "stalls": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="stalls"),
     "delays": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="delays"),
     "hiccups": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="hiccups"),

@@ -6,6 +6,7 @@ from random import Random
 from msgspec.structs import asdict
 
 from rollcall.model import requests
+from rollcall.model.errors import BadInput
 from rollcall.model.protocol import gateway, log
 from rollcall.model.tables import COLUMNS
 from rollcall.model.views import ReplicaView
@@ -49,6 +50,16 @@ class Reader:
 
     def describe(self, kind, id):
         return explain.explain(self._world, requests.Ref(kind=kind, id=id))
+
+    def objection_to(self, request):
+        """Of one that has not been logged: the code of its error or problem."""
+        try:
+            return provisions.answer(self._world, request).problem.code
+        except BadInput as error:
+            return error.code
+
+    def has_in_hand(self, request):
+        return has_in_hand(self._world, request)
 
     def is_exported(self, volume):
         return any(claim.current and claim.role == "export" for claim in self.describe("volume", volume).claims)

@@ -4,12 +4,16 @@ An id with an era is held to every answer that any history gave it. A chosen id 
 answer and it has no living VM.
 """
 
+from itertools import filterfalse
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from rollcall.model.request_ids import era_name, era_of, port_for
 from tests.sim.histories import Issue
 from tests.sim.owed import Violation
 
+REUSED = "request-reused"
 NO_VM = ("refused", "lapsed")
 
 
@@ -52,7 +56,24 @@ class Receipts:
         return [made for listed in self.made.values() for made in listed if made.rows["vms"][0][0] == vm]
 
     def has_a_vm(self, request):
-        return ("ports", (port_for(request),)) in self.sim.truth.lives
+        port = port_for(request)
+        return any(("ports", (each,)) in self.sim.truth.lives for each in (port, f"after-{port}"))
+
+    def check_other_terms(self, reader):
+        """While its VM lives, an id with another VM id may neither lapse nor begin."""
+        for request in filterfalse(reader.has_in_hand, (self.sent[id].request for id in self.made)):
+            is_owed = self.has_a_vm(request) and self.sim.promises.owed.is_owed(("vms", (request.vm,)))
+            if is_owed and reader.objection_to(replace(request, vm="another")) not in (REUSED, "vm-may-exist"):
+                raise Violation("double", f"{request.request} has made {request.vm}, but passes for unused")
+
+    def check_errors_stay(self, reader):
+        """At each state. An id of an ended era may lapse instead, since it then runs no more."""
+        history = self.sim.promises.history
+        for id, sent in self.sent.items():
+            if (code := reader.objection_to(replace(sent.request, vm="another"))) == REUSED:
+                history.reused.add(id)
+            elif id in history.reused and era_of(id) in ("", era_name(history.era)):
+                raise Violation("refusal", f"other terms under {id} were an error, and now get {code}")
 
     def _is_spent(self, request, history):
         """It has made a VM that this history must answer for."""

@@ -47,12 +47,14 @@ class Recovery:
         return waiting + [plan.plan for plan in reader.plans() if plan.state == "running"]
 
     def _is_undecidable(self, request):
-        """It names a stranger's VM that is newer than the backup. A lost history may as well have made that for it."""
-        promises, history, vm = self.sim.promises, self.sim.promises.history, request.vm
-        had_a_gap = history.parent or sum(entry.kind == "cold" for entry in history.log.values()) > 1
-        may_be_lost = had_a_gap and era_of(request.request) != era_name(history.era)
-        is_a_strangers = ("vms", (vm,)) in self.truth.lives and not promises.receipts.makings_of(vm)
-        return may_be_lost and is_a_strangers and all(row[0] != vm for row in self.sim.backup.get("vms", ()))
+        """It names a stranger's VM, which the store had not seen where it is now when a lost history could have
+        branched off. That history may as well have made the VM for it."""
+        promises, known, era = self.sim.promises, self.truth.known, era_of(request.request)
+        vm, port, seen = request.vm, ("ports", (f"{request.vm}-port",)), promises.answers.ports_seen
+        if not seen or era == era_name(promises.history.era) or port not in self.truth.lives:
+            return False
+        is_older = port in seen.get(era or next(iter(seen)), ()) and len(known[port]) == 1
+        return not is_older and all(row[0] != vm for row in self.sim.backup.get("vms", ()))
 
     def discrepancies(self, reader):
         """Each way in which the store does not say exactly what a data plane at rest holds."""

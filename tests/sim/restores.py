@@ -88,6 +88,8 @@ class Episodes:
         if self._maybe(0.1):
             self.chaos.doom()
         self.clock.run(0.9)
+        if "replugged" in self.chaos.kinds:
+            self._replug()
         for _ in range(random.choice([0, 1, 2, 3])):
             self._send_off()
         self.clock.run(random.choice([0.05, 0.8, 1.2]))
@@ -118,6 +120,14 @@ class Episodes:
             sim.clients.ask(replace(first, request=sim.clients.new_id(terms["chosen"])))
         else:
             self._request(terms)
+
+    def _replug(self):
+        """Each VM that a request has made and been told of."""
+        receipts, plane = self.sim.promises.receipts, self.sim.plane
+        made = {each.rows["vms"][0][0] for id in receipts.told for each in receipts.made.get(id, ())}
+        for vm, box in plane.settled_vms():
+            if vm in made and box.vm(vm).get("ips"):
+                plane.replug(vm, box)
 
     def _send_off(self):
         """A VM, often the newest, sets out on a long migration or is deleted."""
@@ -185,6 +195,7 @@ class Episodes:
         spread, sent = random.choice([0.3, 2, 4]), [each.request for each in sim.promises.receipts.sent.values()]
         for request in sent[-3:] if self._maybe(0.5) else ():
             self._within(0.3, self._request, self._rival_of(request))
+        self.clock.after(0.3, self._ask_for_a_hidden_vm)
         for request in sent:
             self.clock.after(0.2, self._within, spread, sim.clients.ask, request)
         for _ in range(random.randint(1, 2)):
@@ -195,14 +206,24 @@ class Episodes:
         self.clock.run(spread + random.choice([1, 3]))
         self.clock.run(random.choice([0, 0, 9]), until=lambda: not sim.clients.waiting)
 
+    def _ask_for_a_hidden_vm(self):
+        """Once a loss is known, under a new request id. Its registrar would let it go on another host."""
+        sim, history = self.sim, self.sim.promises.history
+        dark = {host for host, _ in sim.network.cut}
+        hidden = [
+            vm for vm, box in sim.plane.settled_vms() if box.host in dark and sim.promises.receipts.makings_of(vm)
+        ]
+        if hidden and history.known_lost == history.era:
+            sim.clients.provision(hidden[-1], subnet="wide", vcpus=1, ram_mb=1)
+
     def _rival_of(self, request):
-        """Another request for its VM id, or for what it was given. A random UUID is the caller's word that no silent
-        host has it, so one is named again only for a VM that is reported."""
+        """Another request for its VM id, or for what it was given. Unless the store has noticed a loss, a random UUID
+        is the caller's word that no silent host has it. So it is then named again only for a VM that is reported."""
         terms, told = self._terms(), self.sim.promises.receipts.told.get(request.request)
-        is_named = request.vm.startswith("vm-")
-        is_shown = self.sim.promises.history.era and self.sim.reader().read(("vms", (request.vm,))).state == "live"
-        if self._maybe(0.7) and (is_named or is_shown):
-            terms["chosen"] &= is_named
+        history, is_random = self.sim.promises.history, request.vm[14:15] == "4"
+        is_shown = history.era and self.sim.reader().read(("vms", (request.vm,))).state == "live"
+        if self._maybe(0.7) and (not is_random or is_shown or history.known_lost == history.era):
+            terms["chosen"] &= not is_random
             return terms | {"vm": request.vm, "subnet": self.random.choice([request.subnet, terms["subnet"]])}
         return terms | {"subnet": request.subnet, "ip": told[0].answer.ip if told else "", "volume": request.volume}
 

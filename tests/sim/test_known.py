@@ -11,12 +11,9 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.ledger.apply import apply
 from rollcall.replica.rules.world import World
 from tests.sim import chaos
+from tests.sim.catches import SHOWS
 
-# Seeds that have shown it. A change to the product shifts the timing of every seed, so others are tried too.
-SEEDS = {
-    "evidence-lost": ("restores", 4),
-}
-TRIES = 150
+TRIES = 150  # A change to the product shifts the timing of every seed, so others are tried too.
 
 
 class KnownIssue(Exception):
@@ -27,16 +24,16 @@ def expected(cause):
     return pytest.mark.xfail(strict=True, raises=KnownIssue, reason=f"journal/bugs/{cause}.md")
 
 
-@pytest.mark.parametrize("cause", [pytest.param(cause, marks=expected(cause)) for cause in SEEDS])
+@pytest.mark.parametrize("cause", [pytest.param(cause, marks=expected(cause)) for cause in SHOWS])
 def test_no_seed_breaks_a_promise_by(cause):
-    profile, *pinned = SEEDS[cause]
+    profile, *pinned = SHOWS[cause]
     for seed in (*pinned, *range(TRIES)):
         if violation := chaos.run(seed, profile).breaches.get(cause):
             raise KnownIssue(f"{profile} {seed}: {violation}")
 
 
 def test_each_cause_is_written_up():
-    assert [cause for cause in SEEDS if not (Path(__file__).parents[2] / f"journal/bugs/{cause}.md").exists()] == []
+    assert [cause for cause in SHOWS if not (Path(__file__).parents[2] / f"journal/bugs/{cause}.md").exists()] == []
 
 
 def test_applying_a_log_calls_no_rule():

@@ -17,9 +17,10 @@ CEILINGS = {
     "unknown reads": 0.45,
     "unknown reads, with no host silent": 0.28,
     "VMs that had to be abandoned": 0.4,
-    # With the cases within a gap. These lie just above what was measured, which is a regression: see journal/holds.md.
-    "all plain requests not granted": 0.31,
-    "all plain requests not granted, with no host silent": 0.275,
+    "requests not granted within a gap": 0.7,
+    # With the cases within a gap. These lie just above what was measured: see journal/needless-refusals.md.
+    "all plain requests not granted": 0.25,
+    "all plain requests not granted, with no host silent": 0.22,
     "all unknown reads": 0.48,
     "all unknown reads, with no host silent": 0.43,
 }

@@ -4,9 +4,11 @@ import uuid
 
 import pytest
 
-from tests.machines.samples import NETWORK, Guest
+from rollcall.model.requests import Provision
+from tests.machines.samples import NETWORK, SUBNET, Guest
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.ceph import start_ceph
+from tests.real.lab.nodes import wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
@@ -62,3 +64,17 @@ def test_an_address_that_the_arp_cache_shows_on_a_vm_that_rollcall_made_is_not_g
             hv1.run("ip", "neigh", "add", "10.1.0.60", "lladdr", mac, "dev", "virbr7", "nud", "reachable")
             roll_call(site)
         assert provision(site, ip="10.1.0.60").outcome == "refused"
+
+
+def test_a_new_store_knows_a_vms_request_although_its_port_is_gone(hv1):
+    request = Provision(request="order-77", vm=str(uuid.uuid4()), vcpus=1, ram_mb=16, subnet=SUBNET)
+    boot(hv1, A)
+    with Site({hv1: hypervisor()}) as site, site.client() as client:
+        first = wait_for("the VM", lambda: (told := client.provision(request)).outcome == "created" and told)
+    virsh(hv1, "destroy", request.vm)  # These guests have no system that could let go of a card.
+    kind = virsh(hv1, "domiflist", request.vm).split()[-4]
+    virsh(hv1, "detach-interface", request.vm, kind, "--config")
+    virsh(hv1, "start", request.vm)
+    with Site({hv1: hypervisor()}) as site, site.client() as client:
+        again = wait_for("an outcome", lambda: (told := client.provision(request)).outcome != "uncertain" and told)
+        assert (again.outcome, again.port, again.ip) == ("created", first.port, first.ip)

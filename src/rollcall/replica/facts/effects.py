@@ -289,9 +289,10 @@ class Failed(Message, frozen=True):
 
 
 class Dismissed(Message, frozen=True):
-    """With no outcome. The request may come again, as if for the first time."""
+    """With no outcome. The request may come again, as if for the first time, unless its id `is_reused`."""
 
     vm: str
+    is_reused: bool = False
 
 
 class JobAbandoned(Message, frozen=True):

@@ -3,7 +3,7 @@
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Task
-from rollcall.replica.facts.requests import outcomes, reservations
+from rollcall.replica.facts.requests import outcomes, reservations, terms
 from rollcall.replica.facts.requests.state import Phase
 
 
@@ -47,6 +47,8 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
             reservations.make(facts, job)
         case effects.Dismissed():
             outcomes.dismiss(facts, job)
+            if effect.is_reused:
+                terms.bar(state, job.request)
         case effects.JobAbandoned():
             outcomes.give_up(facts, job)
 

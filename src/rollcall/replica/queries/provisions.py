@@ -19,6 +19,9 @@ def answer(world: World, request: Provision) -> Provisioned:
     state = world.state
     if saved := outcomes.outcome(state, request):
         return saved
+    if terms.is_contested(state, request):
+        message = "A request with this id and other terms is under way, and may yet be dropped."
+        return uncertain(request, Problem(code="unanswered", message=message, next_step=_AGAIN))
     if held := state.requests.reservations.get(request.request):
         return reservations.answer(world, held)
     if (job := outcomes.job_of(state, request)) and job.phase is not Phase.ENDED:
@@ -26,7 +29,7 @@ def answer(world: World, request: Provision) -> Provisioned:
     job = job or outcomes.new_job(state, request)
     if found := made.whole(world, job):
         return outcomes.created(request, found[0], job.port, outcomes.with_proofs(job, found[1]))
-    if repeats.is_reused(world, job):
+    if era_of(request.request) and repeats.is_reused(world, job):  # A chosen id must be barred in the log first.
         raise terms.reused(request.request)
     if obstacle := repeats.may_have_a_vm(world, job):
         steps = obstacle.next_step, _AGAIN, "" if era_of(request.request) else _WITH_AN_ERA

@@ -6,6 +6,7 @@ import structlog
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from rollcall.common.net import pki, prolonging
+from rollcall.common.patience import Patience
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.agent import Prolonged
 from rollcall.replica.facts.facts import Facts
@@ -18,10 +19,20 @@ class Certifier:
     def __init__(self, credentials: Path) -> None:
         self._credentials = credentials
         self._issuer: pki.Issuer | None = None  # A replica that enrols nobody lacks its key.
+        self._patience, self._trouble = Patience(), "the credentials folder does not answer"
+
+    def _load(self) -> None:
+        try:
+            self._issuer = pki.Issuer.load(self._credentials, "agents")
+        except BadInput as error:
+            self._trouble = error.message
 
     def prolong(self, facts: Facts, certificate: bytes) -> Prolonged | None:
         try:
-            issuer = self._issuer = self._issuer or pki.Issuer.load(self._credentials, "agents")
+            if not self._issuer:
+                self._patience.run(self._load)
+            if not (issuer := self._issuer):
+                raise BadInput(self._trouble)
             new = prolonging.prolong(prolonging.parse(certificate), issuer)
             who = pki.identity(new)
             connections = (connection_of(facts.state, source) for source in facts.topology.sources.get(who.name, ()))

@@ -395,7 +395,7 @@ class StoreService:
         terms.check(node.world.state, request)
 
         def taken() -> bool:
-            return outcomes.is_in_hand(node.world.state, request)
+            return outcomes.is_in_hand(node.world.state, request) or terms.is_contested(node.world.state, request)
 
         node.admission.admit(node.world, request, time.monotonic())
         finished = await self._write(request.request, node.ask(request, who), serial, taken)

@@ -213,7 +213,8 @@ def _confirm(world: World, job: Job) -> list[Effect]:
 
 def end_doubt(world: World, job: Job) -> Ruling | None:
     if job.phase is Phase.ENDED:
-        return resolve(world, job) if made.whole(world, job) or not repeats.may_have_a_vm(world, job) else None
+        is_decided = made.whole(world, job) or repeats.is_reused(world, job) or not repeats.may_have_a_vm(world, job)
+        return resolve(world, job) if is_decided else None
     return _guarded(world, job, decided) if (decided := _confirm(world, job)) else None
 
 
@@ -223,4 +224,4 @@ def resolve(world: World, job: Job) -> Ruling:
         return _guarded(world, job, [effects.Succeeded(job.request.vm, *found)])
     if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.had_leave or job.create_unheard):
         return _guarded(world, job, [effects.Failed(job.request.vm, outcomes.LAPSED)])
-    return _guarded(world, job, [effects.Dismissed(job.request.vm)])
+    return _guarded(world, job, [effects.Dismissed(job.request.vm, repeats.is_reused(world, job))])

@@ -14,6 +14,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
+from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
 from rollcall.replica.rules.grants import made, proofs, repeats, room
 from rollcall.replica.rules.grants.proofs import Obstacle
@@ -21,6 +22,7 @@ from rollcall.replica.rules.world import World
 
 PATIENCE_S = 10.0  # How long a request waits out something that is likely to pass, once the store has caught up.
 LONGEST_WAIT_S = 120.0  # And for a backlog or a roll call. An agent that cannot answer turns blind or silent sooner.
+SHORT_GAP_S = 15.0  # A request waits out a `gap_s` up to this, which ends before a client gives up.
 STALL_S = 0.25  # A longer pause between two plans is the store's own, and costs no request its patience.
 PROBE_S = 0.7  # How long a chosen host has to answer before another is called as well.
 RETRY_S = 0.5  # A proposal that has not been applied by then is made again.
@@ -99,6 +101,18 @@ def _waits_its_turn(world: World, job: Job) -> bool:
     if not (source and source.reachable):
         return False
     return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
+
+
+def _is_short_gap(world: World, name: str) -> bool:
+    """Of what an obstacle waits for: an agent that has yet to watch for long enough, or the wait after a write-off."""
+    if source := world.topology.agent(name):
+        return source.reachable and source.holding.is_unsure and source.holding.gap_s <= SHORT_GAP_S
+    waits = world.state.moves.waits.items()
+    return any(name == departed_from(host, wait) for host, wait in waits if wait.gap_s <= SHORT_GAP_S)
+
+
+def _will_end(world: World, obstacle: Obstacle) -> bool:
+    return obstacle.call != () or bool(obstacle.hosts and all(_is_short_gap(world, name) for name in obstacle.hosts))
 
 
 def _would_refuse(world: World, host: str, subnets: list[Subnet], request: Provision) -> bool:
@@ -232,8 +246,8 @@ class Placement:
                     return self._reserve(world, job, grant, host, ips)
                 obstacles.append(ips)
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]
-        called = all(obstacle.call != () for obstacle in obstacles)
-        outwaited = not called and draft.sweeps_from is None and self._is_outwaited(draft, now)
+        will_end = all(_will_end(world, obstacle) for obstacle in obstacles)
+        outwaited = not will_end and draft.sweeps_from is None and self._is_outwaited(draft, now)
         if lasting or outwaited or now > draft.since + LONGEST_WAIT_S:
             return refuse(world, job, (lasting or obstacles)[0].problem())
         for obstacle in obstacles:
@@ -263,7 +277,7 @@ class Placement:
         return (
             early
             or bool(world.state.gaps.suspension)
-            or all(self._due_back(world, host, now) for host in obstacle.hosts)
+            or all(self._due_back(world, host, now) or _is_short_gap(world, host) for host in obstacle.hosts)
         )
 
     def _due_back(self, world: World, host: str, now: float) -> bool:

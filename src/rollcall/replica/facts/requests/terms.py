@@ -1,9 +1,13 @@
-"""A request's or a decision's id keeps its first terms. So even a replica that lags is right to object to others."""
+"""A request's or a decision's id keeps its first terms.
+
+Others are an error only once nothing can undo that. So even a replica that lags is right to object to them.
+"""
 
 import msgspec
 from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from rollcall.model.errors import BadInput
+from rollcall.model.request_ids import era_of
 from rollcall.model.requests import Decision, Provision
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.state import State
@@ -32,7 +36,27 @@ def first(state: State, request: Provision | Decision) -> bytes | None:
 
 
 def is_reused(state: State, request: Provision | Decision) -> bool:
+    if isinstance(request, Provision) and _is_spent(state, _with_terms(request), 4):
+        return True
     return (known := first(state, request)) is not None and known != digest(request)
+
+
+def is_contested(state: State, request: Provision) -> bool:
+    """Its chosen id is open with other terms, which may yet be dismissed and leave the id free."""
+    id, known = request.request, state.requests
+    if era_of(id) or id not in known.open_terms or known.open_terms[id] == digest(request):
+        return False
+    is_barred = _is_spent(state, _with_terms(request), 4)
+    return not is_barred and any(id in job.ids and not job.had_leave for job in known.jobs.values())
+
+
+def _with_terms(request: Provision) -> str:
+    return f"{digest(request).hex()} {request.request}"
+
+
+def bar(state: State, request: Provision) -> None:
+    """The reports show that its id has had other terms. They will not show that for ever."""
+    _spend(state, _with_terms(request), 4)
 
 
 def predates_refusal(state: State, request: Provision) -> bool:
@@ -42,7 +66,7 @@ def predates_refusal(state: State, request: Provision) -> bool:
 
 
 def _mark(id: str, kind: int) -> tuple[int, bytes]:
-    """The kind is 0 for a request, 1 for a decision, 2 for a VM and 3 for a departure."""
+    """The kind is 0 for a request, 1 for a decision, 2 for a VM and 4 for barred terms. 0.4.0 also used 3."""
     hashed = xxh3_64_digest(id.encode(), int(kind))
     return int.from_bytes(hashed[:2]), hashed[2:]
 
@@ -64,13 +88,6 @@ def spend_vm_id(state: State, vm: str) -> None:
 
 def is_spent_vm_id(state: State, vm: str) -> bool:
     return _is_spent(state, vm, 2)
-
-
-def note_departure(state: State, name: str) -> bool:
-    """Returns whether it was noted before."""
-    if not (is_known := _is_spent(state, name, 3)):
-        _spend(state, name, 3)
-    return is_known
 
 
 def keep(state: State, memory: dict[str, bytes], id: str, terms: bytes, limit: int) -> None:
@@ -103,7 +120,7 @@ def reused(id: str) -> BadInput:
 
 def check(state: State, request: Provision | Decision) -> None:
     id = request.id if isinstance(request, Decision) else request.request
-    if is_reused(state, request):
+    if is_reused(state, request) and not (isinstance(request, Provision) and is_contested(state, request)):
         raise reused(id)
     if is_forgotten(state, request):
         message = f"The id {id} was used so long ago that its outcome is no longer kept. This repeat changed nothing."

@@ -26,6 +26,12 @@ def has_trace(world: World, job: Job) -> bool:
     return any(world.claims.find("ports", (port,)) for port in job.ports) or bool(_marked(world, job))
 
 
+def is_in_backup(world: World, job: Job) -> bool:
+    """As when that is the export of a store which has served it."""
+    firsts = (made_with(row[-1])[0] for row in world.backup.find("vms", (job.request.vm,)))
+    return bool(world.backup.find("ports", (job.port,))) or job.port in firsts
+
+
 def _made_nothing_before(world: World, job: Job) -> int:
     """Up to its era's end, this history has all that a request did. A chosen id may be of any era."""
     era = era_of(job.ids[0])
@@ -38,7 +44,7 @@ def is_anothers(world: World, job: Job) -> bool:
     vm, claims = job.request.vm, world.claims
     ports, copies = claims.children_of("ports", vm), claims.find("vms", (vm,))
     had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
-    if not had.isdisjoint(job.ports):
+    if not had.isdisjoint(job.ports) or is_in_backup(world, job):
         return False
     first_sent, kept = _made_nothing_before(world, job), {each.row.port for each in ports if not each.ending}
     is_older = world.backup.find("vms", (vm,)) or any(

@@ -87,7 +87,7 @@ def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
     if state.gaps.may_hide_grants or state.gaps.rolled_back:
         return False
     known = ports(world, job) + _of_other_terms(world, job)
-    if made.has_trace(world, job) or is_reused(world, job):
+    if made.has_trace(world, job) or made.is_in_backup(world, job) or is_reused(world, job):
         return False
     if any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
         return False

@@ -124,7 +124,7 @@ class Travels:
         return self._vanished_under_a_release() + [
             left.leaving
             for left in self._ended()
-            if left.why in NO_CAUSE
+            if left.why in NO_CAUSE and not dropped.is_outdated(self._claims, self._table, left.last)
             if not any(each.why == "deleted" and not each.is_surely_before(left) for each in self._visits)
             if not any(each.why is None and not self._is_as_found(each) for each in self._visits)
         ]
