@@ -21,7 +21,7 @@ from tests.sim.story import tell
 
 MIX = ["medium"] * 7 + ["losses"] * 5 + ["close"] * 3 + ["short"] * 2 + ["long"] * 2 + ["tiny"]
 MIX += ["restores"] * 12 + ["aborts"] * 3 + ["corners"] * 3 + ["dense"] * 3 + ["stalls"] * 2 + ["delays", "hiccups"]
-MIX += ["interruptions"] * 2
+MIX += ["interruptions"] * 2 + ["bookings"] * 3 + ["standby"] * 2
 NEW = "no known cause: "
 
 

@@ -99,7 +99,7 @@ class Scheduler(Caller):
 
     def _complete(self, booking):
         box = dict(self.sim.plane.settled_vms()).get(booking.request.vm)
-        if box and self._is_promised(booking):
+        if box and self._is_promised(booking) and all(self.truth.reaches(port.subnet, box) for port in booking.ports):
             self.sim.counts["parts added later"] += 1
             self.sim.plane._export(parts := self._take(booking, box, 9), box)
             self.truth.change(box, Change(added=parts), booking.request.vm)
