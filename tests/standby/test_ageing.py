@@ -8,8 +8,9 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
-from rollcall.replica.facts.rows.compaction import Compaction
+from rollcall.replica.facts.facts import Effects
 from rollcall.replica.formats import snapshot
+from tests import containers
 from tests.ledger.desk import host_row, merged, rows, vm
 from tests.standby.nights import SUBNET, Nights
 
@@ -167,21 +168,44 @@ def test_a_replaced_backup_is_freed_without_the_garbage_collector():
         gc.enable()
 
 
-def test_weeks_of_churn_leave_rows_and_snapshot_flat():
-    random, desk, running, sizes = Random(1), cloud(), {}, []
-    for day in range(40):
-        for number in range(30 * day, 30 * day + 30):
+def churn(days, also=lambda name, host: {}):
+    """Each day's snapshot size and containers, while VMs are replaced by ones with new ids and addresses."""
+    random, desk, running = Random(1), cloud(), {}
+    for day in range(days):
+        for number in range(20 * day, 20 * day + 20):
             host, name = random.choice("ab"), f"vm-{number}"
-            own = vm(name, host, ip=f"10.0.{number // 250}.{number % 250 + 1}", volume=f"disk-{number}")
-            running[name] = host, merged(own, rows(volumes=[{"volume": f"disk-{number}", "host": host}]))
+            own = vm(name, host, ip=f"10.0.{number // 250}.{number % 250 + 1}", volume=name)
+            running[name] = host, merged(own, rows(volumes=[{"volume": name, "host": host}]), also(name, host))
             desk.report(*running[name])
-        while len(running) > 60:
+        while len(running) > 40:
             host, own = running.pop(random.choice(sorted(running)))
             desk.report(host, removed=own, why=random.choice(["deleted", ""]))
         desk.nights(1, *(own for _, own in running.values()))
-        claims = desk.world.claims
-        claims.adopt(Compaction(claims))
+        desk.world.claims.compact()
+        desk.world.effects = Effects()
         snapshot.write(desk.world, file := io.BytesIO())
-        sizes.append((claims.rows, len(claims.notes.dropped), file.tell()))
-    assert {each[:2] for each in sizes[5:]} == {(2 + 5 * (60 + 30), 0)}
-    assert sizes[-1][2] - sizes[9][2] < 30 * 100  # Each night leaves a line in the audit log.
+        yield file.tell(), containers.sizes([desk.world, desk._planner])
+
+
+@pytest.fixture
+def small_bounds(monkeypatch):
+    for bound in ("facts.audit.MAX_DECISIONS", "facts.facts.MAX_DECISION_TIMES", "ledger.decisions.MAX_DECIDED"):
+        monkeypatch.setattr(f"rollcall.replica.{bound}", 10)
+    monkeypatch.setattr("rollcall.replica.rules.cover.cover.PAIRS_PER_STEP", 100)
+    for bound in ("KEPT_HOURS", "KEPT_DAYS"):
+        monkeypatch.setattr(f"rollcall.replica.ledger.standby.{bound}", 3)
+
+
+def test_weeks_of_churn_leave_every_container_and_the_snapshot_flat(small_bounds):
+    sizes, samples = zip(*churn(60), strict=True)
+    assert not containers.growing(samples)
+    assert sizes[-1] < 1.05 * sizes[20]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/subnet-ids-are-kept.md")
+def test_so_do_subnets_that_come_and_go(small_bounds):
+    def own_subnet(name, host):
+        subnet = {"subnet": name, "network": name, "cidr": "10.1.0.0/24"}
+        return rows(subnets=[subnet], ips=[{"subnet": name, "ip": "10.1.0.2", "port": f"{name}-port", "host": host}])
+
+    assert not containers.growing([sample for _, sample in churn(24, own_subnet)])

@@ -62,6 +62,21 @@ def test_what_is_on_no_machine_by_design_is_no_drift():
     assert drift(desk, "any") == []
 
 
+def test_nor_is_what_a_dump_of_openstack_tells_in_another_way():
+    """It has only the address of a DHCP server's port, one port for a shared address, and one id for a volume."""
+
+    def address(ip, port, **more):
+        return rows(ips=[{"subnet": "s", "ip": ip, "port": port, **more}])
+
+    web = vm("web", "a", volume="data")
+    listed = web, VOLUME, address("10.0.0.2", "dhcp"), address("10.0.0.3", "vip", shared="true")
+    dhcp = merged(rows(ports=[{"port": "dhcp", "host": "b"}]), address("10.0.0.2", "dhcp", host="b"))
+    alias = rows(attachments=[{"volume": "image", "vm": "web", "host": "a", "alias_of": "data"}])
+    paired = address("10.0.0.3", "web-port", host="a", shared="true")
+    desk = cloud(*listed, on_a=merged(web, alias, paired), on_b=merged(VOLUME, dhcp))
+    assert drift(desk, "any") == []
+
+
 def test_a_binding_that_outlasts_its_port_is_orphaned():
     bound = rows(
         subnets=[SUBNET | {"registrar": "sw"}],

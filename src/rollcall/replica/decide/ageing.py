@@ -54,9 +54,9 @@ def the_rest(world: World) -> list[effects.Effect]:
     state, known = world.state, world.state.map
     if not state.standby.cut:
         return []
-    settled = [name for name in known.former_subnets if _is_settled(world, name)]
-    gone = [name for name in {*known.former_subnets, *known.former_gateways} if _is_gone(world, name)]
-    outdated = [name for name in settled if _is_restated(world, name)]
+    old = [*known.former_subnets, *known.added_subnets]
+    gone = [name for name in {*old, *known.former_gateways} if _is_gone(world, name)]
+    outdated = [name for name in old if _is_settled(world, name) and _is_restated(world, name)]
     mended = [name for name, aside in state.standby.aside.items() if _is_mended(world, aside.seen)]
     return [effects.AgedOut(_in_use(world), sorted({*outdated, *gone}), sorted(gone)), effects.TakenBack(mended)]
 
@@ -79,11 +79,12 @@ def _is_gone(world: World, subnet: str) -> bool:
 
 
 def _is_restated(world: World, subnet: str) -> bool:
-    """What an agent once said of a subnet outranks the backup. It must not outrank a newer one."""
-    former, listed = world.state.map.former_subnets[subnet], world.state.map.backup_subnets.get(subnet)
-    if not listed or ranges.kept_back(former):
+    """What an agent or the operator once said of a subnet outranks the backup. It must not outrank a newer one."""
+    known = world.state.map
+    old = [table[subnet] for table in (known.former_subnets, known.added_subnets) if subnet in table]
+    if not (listed := known.backup_subnets.get(subnet)) or any(map(ranges.kept_back, old)):
         return False
-    return ranges.pools(former) is None or ranges.pools(listed) is not None
+    return ranges.pools(listed) is not None or all(ranges.pools(row) is None for row in old)
 
 
 def _in_use(world: World) -> list[str]:

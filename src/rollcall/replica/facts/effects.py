@@ -149,7 +149,7 @@ class Tried(Message, frozen=True):
 
 class AgedOut(Message, frozen=True):
     retirements: list[str]  # Hosts that are expected again.
-    subnets: list[str]  # Their former rows go,
+    subnets: list[str]  # Their former and added rows go,
     gateways: list[str]  # and these ones' former gateways.
 
 

@@ -34,3 +34,12 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
             abandoned = operator.abandoned if table == "vms" else operator.abandoned_ports
             abandoned[name], state.fleet.changed_index = max(index, abandoned.get(name, 0)), state.index
             holds.give_up(facts, ("vms", name) if table == "vms" else ("ports", name), index)
+
+
+def forget_words(facts: Facts) -> None:
+    """For a standby. By the next rebuild a volume may have been retyped, and the database may keep a thing anew."""
+    operator = facts.state.operator
+    facts.claims.touched["volumes"].update(zip(operator.volume_kinds))
+    operator.volume_kinds, operator.released_attachments = {}, {}
+    operator.releases, operator.released, operator.spared = {}, {}, {}
+    operator.listed_since, operator.unheard_at_release = {}, {}

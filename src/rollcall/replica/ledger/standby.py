@@ -6,7 +6,7 @@ from rollcall.model.views import Sample
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.standby import Aside
-from rollcall.replica.ledger import backup, hosts
+from rollcall.replica.ledger import backup, hosts, resources
 
 HOUR_S, DAY_S = 3600, 86_400
 KEPT_HOURS, KEPT_DAYS = 168, 400  # Of each, the last sample.
@@ -18,6 +18,7 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
         case effects.StoodBy():
             standby.since = state.index
             hosts.forget_words(facts)
+            resources.forget_words(facts)
         case effects.PutAside(names, who, why):
             standby.aside |= {name: Aside(who, why, state.index) for name in names}
         case effects.TakenBack(names):

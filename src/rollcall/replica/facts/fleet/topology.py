@@ -527,6 +527,8 @@ class Topology:
     def drop_former(self, subnets: list[str], gateways: list[str]) -> None:
         for name in subnets:
             self.map.former_subnets.pop(name, None)
+            if (added := self.map.added_subnets.pop(name, None)) and (own := set(ranges.gateways(added))):
+                self.map.former_gateways.setdefault(name, set()).update(own)
             self.forget_subnet(name)
         for name in gateways:
             self.map.former_gateways.pop(name, None)

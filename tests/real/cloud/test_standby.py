@@ -1,0 +1,33 @@
+"""A standby beside a living OpenStack. The tests run in order, on one cloud."""
+
+# Clouds: 2025.1-ovn-cells
+
+import pytest
+
+from tests.real.cloud.scene import Scene
+from tests.real.lab.nodes import wait_for
+
+
+@pytest.fixture(scope="module")
+def scene(cloud, operator):
+    scene = Scene(cloud)
+    scene.play()
+    operator.install(scene.dump)
+    operator.run("standby", "--backup", scene.dump)
+    operator.wait_for_hosts()
+    return scene
+
+
+def test_the_trial_of_an_old_dump_verifies_while_every_daemon_runs_free(scene, operator):
+    found = wait_for("it to be ready", lambda: operator.ask("readiness"))
+    assert found["trial"] is None and "rollcall plan hold" in found["forecast"]["steps"]
+    found = wait_for("a trial", lambda: operator.ask("readiness", "--dump", scene.dump, *operator.northbound()))
+    assert found["trial"]["verified"] and not any(host["fenced"] for host in operator.hosts().values())
+
+
+def test_what_happened_since_the_dump_is_no_drift_and_a_fresh_dump_differs_in_nothing(cloud, scene, operator):
+    drift = operator.ask("drift", "list", "--only", "recent")
+    causes = {item["id"]: item["cause"] for item in drift["items"] if item["kind"] == "vm"}
+    assert causes[scene.vms["newborn"]] == "rogue" and not any(drift["lasting"].values())
+    operator.run("standby", "--backup", cloud.database.dump(operator.folder / "fresh.sql", *cloud.lost_databases))
+    wait_for("no drift", lambda: operator.run("drift", "list").startswith("Lasting: none. Recent: 0."))
