@@ -30,3 +30,4 @@ under all faults but the forged command, which goes past the store. Without the 
 On real libvirt, a definition is the same byte for byte after its link has gone down and up.
 
 **What stays open.** A copy that somebody starts by hand between the roll call and the action. No agent can see that.
+And a restore loses the record of an uncertain start, like all else that was saved after its copy.

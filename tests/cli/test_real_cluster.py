@@ -135,7 +135,8 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     def offered():
         return [line for item in cluster.json("queue") for line in item["commands"] if "resolve vm split" in line]
 
-    keep_h1 = next(line for line in eventually(offered, 90) if "--keep h1" in line)
+    gently, keep_h1 = (line for line in eventually(offered, 90) if "--keep h1" in line)
+    assert "--reversible" in gently
     plan = cluster.json(keep_h1.removeprefix("rollcall "))["file"]
     cluster.run(f"approve {plan} --yes")
     assert cluster.json(f"apply {plan}")["state"] == cluster.json(f"apply {plan}")["state"] == "done"

@@ -46,7 +46,7 @@ def read(world: World, text: str) -> Cursor:
             message = "This store does not have the history that you have read. It was restored, or is another."
             raise Refused(message, code="history-replaced", next_step=_BEGIN_AGAIN)
         if cursor.at < world.missing.began or not world.missing.premises:
-            message = "Since this cursor the store was restored, its backup was replaced, or ids were matched."
+            message = "Since this cursor there was a restore, another backup, a match of ids or a hand-back."
             raise Refused(message, code="history-replaced", next_step=_BEGIN_AGAIN)
         if cursor.at < missing.oldest(world):
             message = f"The store no longer has all changes since log position {cursor.at}."
