@@ -224,7 +224,7 @@ class _Reader:
     def _read_router(self, router: str, row: Record) -> None:
         into = self.into
         peers = {each["name"].removeprefix("lrp-"): each for each in self._follow("Logical_Router_Port", row["ports"])}
-        for port in sorted(peers.keys() - into.ports.keys()):
+        for port in sorted(port for port in peers if port not in into.ports):  # A difference would walk all ports.
             self._cannot_read("Logical_Router_Port", peers.pop(port), "name")
         for port, peer in peers.items():
             subnets, ranges = peer["external_ids"].get("neutron:subnet_ids", "").split(), members(peer["networks"])
