@@ -1,6 +1,7 @@
 """`rollcall export`."""
 
 import tempfile
+import time
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -9,9 +10,13 @@ import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
 from rollcall.model.errors import BadInput
+from rollcall.model.northbound import SLOW
 
 if TYPE_CHECKING:
+    from rollcall.client import Client
     from rollcall.export.archive import Archive
+
+_LONGEST_PAUSE_S = 120
 
 
 class Format(StrEnum):
@@ -77,7 +82,10 @@ def export(
     for option, value in repairs.items():
         if value and not dumps:
             raise BadInput(f"{option} goes with --format openstack")
-    chunks = read_ahead(connect(config).export())
+    client = connect(config)
+    if northbound:
+        wait_out_ovns_pause(client)
+    chunks = read_ahead(client.export())
     archive = Archive(chunks)
     repair: dict[str, int] = {}
     if form is Format.CSV and out:
@@ -98,6 +106,24 @@ def export(
         for heading, count in repair.items():
             say(f"  {heading}: {count:,}")
         say(f"Read {out / 'report.txt'}, then run `rollcall verify` on {out}.")
+
+
+def wait_out_ovns_pause(client: "Client") -> None:
+    """A large OVSDB server answers nobody while it is copied or compacts its file. An export of that moment would have
+    the repair refused, or every range withheld, minutes later."""
+    deadline, affected = time.monotonic() + _LONGEST_PAUSE_S, set[str]()
+    while time.monotonic() < deadline:
+        before = affected
+        affected = {
+            host.host
+            for host in client.hosts()
+            if SLOW in host.detail or host.status == "connected" or (host.host in before and host.status != "covered")
+        }
+        if not affected:
+            return
+        if not before:
+            say(f"Waiting up to {_LONGEST_PAUSE_S} s for OVN and the hosts that read it.", stderr=True)
+        time.sleep(1)
 
 
 def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:

@@ -8,7 +8,7 @@ import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
-from rollcall.cli.export import NorthboundOption
+from rollcall.cli.export import NorthboundOption, wait_out_ovns_pause
 from rollcall.common.config import ClientConfig, load
 from rollcall.model.errors import BadInput
 
@@ -40,8 +40,11 @@ def verify(
 
     key = operator_key(load(find_config(config), ClientConfig))
     if dumps:
+        client = connect(config)
+        if northbound:
+            wait_out_ovns_pause(client)
         with tempfile.TemporaryDirectory(prefix="rollcall-export-") as export:
-            Archive(connect(config).export()).extract(Path(export))
+            Archive(client.export()).extract(Path(export))
             verdict = steps.verify(Path(export), dumps, repair, key, northbound, mend, accept)
     elif accept and not (mend or northbound):
         verdict = steps.sign_for(repair, key, accept)

@@ -8,6 +8,7 @@ from typing import Any
 
 Record = dict[str, Any]
 
+SLOW = "is slow to answer"  # An agent says this of a server, in its reason for being blind or unsure.
 REVISION = "neutron:revision_number"
 # Each of neutron's edits adds or removes a row of these tables, or changes its revision or one of these maps.
 VOUCHED = {

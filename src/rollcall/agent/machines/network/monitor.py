@@ -25,7 +25,7 @@ from rollcall.agent.machines.settings import Database
 from rollcall.common.config import split_address
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import Blind
-from rollcall.model.northbound import Record, plain_row
+from rollcall.model.northbound import SLOW, Record, plain_row
 
 _GIVE_UP_AFTER_S = 30  # Until then a slow request is waited for, since to ask again would slow the server further.
 _MAX_UNREAD = 100_000
@@ -78,7 +78,7 @@ class Session:
             except Empty:
                 if time.monotonic() > self._heard_at + _GIVE_UP_AFTER_S:
                     self.close()
-                raise Blind(f"{self._address} is slow to answer") from None
+                raise Blind(f"{self._address} {SLOW}") from None
             self._heard_at = time.monotonic()
             if message.get("error"):
                 raise self._end(str(message["error"])[:300])
