@@ -36,7 +36,15 @@ def cloud():
         for node in (cloud.controller, cloud.network):
             with cloud._config(node, "neutron").open("a") as config:
                 config.write(WITH_ROUTERS)
+    # Until the loss nothing checks what nova's periodic tasks do, so they keep their usual pace.
+    files = {file: file.read_text() for file in (cloud._config(node, "nova") for node in cloud.hypervisors.values())}
+    for file, text in files.items():
+        file.write_text(
+            re.sub(r"^(sync_power_state|running_deleted|update_resources)_.*", "", text, flags=re.MULTILINE)
+        )
     cloud.install()
+    for file, text in files.items():
+        file.write_text(text)
     return cloud
 
 
