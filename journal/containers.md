@@ -37,6 +37,11 @@ When a container ends, every file under it reads as missing, and the `dnsmasq` s
 Up to 2025.1, dnsmasq and keepalived run in their agent's container by default. A hold stops only the agent, so they run on. Killing the agent ends them too, until it has started again.
 With redundant routers, Kolla's wrapper also removes every router's namespace at that start. So network nodes are restarted one at a time.
 
+## Its backups
+
+Kolla compresses a stream of `mariadb-backup`, full or incremental. Reading InnoDB's pages ourselves would tie us to each server's format, so `rollcall backup dump` has MariaDB's own tools
+unpack and prepare it, and dumps a scratch server. It is a command of its own because four others read the dump, and each would repeat that work. It has been tried only on MariaDB 10.11, without Galera.
+
 ## What is not shown
 
 No container engine runs here. tests/real/machines/test_containers.py makes the same layout from namespaces, with the real libvirt, Open vSwitch, OVN, dnsmasq and Ceph,

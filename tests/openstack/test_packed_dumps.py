@@ -77,4 +77,4 @@ def test_no_member_that_may_matter_is_passed_over(tmp_path, member, cause):
 def test_a_physical_backup_is_named_with_the_way_to_a_dump(tmp_path, name, data):
     with pytest.raises(BadInput, match="mariadb-backup") as refusal:
         read(tmp_path, data, name)
-    assert "mariadb-dump" in refusal.value.evidence[-1]
+    assert "rollcall backup dump" in refusal.value.next_step

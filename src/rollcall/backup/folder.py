@@ -102,14 +102,8 @@ def is_database_file(path: Path) -> bool:
 def refuse_physical(path: Path) -> NoReturn:
     raise BadInput(
         f"{path} is a copy of the database's own files, as mariadb-backup or xtrabackup makes, and no SQL dump",
-        evidence=[
-            "1. Unpack it into an empty DIR, an absolute path. For a stream: zcat -f FILE | mbstream -x -C DIR",
-            "2. mariadb-backup --prepare --target-dir=DIR",
-            "3. mariadbd --no-defaults --user=$USER --datadir=DIR --socket=DIR/sock --skip-networking "
-            "--skip-grant-tables &",
-            "4. mariadb-dump --socket=DIR/sock --all-databases > cloud.sql",
-        ],
-        next_step="Turn it into a dump by these steps, with the version of MariaDB or MySQL that wrote it. Give that.",
+        next_step="Turn a stream or folder of mariadb-backup into a dump with `rollcall backup dump`. "
+        "Restore any other on a spare server, and dump that.",
     )
 
 

@@ -82,6 +82,25 @@ def restore(
         say(f"Left out {', '.join(restored.left_out)}.{accounts}", color="yellow")
 
 
+@app.command()
+def dump(
+    backups: Annotated[
+        list[Path],
+        typer.Argument(metavar="BACKUP...", exists=True, help="A full one, then its increments. Streams or folders."),
+    ],
+    out: Annotated[Path, typer.Option("--out", metavar="FILE", dir_okay=False, help="A new file.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Turn what mariadb-backup has made, as for Kolla, into a dump. It needs that version of MariaDB."""
+    from rollcall.backup.openstack.verify.physical import write_dump
+
+    write_dump(backups, out)
+    if as_json:
+        print_json({"out": str(out)})
+    else:
+        say(f"Wrote {out}. Use it wherever a dump is asked for.")
+
+
 def _pair(text: str) -> tuple[str, str]:
     host, _, agent = text.partition("=")
     if not host or not agent:

@@ -20,7 +20,7 @@ OPENING = "/*!40101 SET @OLD_SQL_MODE="
 FORMS = "plain, compressed with gzip, bzip2, xz or zstd, or in a tar archive"
 DAMAGE = (OSError, zlib.error, lzma.LZMAError, tarfile.TarError)  # A file that is cut off raises EOFError instead.
 _HEAD_BYTES = 1 << 20
-_XBSTREAM = b"XBSTCK01"
+XBSTREAM = b"XBSTCK01"
 # By their first bytes. Arrow's reader of zstd tells when a file is cut off, and that of `zstandard` does not.
 _DECOMPRESSORS: dict[bytes | tuple[bytes, ...], Callable[[Any], Any]] = {
     b"\x1f\x8b": gzip.open,
@@ -33,8 +33,8 @@ _DECOMPRESSORS: dict[bytes | tuple[bytes, ...], Callable[[Any], Any]] = {
 def texts(path: Path) -> Iterator[tuple[Path, io.TextIOWrapper]]:
     """Each can be read until the next is asked for. A member of an archive is named as if that were a folder."""
     with path.open("rb") as file:
-        stream = _decompressed(file)
-        if stream.peek().startswith(_XBSTREAM):
+        stream = decompressed(file)
+        if stream.peek().startswith(XBSTREAM):
             refuse_physical(path)
         for name, dump in _members(path, stream) if _is_tar(stream.peek()) else [(path, stream)]:
             # Binary columns are not UTF-8. They pass as surrogates, which no wanted value may hold.
@@ -43,8 +43,8 @@ def texts(path: Path) -> Iterator[tuple[Path, io.TextIOWrapper]]:
 
 def may_hold_a_dump(path: Path) -> bool:
     with path.open("rb") as file, suppress(EOFError, *DAMAGE):
-        head = _decompressed(file).peek()
-        return OPENING.encode() in head or _is_tar(head) or head.startswith(_XBSTREAM)
+        head = decompressed(file).peek()
+        return OPENING.encode() in head or _is_tar(head) or head.startswith(XBSTREAM)
     return False
 
 
@@ -56,8 +56,8 @@ def _members(path: Path, stream: io.BufferedReader) -> Iterator[tuple[Path, io.B
     found = False
     with tarfile.open(fileobj=stream, mode="r|", bufsize=tarfile.BLOCKSIZE) as archive:
         for member in filter(tarfile.TarInfo.isfile, archive):
-            name, content = path / member.name.lstrip("/"), _decompressed(archive.extractfile(member))
-            if content.peek().startswith(_XBSTREAM) or is_database_file(name):
+            name, content = path / member.name.lstrip("/"), decompressed(archive.extractfile(member))
+            if content.peek().startswith(XBSTREAM) or is_database_file(name):
                 refuse_physical(path)
             if table_of(name) or name.name.lower() == EPOCH:
                 raise BadInput(
@@ -83,7 +83,7 @@ def _is_aside(name: Path, head: bytes) -> bool:
     return not any(sign in head for sign in (b"\0", b" dump ", OPENING.encode(), b"CREATE TABLE", b"INSERT INTO"))
 
 
-def _decompressed(file: Any) -> io.BufferedReader:
+def decompressed(file: Any) -> io.BufferedReader:
     stream: io.BufferedReader = io.BufferedReader(_Forward(file), _HEAD_BYTES)
     for marks, decompressor in _DECOMPRESSORS.items():
         if stream.peek().startswith(marks):

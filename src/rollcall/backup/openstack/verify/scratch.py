@@ -5,7 +5,7 @@ import os
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -40,10 +40,12 @@ class Scratch(Server):
 
 
 @contextmanager
-def scratch_server() -> Iterator[Scratch]:
+def scratch_server(fill: Callable[[Path], None] = lambda _: None) -> Iterator[Scratch]:
+    """`fill` may put a server's files into the folder from which it starts."""
     with tempfile.TemporaryDirectory(prefix="rollcall-") as name:
         folder, log = Path(name), Path(name, "log")
         (folder / "data").mkdir()
+        fill(folder / "data")
         places = (f"--datadir={folder}/data", f"--socket={folder}/socket", f"--secure-file-priv={folder}")
         command = [program("mariadbd"), "--no-defaults", f"--user={getpass.getuser()}", *places, *_SETTINGS]
         with log.open("w") as output:  # It ends with us, however we end.
