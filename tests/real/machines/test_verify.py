@@ -11,6 +11,7 @@ from rollcall.model.errors import BadInput, Forbidden, Refused
 from tests.openstack import samples
 from tests.openstack.samples import Export, section
 from tests.openstack.tenants import DUMP, IDS, Tenants
+from tests.openstack.test_host_that_was_dark import after_a_repair
 
 KEY = Ed25519PrivateKey.generate()
 
@@ -123,6 +124,13 @@ def test_an_isolated_host_stays_held_until_the_operator_signs_for_what_differs(t
         read_verdict(out, KEY.public_key())
     export.change("hosts", {"host": "net1"}, port_options="true")  # Nobody keeps it from the bus now.
     assert list(differences(*inputs)) == [line]
+
+
+def test_a_rule_that_an_isolated_host_has_missed_since_the_last_repair_is_no_difference(tmp_path):
+    export, dump = Export("complete", tmp_path / "export"), tmp_path / "now.sql"
+    dump.write_text(after_a_repair(export, revision=0))
+    write_repair(export.folder, [dump], tmp_path / "out")
+    assert not verify(export.folder, [dump], tmp_path / "out").waiting
 
 
 def test_the_scratch_server_takes_what_mysqldump_adds(tmp_path):

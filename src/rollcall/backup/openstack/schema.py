@@ -216,6 +216,7 @@ class Standard(Record, frozen=True):
     table = "standardattributes"
     revision_number: str
     updated_at: str
+    id: str = ""
 
 
 class Agent(Record, frozen=True):
@@ -380,6 +381,7 @@ class SecurityRule(Record, frozen=True):
     remote_ip_prefix: str
     remote_group_id: str
     remote_address_group_id: str = ""
+    standard_attr_id: str = ""
 
 
 class GroupAddress(Record, frozen=True):

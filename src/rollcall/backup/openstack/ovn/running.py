@@ -37,6 +37,7 @@ class About(NamedTuple):
     device: str = ""
     owner: str = ""
     mac: str = ""  # Of a floating IP.
+    is_up: bool = False  # Of a port.
 
 
 class Running(wiring.Wiring):
@@ -170,7 +171,7 @@ class _Reader:
     def _read_port(self, network: str, row: Record, addresses: frozenset[str], dns_names: dict[str, str]) -> None:
         port, ids, options = row["name"], row["external_ids"], row["options"]
         keys = ("port_name", "project_id", "device_id", "device_owner")
-        about = self.into.about[port] = About(*(ids.get(f"neutron:{key}", "") for key in keys))
+        about = self.into.about[port] = About(*(ids.get(f"neutron:{key}", "") for key in keys), is_up=row["up"] is True)
         if row["type"] not in _PORT_TYPES:
             self._cannot_read("Logical_Switch_Port", row, "name", "type")
         peer = self.router_ports.get(port)

@@ -291,7 +291,7 @@ class Ports:
     def _network(self, fact: Fact) -> str:
         return fact["network"] or self.assignments.leased_network(fact)
 
-    def _add(self, row: schema.Port, project: str, about: str) -> str:
+    def _add(self, row: schema.Port, project: str, about: str, status: str = "ACTIVE") -> str:
         """Returns why not, if it cannot be added."""
         rival = self.rows.get(self._by_mac.get((row.network_id, row.mac_address), ""))
         if row.network_id not in self.networks.by_id or not re.fullmatch(UUID, row.id):
@@ -305,7 +305,7 @@ class Ports:
             self.work.change(Topic.DELETED, f"port {rival.id}, whose MAC address a newer port has")
             self.delete(rival)
         self.work.change(Topic.ADDED, about)
-        self.insert(row, project, "ACTIVE")
+        self.insert(row, project, status)
         return ""
 
     def insert(self, row: schema.Port, project: str, status: str) -> None:

@@ -16,6 +16,7 @@ from rollcall.backup.openstack.protocols import PROTOCOLS
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.networks import Networks, Range, delete_resource, insert_resource
+from rollcall.backup.openstack.repair.safeguards import LEAP
 from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
 from rollcall.backup.openstack.repair.work import MARK as STAND_IN
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
@@ -164,6 +165,7 @@ class Security:
         self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
         self._resting: set[str] = set()  # Stopped VMs' ports. The dump may be newer than what their agents remember.
         self._behind = {server.host for server in work.servers.values() if server.was_locked}
+        self._missed = _made_since_the_last_repair(work) if self._behind else set()
         views = {
             (self._view(fact, server), frozenset(self._groups.get(port, ())))
             for port, fact in work.evidence.ports.items()
@@ -398,7 +400,8 @@ class Security:
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
             for group, rule in wider(view, frozenset(own)):
                 why = f"security group {group} has a rule that its host does not enforce ({','.join(rule)})"
-                if not view.is_current:  # The rule may be the newer of the two.
+                is_running = fact.live and self.work.evidence.is_in_use(fact)
+                if not view.is_current and (not is_running or (group, rule) in self._missed):  # The rule may be newer.
                     self.work.note(Topic.LOST, f"{about} will pass more than it was seen to: {why}.")
                 elif group in self._named:  # Other ports' rules would lose a member.
                     self._hold(port, fact, server, f"would pass more than now: {why}")
@@ -558,7 +561,9 @@ class Security:
             return not remotes or (all if view.is_current and are_sure else any)(enforced)  # A group may have grown.
 
         def unenforced(group: str) -> Rule | None:
-            rules = filterfalse(is_enforced, sorted(self._rules_of(group, view)))
+            rules = filterfalse(
+                is_enforced, sorted(self._rules_of(group, view), key=lambda it: ((group, it) in self._missed, it))
+            )
             return next((rule for rule in rules if not (rule.group == group and self._is_forgetful(view, rule))), None)
 
         return sorted((group, rule) for group in groups if (rule := unenforced(group)))
@@ -675,6 +680,14 @@ class Security:
         columns |= {"port_range_min": rule.first, "port_range_max": rule.last}
         filled = {name: value for name, value in columns.items() if value}
         insert_resource(self.sql, "securitygrouprules", filled, self.revision)
+
+
+def _made_since_the_last_repair(work: Work) -> set[tuple[str, Rule]]:
+    """Each rule with its group. These alone can be news to a host that has been isolated."""
+    neutron = work.databases.one("neutron")
+    older = {row.id for row in neutron.rows(schema.Standard) if int(row.revision_number) >= LEAP * work.leaps}
+    rules = (row for row in neutron.rows(schema.SecurityRule) if row.standard_attr_id not in older)
+    return {(row.security_group_id, _from_dump(row, names)) for row in rules for names in (PROTOCOLS, _IN_IPTABLES)}
 
 
 def _copy_of(group: str) -> str:

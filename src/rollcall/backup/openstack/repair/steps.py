@@ -1,6 +1,5 @@
 """The SQL that brings a restored dump of OpenStack's databases into line with an export."""
 
-import json
 import shutil
 import tempfile
 from collections.abc import Collection, Iterable
@@ -46,9 +45,16 @@ from rollcall.model.errors import BadInput
 SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
 VERIFIED = "verified.sql"
 RELEASE = "release-volumes.sql"
-ISOLATED = "-- Isolated, by the operator's word: "
+PREMISES = "-- Premises: "
 TITLE = "Rollcall's repair of OpenStack"
 TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
+
+
+class Premises(msgspec.Struct):
+    """What `verify` needs to know of a repair, and cannot see in its result."""
+
+    isolated: list[str]  # The operator's words.
+    behind: list[str]  # The hosts that may have been isolated since an earlier repair.
 
 
 def write_repair(
@@ -108,7 +114,9 @@ def write_repair(
     position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
     title = sql.one_line(f"{TITLE} {release}, from {position}")
     usage = f"Apply the {VERIFIED} that `rollcall verify` makes of this. Never use --force: an error must stop it."
-    heading = [f"-- {title}", f"-- {usage}", ISOLATED + json.dumps(sorted(isolated))]
+    behind = {server.host for server in work.servers.values() if server.was_locked}
+    premises = Premises(sorted(isolated), sorted(behind))
+    heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()

@@ -24,6 +24,10 @@ def _of_neutron(work: Work) -> None:
     for subnet in neutron.rows(schema.Subnet):
         if subnet.network_id not in used:
             work.note(Topic.UNCONFIRMED, f"subnet {subnet.id} ({subnet.cidr})")
+    routed = {each["ip"] for each in evidence.on_routers}
+    for floating in neutron.rows(schema.FloatingIp):
+        if floating.floating_ip_address not in routed:
+            work.note(Topic.UNCONFIRMED, f"floating IP {floating.id}, which leads nowhere")
     if Driver.OVS in work.drivers:
         running = {port for port, fact in seen.items() if evidence.is_in_use(fact)}
         enforced = {row.security_group_id for row in neutron.rows(schema.GroupBinding) if row.port_id in running}

@@ -33,11 +33,12 @@ class Difference(NamedTuple):
     hosts: Sequence[str] = ()  # Where those run.
 
 
-def unlike_the_hosts(work: Work, scratch: Scratch) -> Iterator[Difference]:
+def unlike_the_hosts(work: Work, scratch: Scratch, behind: Sequence[str]) -> Iterator[Difference]:
     """It changes the scratch server, so it comes last."""
     Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
-    # A lock usually means that the dump may be newer than the host. Here no service has run in between.
-    work.servers = {vm: replace(server, was_locked=False) for vm, server in work.servers.items()}
+    # No service has run on this repair's result, so its locks and its leap say nothing of what a host has missed.
+    hosts_behind, work.leaps = set(behind), 2
+    work.servers = {vm: replace(each, was_locked=each.host in hosts_behind) for vm, each in work.servers.items()}
     work.script = sql.Script()
     segments = Segments(work)
     segments.prepare()

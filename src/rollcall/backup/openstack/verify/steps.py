@@ -19,11 +19,12 @@ from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.policy import Driver
 from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.backup.openstack.repair.steps import (
-    ISOLATED,
+    PREMISES,
     SCRIPT,
     TABLES,
     TITLE,
     VERIFIED,
+    Premises,
     forget_verification,
     write_files,
 )
@@ -58,13 +59,13 @@ def verify(
     With no key it is only a trial, and writes nothing that can be applied."""
     script = _read(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
-    word = re.search(f"^{ISOLATED}(.*)", script, re.MULTILINE)
+    word = re.search(f"^{PREMISES}(.*)", script, re.MULTILINE)
     if not (script.startswith(f"-- {TITLE}") and word and end):
         raise BadInput(f"{repair / SCRIPT} is cut off, or is no repair of this release of Rollcall")
     try:
-        isolated = msgspec.json.decode(word[1], type=set[str])
+        premises = msgspec.json.decode(word[1], type=Premises)
     except msgspec.DecodeError as error:
-        raise BadInput(f"{repair / SCRIPT} does not say what is isolated: {error}") from error
+        raise BadInput(f"{repair / SCRIPT} has damaged premises: {error}") from error
     head += f"\n\n-- Mended by the operator\n{_read(mend)}\n;" if mend else ""
     agreed = _accepted(repair, accept) if accept else set()
     forget_verification(repair)
@@ -79,9 +80,9 @@ def verify(
         work = Work(evidence, Databases([scratch.dump()], TABLES), Gone(None), running)
         locks, locked = _lock_what_differs(work)
         scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-        found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch)}
+        found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch, premises.behind)}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
-    if exposed := [line for line, each in found.items() if line not in agreed and each.word not in isolated]:
+    if exposed := [line for line, each in found.items() if line not in agreed and each.word not in premises.isolated]:
         raise Refused(
             f"the repair is not verified: {len(exposed):,} of neutron's records would differ from what runs",
             code="differences",
@@ -128,7 +129,7 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     return list(work.script.lines), list(work.findings[Topic.LOCKED])
 
 
-def _network_differences(work: Work, scratch: Scratch) -> Iterator[Difference]:
+def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Iterator[Difference]:
     if work.northbound:
         recorded = Recorded(work.databases.one("neutron"), release_of(work.databases))
         yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
@@ -137,7 +138,7 @@ def _network_differences(work: Work, scratch: Scratch) -> Iterator[Difference]:
     elif Driver.OVN in work.drivers:
         yield Difference("all of OVN: it cannot be read without --northbound", ovn.OVN, neutrons_hosts(work))
     if work.drivers != {Driver.OVN}:
-        yield from unlike_the_hosts(work, scratch)
+        yield from unlike_the_hosts(work, scratch, behind)
 
 
 def _read(path: Path) -> str:

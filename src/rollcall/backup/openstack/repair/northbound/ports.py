@@ -77,7 +77,7 @@ class OvnPorts(Ports):
         row = self.rows.get(port) or self.added.get(port)
         if row is None:
             row = schema.Port(port, wired.network, wired.mac or mac_for(port), about.device, about.owner)
-            if self._add(row, about.project, f"port {port}, from ovn"):
+            if self._add(row, about.project, f"port {port}, from ovn", "ACTIVE" if about.is_up else "DOWN"):
                 return
             if not wired.mac:
                 self.work.note(Topic.LOST, f"Port {port} has a new MAC address, since OVN does not tell its own.")

@@ -1,0 +1,28 @@
+"""A host that an earlier repair could not see has missed the rules made since. It has missed no older one."""
+
+import pytest
+
+from rollcall.backup.openstack.repair.safeguards import LEAP
+from tests.openstack.test_groups import left
+from tests.openstack.test_kept_from_the_dump import tcp_rule, with_rows
+from tests.openstack.test_routers import with_row
+from tests.openstack.test_understood import port_of
+
+
+def after_a_repair(export, revision):
+    """steady is locked, and in a group with a rule that its host lacks."""
+    text = with_rows(
+        securitygroups="('p','web','web',900,1)",
+        securitygroupportbindings=f"('{port_of(export, 'steady')}','web')",
+        securitygrouprules=tcp_rule("web", 80, 80),
+    )
+    text = with_row(text, "standardattributes", f"901,'securitygrouprules',NULL,NULL,'',{revision}")
+    lock = f"NULL,NULL,NULL,9000,'{export.vm('steady')}','rollcall_withheld','active ',0"
+    return with_row(text, "instance_system_metadata", lock)
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_rule_that_was_deleted_before_the_loss_does_not_return(complete, repair, is_older):
+    script, report = repair(complete, after_a_repair(complete, LEAP * is_older))
+    assert left(script) == [[port_of(complete, "steady"), "web"]] * is_older
+    assert ("will pass more" in report) != is_older
