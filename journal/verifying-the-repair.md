@@ -16,6 +16,7 @@ At first an acceptance was only a file, since MariaDB applies the script and wou
 made "I will mend this" and "let neutron undo this" the same line. The harm is done by a daemon and not by the SQL, so the check belongs where daemons are released.
 
 `verify` now signs a verdict with the operator's key. It lists what is accepted, and each other difference with the hosts whose daemons would act on it.
+`handback --repair` checks the signature and the generation, and leaves those hosts out of the permit that agents check.
 
 | A difference that nobody has accepted | Outcome | Why |
 | --- | --- | --- |

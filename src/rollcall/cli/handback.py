@@ -41,6 +41,10 @@ def handback(
         list[Path] | None,
         typer.Option(metavar="PATH", help="Of your reloaded database. Nothing is released unless it matches."),
     ] = None,
+    repair: Annotated[
+        Path | None,
+        typer.Option(metavar="FOLDER", help="OpenStack's, in place of --backup. What `verify` found open stays held."),
+    ] = None,
     accept: Annotated[int, typer.Option(min=0, metavar="N", help="Go on despite N findings of `compare`.")] = 0,
     no_compare: Annotated[bool, typer.Option("--no-compare", help="Release without a --backup.")] = False,
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
@@ -61,16 +65,18 @@ def handback(
     """Close provisioning, drain it and export. With --backup, also release the held daemons and return to standby.
 
     It goes in growing batches of hosts, and holds a batch again at its first change. Safe to run again."""
-    if (backup and no_compare) or (accept and not backup) or math.isnan(watch):
-        raise BadInput("give --backup or --no-compare, --accept only with --backup, and --watch as a number")
+    if ((backup or repair) and no_compare) or (accept and not backup) or math.isnan(watch):
+        raise BadInput("give --no-compare without --backup or --repair, --accept with --backup, and --watch a number")
     client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
-    progress, releases, show = client.handback(), bool(backup or no_compare), _Lines()
+    progress, releases, show = client.handback(), bool(backup or repair or no_compare), _Lines()
     if cancel:
         client.decide(requests.Reopen(), why)
         return (
             print_json(client.handback()) if json else say("Cancelled. `rollcall plan hold` holds what was released.")
         )
     if _has_work(client, progress, releases, again):
+        if repair and (unverified := _still_held(client, repair)):
+            kept, stay = [*(kept or ()), *unverified], True
         progress = _close_and_export(client, out, why, show)
         if reloaded:
             _gate(client, progress, reloaded, accept, json)
@@ -119,6 +125,22 @@ def _write_records(client: Client, out: Path) -> None:
     say(
         f"Wrote {out}: the export, {len(changes):,} changes and {len(told.accounts):,} customers' reports.", stderr=True
     )
+
+
+def _still_held(client: Client, repair: Path) -> list[str]:
+    """The hosts whose daemons would change something that is neither mended nor signed for."""
+    from rollcall.backup.verdict import read_verdict
+    from rollcall.client.rebuild import operator_key
+
+    verdict = read_verdict(repair, operator_key(client.config).public_key())
+    if verdict.generation != client.status(allow_stale=False).generation:
+        next_step = "Give the repair of this incident, or a --backup."
+        raise Refused(f"{repair} was verified in another generation", code="not-verified", next_step=next_step)
+    held = verdict.held
+    hosts = sorted(held.keys() & {each.host for each in client.hosts()}) if held else []
+    for host in hosts[:_MOST_NAMED]:
+        say(f"{host} stays held until you repair again or use `rollcall verify --accept`: {held[host][0]}", stderr=True)
+    return hosts
 
 
 def _gate(client: Client, progress: HandBack, reloaded: "Backup", accept: int, json: bool) -> None:

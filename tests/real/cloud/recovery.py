@@ -105,8 +105,14 @@ class Operator:
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
         )
 
-    def hand_back(self, *options):
-        arguments = "handback", "--no-compare", "--out", self.folder / "handback", *options
+    def hand_back(self, *options, repair=None):
+        arguments = (
+            "handback",
+            f"--repair={repair}" if repair else "--no-compare",
+            "--out",
+            self.folder / "handback",
+            *options,
+        )
         with ThreadPoolExecutor(1) as pool:
             command = pool.submit(self.ask, *arguments)
             while wait([command], 0.2).not_done:

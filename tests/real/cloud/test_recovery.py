@@ -37,10 +37,11 @@ def repair(cloud, scene, operator, arrived):
     operator.hold()
     operator.wait_until_complete()
     repair = operator.export_approved("repair", scene.dump)
+    assert operator.verify(repair, scene.dump)["locked"] == []
     cloud.restore(scene.dump)
     operator.apply(repair)
     cloud.start_control_plane()
-    assert operator.hand_back("--watch", 20)["left"] == {}
+    assert operator.hand_back("--watch", 20, repair=repair)["left"] == {}
     assert operator.ask("status")["phase"] == "standby"
     return repair
 
