@@ -2,6 +2,7 @@
 
 from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
+from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule
 from tests.openstack.test_routers import with_floating
 from tests.openstack.test_understood import statements
 
@@ -17,3 +18,10 @@ def test_a_port_from_ovn_is_active_only_if_it_is_up_there(tmp_path, repair):
     script, _ = repair(cloud, dump_text(), northbound=cloud.copy)
     for port, status in (("virtual", "'DOWN'"), ("tagged", "'ACTIVE'")):
         assert statements(script, "INTO `neutron`.`ports`", IDS[port], status)
+
+
+def test_the_groups_to_which_a_newer_rule_may_belong_are_named(complete, repair):
+    port = add_rule(complete, "steady", "ingress,4,6,22,22,")
+    report = repair(complete)[1]
+    assert [line for line in section(report, "Ports whose host enforces") if port in line and DEFAULT in line]
+    assert "Security groups as such" in report

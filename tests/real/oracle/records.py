@@ -89,6 +89,17 @@ def lasting(report):
     return "\n".join(part for part in re.split(r"\n(?=\S)", report) if part.startswith(LASTING))
 
 
+def _other_names(kind, row, lost):
+    """For a resource that is lost or extra. If no machine has its id, the report can name only its kind."""
+    if row.get("device_owner") == "network:floatingip":  # A part of its floating IP.
+        return [row["device_id"], *_other_names("floatingip", lost.get(("floatingip", row["device_id"]), {}), lost)]
+    if (kind, row.get("id")) not in lost:
+        return []
+    if kind == "floatingip" and not row["port_id"]:
+        return ["Floating IPs that lead nowhere"]
+    return ["Security groups as such"] * (kind == "security-group")
+
+
 def differences(lost, now):
     """Each with the words by which a report may name it."""
     for kind, resource in sorted(lost.keys() | now.keys()):
@@ -96,9 +107,11 @@ def differences(lost, now):
         row = old or new
         about = f"{kind} {resource} ({row.get('name') or row.get('device_owner')})"
         if not (old and new):
-            floating = [row.get("device_id")] * (row.get("device_owner") == "network:floatingip")  # A part of that.
             # Of a port that is on no host, only DHCP knows, and by its MAC.
-            yield f"{about} is {'lost' if old else 'extra'}", {resource, row.get("mac_address", resource), *floating}
+            yield (
+                f"{about} is {'lost' if old else 'extra'}",
+                {resource, row.get("mac_address", resource), *_other_names(kind, row, lost)},
+            )
             continue
         # neutron's own ports take their owner from their network.
         names = {resource, row["network_id"]} if row.get("device_owner", "").startswith("network:") else {resource}

@@ -32,5 +32,9 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
             yield from ("", f"{topic.value} ({len(found)})")
             yield from (f"  {one_line(text)}" for text in found)
     yield from ("", "No agent reads these, so they stay as in the dump, and newer ones are lost")
+    if work.northbound:
+        yield "  Floating IPs that lead nowhere"
+    else:
+        yield "  Security groups as such: a host shows only the rules of its ports"
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})

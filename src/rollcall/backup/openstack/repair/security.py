@@ -398,6 +398,7 @@ class Security:
         for port, fact, server in self._filtered:
             self.work.script.about(f"The firewall of port {port}")
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
+            homes = f". The rules may belong in {' or '.join(sorted(own))}" * bool(own)
             for group, rule in wider(view, frozenset(own)):
                 why = f"security group {group} has a rule that its host does not enforce ({','.join(rule)})"
                 is_running = fact.live and self.work.evidence.is_in_use(fact)
@@ -419,7 +420,7 @@ class Security:
             if rules:
                 recovered = self._recovered(server.project, rules, is_stateless=view.is_stateless)
                 self._join(port, {recovered})
-                self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}")
+                self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}{homes}")
             if not is_whole:
                 why = "has a rule for an unknown group, of whose members only the first are restored"
                 why += ", and no pair for any address" if "/0" in view.firewall else ""
