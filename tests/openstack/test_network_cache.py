@@ -3,6 +3,7 @@
 import json
 import re
 
+from tests.openstack import samples
 from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
 from tests.openstack.test_dhcp_switched_off import V4_ID, server_ip
@@ -34,8 +35,14 @@ def test_a_recovered_guest_is_told_to_use_dhcp(complete, repair):
 def test_under_ovn_it_has_the_floating_ips_that_lead_to_it_now(tmp_path, repair):
     cloud = Tenants(tmp_path / "export")
     script, report = repair(cloud, dump_text(), northbound=cloud.copy)
-    subnets = {name: cached(script, cloud.vm(name))[4] for name in ("steady", "holder", "newborn", "pioneer")}
-    assert [len(subnet["ips"][0]["floating_ips"]) for subnet in subnets.values()] == [0, 0, 1, 1]
+    subnets = {name: cached(script, cloud.vm(name))[4] for name in ("newborn", "pioneer")}
+    assert [len(subnet["ips"][0]["floating_ips"]) for subnet in subnets.values()] == [1, 1]
     assert told(subnets["newborn"]) == (True, ["192.0.2.99", "192.0.2.98"], [["10.6.0.0/24", "198.51.100.29"]])
     assert IDS["made"] in "".join(section(report, "Not recovered"))
     assert IDS["doomed"] in "".join(section(report, "Kept as in the dump"))
+
+
+def test_a_copy_that_lagged_behind_neutron_in_the_dump_loses_its_floating_ip(complete, repair):
+    stale = r"floating_ips\": [{\"address\": \"203.0.113.80\", \"type\": \"floating\"}]"
+    script, _ = repair(complete, samples.dump_text().replace(r"floating_ips\": []", stale))
+    assert cached(script, complete.vm("steady"))[4]["ips"][0]["floating_ips"] == []

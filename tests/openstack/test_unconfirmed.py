@@ -2,6 +2,7 @@
 
 from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
+from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule
 from tests.openstack.test_routers import with_floating
 from tests.openstack.test_understood import statements
@@ -25,3 +26,14 @@ def test_the_groups_to_which_a_newer_rule_may_belong_are_named(complete, repair)
     report = repair(complete)[1]
     assert [line for line in section(report, "Ports whose host enforces") if port in line and DEFAULT in line]
     assert "Security groups as such" in report
+
+
+def test_a_newer_port_on_no_host_gets_a_stand_in_and_no_lasting_rule(complete, repair):
+    """Such a rule would admit whoever is given its address next."""
+    ip, mac = "198.51.100.29", "fa:16:3e:00:00:29"
+    about = {"host": "net1", "state": "reserved", "source": "agent:net1", "witness": "true"}
+    complete.add("ips", subnet=ipv4(complete, "steady")["subnet"], ip=ip, mac=mac, **about)
+    rules = complete.one("ports", vm=complete.vm("steady"))["firewall"]
+    complete.change("ports", {"owner": ""}, firewall=rules.replace("@self", f"@self+{ip}", 1))
+    script, report = repair(complete)
+    assert mac in "".join(section(report, "Stand-in ports")) and not statements(script, "`securitygrouprules`")

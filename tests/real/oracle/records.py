@@ -95,6 +95,10 @@ def _other_names(kind, row, lost):
         return [row["device_id"], *_other_names("floatingip", lost.get(("floatingip", row["device_id"]), {}), lost)]
     if (kind, row.get("id")) not in lost:
         return []
+    if kind == "port":
+        return [
+            f" {each['ip_address']} in network {row['network_id']}" for each in row["fixed_ips"] if not row["device_id"]
+        ]
     if kind == "floatingip" and not row["port_id"]:
         return ["Floating IPs that lead nowhere"]
     return ["Security groups as such"] * (kind == "security-group")

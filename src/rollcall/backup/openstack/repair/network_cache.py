@@ -1,5 +1,7 @@
 """nova's own copy of each VM's ports. A hard reboot builds the domain from it, so a port missing here is unplugged."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from rollcall.backup.openstack import schema
@@ -10,6 +12,24 @@ from rollcall.backup.openstack.repair.ports import Plugged, Ports
 from rollcall.backup.openstack.repair.work import Topic, Work
 
 Entry = dict[str, object]
+
+
+class _Address(msgspec.Struct):
+    address: str
+    floating_ips: list["_Address"] = []
+
+
+class _Subnet(msgspec.Struct):
+    ips: list[_Address] = []
+
+
+class _Network(msgspec.Struct):
+    subnets: list[_Subnet] = []
+
+
+class _Card(msgspec.Struct):
+    id: str
+    network: _Network | None = None
 
 
 def repair_caches(work: Work, ports: Ports) -> None:
@@ -29,17 +49,28 @@ def repair_caches(work: Work, ports: Ports) -> None:
 
 def _follow_floating_ips(work: Work, ports: Ports) -> None:
     """Since 2025.1, nova refreshes its copy only when neutron tells it of a change."""
-    rows = [row for row in work.databases.one("neutron").rows(schema.FloatingIp) if row.fixed_port_id]
-    dumped = {(row.fixed_port_id, row.fixed_ip_address, row.floating_ip_address): row.router_id for row in rows}
     if work.northbound:
         now = {(each.port, each.inside, each.address) for each in work.northbound.floating_ips.values() if each.port}
     else:
-        now = {each for each, router in dumped.items() if (router, each[2]) in ports.addresses.routed}
+        now = {
+            (row.fixed_port_id, row.fixed_ip_address, row.floating_ip_address)
+            for row in work.databases.one("neutron").rows(schema.FloatingIp)
+            if row.fixed_port_id and (row.router_id, row.floating_ip_address) in ports.addresses.routed
+        }
     for port, inside, outside in sorted(now):
         ports.floating.setdefault((port, inside), []).append(outside)
-    for port in {port for port, _, _ in now ^ dumped.keys()} & ports.rows.keys():
+    for port in {port for port, _, _ in now ^ set(_cached_floating_ips(work))} & ports.rows.keys():
         ports.renumbered.add(port)
         ports.changed_vms.add(ports.rows[port].device_id)
+
+
+def _cached_floating_ips(work: Work) -> Iterator[tuple[str, str, str]]:
+    caches = (row.network_info for cell in work.databases.all("nova") for row in cell.current(schema.InfoCache))
+    for card in (
+        card for text in caches if '"floating"' in text for card in msgspec.json.decode(text, type=list[_Card])
+    ):
+        for fixed in (ip for subnet in card.network.subnets for ip in subnet.ips) if card.network else ():
+            yield from ((card.id, fixed.address, each.address) for each in fixed.floating_ips)
 
 
 def _repair_unreported(work: Work, ports: Ports) -> None:

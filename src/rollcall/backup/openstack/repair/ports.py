@@ -328,10 +328,12 @@ class Ports:
     def _add_stand_ins(self, newer: list[Fact]) -> None:
         """DHCP serves only ports that neutron has. Any other guest would lose its address when it renews."""
         macs = {fact["port"]: fact["mac"] for fact in newer}
-        addresses = self.work.evidence.addresses
+        addresses, listed = self.work.evidence.addresses, self.security.listed()
         # Of two guests that claim an address, it is for the one that DHCP gives it to.
         for address in chain(filter(attrgetter("mac"), addresses), filterfalse(attrgetter("mac"), addresses)):
-            mac = macs.get(address.port) or (address.mac if address.state == "unknown" else "")
+            # A port on no host needs one too if others admit it, or its address would get a rule that outlasts it.
+            is_member = address.state == "reserved" and address.ip in listed
+            mac = macs.get(address.port) or (address.mac if address.state == "unknown" or is_member else "")
             if address.state == "absent" or not mac or address.subnet not in self.networks.subnets:
                 continue
             network = self.networks.subnets[address.subnet][0].network

@@ -485,6 +485,10 @@ class Security:
             if rule.remote.endswith("+more") and rule.version == str(ip.version)
         )
 
+    def listed(self) -> set[str]:
+        """The addresses that hosts admit as members of some group."""
+        return {ip for _, ip in self._listed_in}
+
     def _enlist(self, stand_ins: list[str]) -> None:
         """A stand-in takes its guest's place in the groups that list it, so that others go on admitting the guest."""
         lacking: dict[str, set[str]] = defaultdict(set)
