@@ -141,9 +141,11 @@ def test_a_floating_ip_must_lead_where_it_does_now(routed):
     assert f"bring back the translation of floating IP {FLOATING} to {routed.ip}" in routed.complaints(text)
 
 
-def test_one_that_ended_with_its_vm_leads_nowhere(routed):
-    routed.export.change("ports", {"port": routed.port}, state="absent")
-    assert not routed.complaints(routed.dump(associated=True))
+@pytest.mark.parametrize("state", ["absent", "unknown"])
+def test_one_that_ended_with_its_vm_leads_nowhere(routed, state):
+    routed.export.change("ports", {"port": routed.port}, state=state, source="backup")
+    assert not routed.complaints(text := routed.dump(associated=True))
+    assert "`floatingips` SET `fixed_port_id` = NULL" in routed.repair(routed.export, text)[0]
 
 
 @pytest.mark.parametrize(("dumped", "running"), [("22,22,2222,2222", "2222,22"), ("60,70,40,50", "40-50,60-70")])

@@ -11,7 +11,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import L3_AGENT
 from rollcall.backup.openstack.repair.addresses import Addresses
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.work import Work
+from rollcall.backup.openstack.repair.work import Topic, Work
 
 _DISTRIBUTED = "network:router_interface_distributed"  # Such a router is on no host until something there needs it.
 _GATEWAY = "network:router_gateway"
@@ -53,7 +53,7 @@ class _Dumped:
     """The routers that the L3 agent would make after the repair, in the words of Rollcall's agents."""
 
     def __init__(self, work: Work, addresses: Addresses) -> None:
-        self._evidence, self._addresses = work.evidence, addresses
+        self._work, self._addresses = work, addresses
         neutron = work.databases.one("neutron")
         self.routers = {row.id: row for row in neutron.rows(schema.Router)}
         self._ports: dict[str, list[schema.Port]] = defaultdict(list)
@@ -112,13 +112,23 @@ class _Dumped:
         for word in sorted(running - dumped.keys() - {"snat"}):
             yield f"it would end {_translation(word)}, unless that is made anew"
         for word in sorted(dumped.keys() - running):
-            # Deleting a VM ends its translations. The repair keeps that port, so they lead to nobody else.
-            if not self._evidence.ports.get(dumped[word], Fact()).absent:
+            # Deleting a VM ends its translations. The repair keeps that port, so a forwarding leads to nobody else.
+            guest = self._work.evidence.ports.get(dumped[word], Fact())
+            if guest["vm"] and not guest.reported and word.count(",") == 1:
+                self._dissociate(router, word.partition(",")[0])
+            elif not guest.absent:
                 yield f"it would bring back {_translation(word)}, unless that is removed first"
         gateways = [port.id for port in self._ports[router] if port.device_owner == _GATEWAY and port.id in present]
         has_v4 = any("." in ip for port in gateways for _, ip in self._addresses.of_port[port])
         if has_v4 and (is_on := "snat" in running) != (self.routers[router].enable_snat != "0"):
             yield f"it would switch source NAT {'off' if is_on else 'on'}, unless `enable_snat` is corrected first"
+
+    def _dissociate(self, router: str, outside: str) -> None:
+        work, unset = self._work, dict.fromkeys(("fixed_port_id", "fixed_ip_address", "router_id"))
+        work.change(Topic.CORRECTED, f"floating IP {outside} leads nowhere: its router does not translate it")
+        where = {"router_id": router, "floating_ip_address": outside}
+        work.writer(work.databases.one("neutron")).update("floatingips", where, {**unset, "status": "DOWN"})
+        self._addresses.routed.discard((router, outside))
 
     def _of_routes(self, router: str, running: set[tuple[str, str]], present: set[str]) -> Iterator[str]:
         subnets = {subnet for port in present for subnet, _ in self._addresses.of_port.get(port, ())}
