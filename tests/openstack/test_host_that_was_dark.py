@@ -3,8 +3,11 @@
 import pytest
 
 from rollcall.backup.openstack.repair.safeguards import LEAP
+from rollcall.backup.openstack.repair.work import derived_id
+from tests.openstack.samples import locked
+from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import left
-from tests.openstack.test_kept_from_the_dump import tcp_rule, with_rows
+from tests.openstack.test_kept_from_the_dump import add_rule, tcp_rule, with_rows
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import port_of
 
@@ -26,3 +29,21 @@ def test_a_rule_that_was_deleted_before_the_loss_does_not_return(complete, repai
     script, report = repair(complete, after_a_repair(complete, LEAP * is_older))
     assert left(script) == [[port_of(complete, "steady"), "web"]] * is_older
     assert ("will pass more" in report) != is_older
+
+
+def test_a_stopped_vms_flows_confirm_no_rule_once_neutron_has_written_them_from_the_dump(complete, repair):
+    add_rule(complete, "steady", "ingress,4,6,80,80,")
+    complete.change("vms", {"name": "steady"}, power="stopped")
+    assert complete.vm("steady") in locked(repair(complete, after_a_repair(complete, LEAP))[1])
+
+
+@pytest.mark.parametrize("is_member", [False, True])
+def test_a_rule_for_an_unseen_member_ends_once_its_group_admits_it(complete, repair, is_member):
+    ip, group = ipv4(complete, "holder")["ip"] if is_member else "10.9.9.9", derived_id("recovered")
+    port = add_rule(complete, "steady", f"ingress,4,,,,{ip}")
+    text = with_rows(
+        securitygroups=f"('p','{group}','recovered',900,1)",
+        securitygroupportbindings=f"('{port}','{group}')",
+        securitygrouprules=f"('p','{derived_id('rule')}','{group}',NULL,'ingress','IPv4',NULL,NULL,NULL,'{ip}/32',9,NULL)",
+    )
+    assert left(repair(complete, text)[0]) == [[port, group]] * is_member

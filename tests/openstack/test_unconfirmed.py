@@ -4,7 +4,7 @@ from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule
-from tests.openstack.test_routers import with_floating
+from tests.openstack.test_routers import with_floating, with_row
 from tests.openstack.test_understood import statements
 
 
@@ -37,3 +37,9 @@ def test_a_newer_port_on_no_host_gets_a_stand_in_and_no_lasting_rule(complete, r
     complete.change("ports", {"owner": ""}, firewall=rules.replace("@self", f"@self+{ip}", 1))
     script, report = repair(complete)
     assert mac in "".join(section(report, "Stand-in ports")) and not statements(script, "`securitygrouprules`")
+
+
+def test_a_dns_server_from_ovn_is_named_also_if_the_dump_had_another(tmp_path, repair):
+    cloud = Tenants(tmp_path / "export")
+    text = with_row(dump_text(), "dnsnameservers", f"'192.0.2.39','{IDS['blue4']}',0")
+    assert f"Subnet {IDS['blue4']} gets DNS server" in repair(cloud, text, northbound=cloud.copy)[1]

@@ -190,9 +190,11 @@ def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost,
     """Up to 2025.1, a domain does not say which property or extra spec gave it a device."""
     servers = {vm: row[HOST] for (kind, vm), row in lost.records.items() if kind == "server"}
     assert {vm: row[HOST] for vm, row in tenants.listed().items()} == servers
-    unusual = "devices/(channel|watchdog)|hw_qemu_guest_agent|hw_watchdog_action"
+    unusual = "devices/(channel|watchdog)|hw_qemu_guest_agent|hw_watchdog_action|hw_input_bus"
     is_terse = cloud.release.name in ("zed", "2025.1")
-    assert not [line for line in section(second, "VMs locked") if not (is_terse and re.search(unusual, line))]
+    dormant = r"\S+ \(port \S+ would admit [^;]* which no running port confirms\)"  # It is stopped, so nothing can.
+    locks = [line for line in section(second, "VMs locked") if not re.fullmatch(dormant, line.strip())]
+    assert not [line for line in locks if not (is_terse and re.search(unusual, line))]
 
 
 def test_further_use_builds_the_same_machines(cloud, lost, used):

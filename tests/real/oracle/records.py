@@ -121,7 +121,9 @@ def differences(lost, now):
         names = {resource, row["network_id"]} if row.get("device_owner", "").startswith("network:") else {resource}
         for field in sorted((old.keys() | new.keys()) - ({_DOOMED} if not new.get(_DOOMED) else set())):
             if old.get(field) != new.get(field) and _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
-                yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", names
+                # Only their names. What they pass is compared on the VM's ports.
+                unshown = {"Security groups as such"} if (kind, field) == ("server", "security_groups") else set()
+                yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", names | unshown
 
 
 def unnamed(lost, now, *reports):

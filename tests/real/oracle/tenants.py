@@ -120,7 +120,9 @@ class Tenants(Scene):
         return self.subnet(network)["cidr"].replace("0/24", str(100 + next(self.numbers)))
 
     def other_hosts(self, label):
-        """No VM migrates between cells."""
+        """No VM migrates between cells. Zed would copy a config drive by ssh, which the lab lacks."""
+        if self.cloud.release.name == "zed" and self.server(label)["config_drive"]:
+            return []
         host, apart = self.server(label)[HOST], {node.name for node in self.cloud.second_cell}
         return [] if host in apart else sorted(self.cloud.hypervisors.keys() - apart - {host})
 

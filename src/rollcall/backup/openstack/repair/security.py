@@ -19,7 +19,7 @@ from rollcall.backup.openstack.repair.networks import Networks, Range, delete_re
 from rollcall.backup.openstack.repair.safeguards import LEAP
 from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
 from rollcall.backup.openstack.repair.work import MARK as STAND_IN
-from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id
+from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id, is_derived
 from rollcall.model.members import MARK, unpack
 from rollcall.model.tables import gathered
 
@@ -413,6 +413,10 @@ class Security:
                 self._check_tracking(port, fact, server, view)
             if view.is_current and port in self._further:
                 self._check_pairs(port, fact)
+            for group in sorted(filter(self._is_for_addresses, own)) if port not in self._resting else ():
+                if lacking(view, frozenset(own - {group})) == ([], True):
+                    self.work.change(Topic.CORRECTED, f"port {port} needs security group {group} no more")
+                    self._leave(port, {group})
             rules, is_whole = lacking(view, frozenset(own))
             if port in self._resting:
                 self._check_past_rules(port, fact, server, rules)
@@ -433,6 +437,11 @@ class Security:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
         self._check_dormant()
 
+    def _is_for_addresses(self, group: str) -> bool:
+        """Whether an earlier repair made all of it, perhaps for members of a group that it could not see."""
+        is_ours = is_derived(group) and group not in self._named and all(map(is_derived, self._rule_ids[group]))
+        return is_ours and all(rule.remote and not rule.group for rule in self._rules[group])
+
     def _former_addresses(self) -> set[Range]:
         """Those that a port had before it was renumbered, and that none has now."""
         of_port = self.addresses.of_port
@@ -451,7 +460,8 @@ class Security:
                 continue
             for group in sorted(self._groups[port] - read):
                 is_open = any(rule.direction == "ingress" and rule.group != group for rule in self._rules[group])
-                if is_open and (not fact["firewall"] or self._wider(self._view(fact, server), frozenset([group]))):
+                is_unread = not fact["firewall"] or server.was_locked  # Its flows are then only the dump's word.
+                if is_open and (is_unread or self._wider(self._view(fact, server), frozenset([group]))):
                     why = f"would admit what security group {group} does in the dump, which no running port confirms"
                     self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} {why}")
 

@@ -169,7 +169,7 @@ class OvnNetworks(Networks):
         if "dns" in changes:
             version = subnet.range.version
             self.sql.delete("dnsnameservers", key)
-            if served.dns and not (dumped and dumped.dns):
+            if served.dns:
                 why = "which may be neutron's default and not its own"
                 self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(served.dns)}, {why}.")
             none = [NO_SERVER[version]] * ((version == 6) in self._has_default_dns)
