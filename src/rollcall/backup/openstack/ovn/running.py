@@ -171,7 +171,8 @@ class _Reader:
     def _read_port(self, network: str, row: Record, addresses: frozenset[str], dns_names: dict[str, str]) -> None:
         port, ids, options = row["name"], row["external_ids"], row["options"]
         keys = ("port_name", "project_id", "device_id", "device_owner")
-        about = self.into.about[port] = About(*(ids.get(f"neutron:{key}", "") for key in keys), is_up=row["up"] is True)
+        name, project, device, owner = (ids.get(f"neutron:{key}", "") for key in keys)
+        about = self.into.about[port] = About(name, project, device, owner, is_up=row["up"] is True)
         if row["type"] not in _PORT_TYPES:
             self._cannot_read("Logical_Switch_Port", row, "name", "type")
         peer = self.router_ports.get(port)
