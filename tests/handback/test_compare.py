@@ -22,6 +22,15 @@ def desk():
     desk.join("a", OLD, rows(subnets=[SUBNET]))
     desk.join("b", NEW)
     desk.settle()
+    desk.decide(requests.Release())
+    return desk
+
+
+def running(backup, live):
+    desk = Desk(merged(SITE, backup))
+    desk.join("a", live)
+    desk.join("b")
+    desk.settle()
     return desk
 
 
@@ -45,8 +54,21 @@ def test_each_kind_of_difference_is_found(desk):
     assert found.items() >= (expected | {"vm invented": "gone"}).items()
 
 
-def test_an_address_that_the_store_holds_reserved_may_be_kept_or_dropped(desk):
-    assert findings(desk, SITE, OLD, NEW, {"ips": GONE["ips"]}) == {}
+def test_an_address_that_the_store_holds_reserved_must_be_kept():
+    """Its host cannot see it, so the guest may well use it."""
+    desk = running(OLD, vm("old", "a"))
+    assert findings(desk, SITE, OLD) == {}
+    assert findings(desk, SITE, vm("old", "a")) == {"ip 10.0.0.5": "unknown"}
+
+
+@pytest.mark.parametrize(
+    ("project", "expected"), [("acme", {}), ("bolt", {"vm v": "unknown"}), ("", {"vm v": "unknown"})]
+)
+def test_an_owner_that_no_machine_shows_must_be_the_one_on_record(project, expected):
+    def owned(by):
+        return rows(vms=[{"vm": "v", "host": "a", "power": "running", "project": by}])
+
+    assert findings(running(owned("acme"), owned("")), SITE, owned(project)) == expected
 
 
 def test_a_missing_host_and_a_missing_or_resized_subnet_are_differences(desk):

@@ -83,6 +83,9 @@ class Legacy:
                 raise ActionFailed(f"systemd may end process {guest.pid}, a guest, with {service}; use --resume")
         for process in held:
             _signal(process, signal.SIGKILL)
+        deadline = time.monotonic() + _HOLD_WITHIN_S  # Or the next scan could take a dying daemon for a new one.
+        while any(processes.arguments_of(each.pid) == each.arguments for each in held) and time.monotonic() < deadline:
+            time.sleep(0.01)
         if services:
             programs.run(["systemctl", "restart", "--no-block", "--", *(f"{name}.service" for name in services)], 10)
 

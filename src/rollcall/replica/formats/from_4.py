@@ -62,6 +62,8 @@ def _migrate_state(state: dict[str, Any]) -> None:
     for source in state["sources"].values():
         del source["tells_intents"]
     state["running"] = [plan for plan, run in state["runs"].items() if run["progress"]["state"] == "running"]
+    unrecorded = len(state["created"]) + sum(run["progress"]["done"] for run in state["runs"].values())
+    state["deeds"] = {"present": {"dropped": unrecorded}}  # So that no customer's report passes for whole.
     del state["last_calls"], state["slices"], state["choices"]
     state["backup"] = {new: state.pop(old) for new, old in _BACKUP.items()}
     for section, fields in _SECTIONS.items():

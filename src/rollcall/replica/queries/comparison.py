@@ -2,19 +2,24 @@
 
 import sys
 from collections import Counter
+from collections.abc import Iterator
 
 import msgspec
+import numpy as np
 
 from rollcall.model.protocol import log
 from rollcall.model.requests import Provision
-from rollcall.model.tables import Key
+from rollcall.model.tables import Key, row_fields
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects, entries
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.queries import census, diff, readings, reservations
 from rollcall.replica.rules.world import World
+
+_Record = tuple[str, Key, dict[str, str]]
 
 
 class Comparison(msgspec.Struct):
@@ -32,6 +37,7 @@ class Comparison(msgspec.Struct):
 def compare(copy: World, parts: list[bytes]) -> Comparison:
     """It uses the copy up."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
+    on_record = list(_on_record(copy))
     _replace_backup(copy, parts)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
@@ -42,6 +48,8 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             each.change = "gone"
         if each.change != "gone" or (table, key) not in reserved:
             found.append(each)
+    listed = {(each.kind, each.id, each.within) for each in found}
+    found += (each for each in _unvouched(copy, reserved, on_record) if (each.kind, each.id, each.within) not in listed)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
         totals.setdefault(kind, {})[change] = count
@@ -75,6 +83,34 @@ def _of_reservations(world: World) -> list[Difference]:
                 )
             )
     return found
+
+
+def _on_record(world: World) -> Iterator[_Record]:
+    """Of what runs, the values that only the store's own backup gives."""
+    claims = world.claims
+    for table in ("vms", "ports", "volumes"):
+        found = census.take(world, table, census.LIVE)
+        is_blank = np.any(list(blanks.each_lacking(claims.columns, table, found.claim).values()), axis=0)
+        found = found.only(is_blank & (found.backup >= 0))
+        sides = claims.columns.rows(table, found.claim), world.backup.columns.rows(table, found.backup)
+        for row, old in zip(*sides, strict=True):
+            yield table, old[:1], blanks.supplied(table, row, old)
+
+
+def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Record]) -> Iterator[Difference]:
+    """Where the database departs from the store, and no machine can say which is right."""
+
+    def unknown(table: str, key: Key, why: str) -> Difference:
+        ref = readings.ref_of(table, key)
+        return Difference(kind=ref.kind, id=ref.id, within=ref.within, project="", change="unknown", after={"why": why})
+
+    for table, key in sorted(reserved):
+        if not copy.backup.find(table, key):
+            yield unknown(table, key, "the store holds it reserved. Add it to the database, or release it")
+    for table, key, values in on_record:
+        for fields in (row_fields(table, row) for row in copy.backup.find(table, key)[:1]):
+            if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
+                yield unknown(table, key, f"the store's backup has {', '.join(other)}, which no machine shows")
 
 
 def _replace_backup(copy: World, parts: list[bytes]) -> None:
