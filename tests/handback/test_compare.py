@@ -102,5 +102,6 @@ def test_what_went_with_a_retired_host_differs_only_if_the_database_has_it(desk)
     desk.cut("b")
     desk.decide(requests.Retire(hosts=["b"]))
     desk.run(2)
+    desk.decide(requests.Release())
     assert findings(desk, SITE, OLD) == {}
     assert findings(desk, SITE, OLD, NEW)["vm new"] == "gone"

@@ -28,6 +28,7 @@ const PHASES = {
   standby: "Standing by: nobody is fenced, and nothing opens until a rebuild.",
   observing: "Only looking: nobody is fenced, and nothing can open.",
   rebuilding: "Collecting reports and calling the roll.",
+  "handing-back": "Provisioning is closed: the cloud is being handed back.",
   "rolled-back": "This store is an old copy, and provisions nothing.",
 };
 const CLOUD = {
