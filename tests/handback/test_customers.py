@@ -7,8 +7,11 @@ from rollcall.cli.recovery_report import customers
 from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.protocol.agent import Outcome
+from rollcall.replica.formats.conversion import Conversion
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.accounts import accounts
+from tests.formats.test_formats import finish
+from tests.formats.test_histories import HISTORIES
 from tests.handback.incident import SUBNET
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
 from tests.sim.truth import merged
@@ -110,3 +113,14 @@ def test_a_projects_name_stays_text_in_the_page_and_in_the_files_name(tmp_path):
     pages = [path for path in tmp_path.rglob("*") if path.is_file()]
     assert len({path.name.lower() for path in pages}) == 4 and {path.parent.name for path in pages} == {"out"}
     assert not any("<script>" in path.read_text() for path in pages)
+
+
+def test_what_an_earlier_release_did_is_said_to_be_missing(tmp_path):
+    cut = []
+    for history in HISTORIES:
+        (tmp_path / "snapshot").write_bytes(history.snapshots[max(history.snapshots)])
+        (conversion := Conversion()).takes_snapshot(str(tmp_path / "snapshot"))
+        conversion.takes_entry(history.cold)
+        if (world := finish(conversion)).state.requests.created:
+            cut.append(accounts(world).deeds_dropped)
+    assert cut and all(cut)
