@@ -8,7 +8,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries.queue import queue
 from tests.handback.incident import Incident
-from tests.ledger.desk import vm
+from tests.ledger.desk import rows, vm
 
 
 def passed(desk):
@@ -91,6 +91,32 @@ def test_what_came_and_went_between_two_scans_is_a_change():
     host = in_second_batch(desk)[0]
     desk.tell(host, passed=vm("visitor", host), why="deleted")
     assert "visitor" in desk.finish().stop.evidence[0]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_what_a_starting_daemon_builds_again_counts_only_if_it_stays_away(returns):
+    desk, entry = (
+        Incident(0, {"sw1": "neutron-dhcp-agent"}),
+        rows(ips=[{"subnet": "s", "ip": "10.0.0.2", "host": "sw1"}]),
+    )
+    desk.tell("sw1", entry)
+    desk.hand_back()
+    desk.work(2)
+    desk.tell("sw1", removed=entry)
+    desk.work(30)
+    assert desk.progress.stage == "releasing"
+    desk.tell("sw1", entry if returns else {})
+    assert desk.finish().stage == ("open" if returns else "stopped")
+
+
+def test_a_vm_that_was_stopped_and_started_before_the_leader_looked_is_a_change():
+    desk = Incident()
+    host = in_second_batch(desk)[0]
+    desk.judge = lambda: None
+    desk.stop_vm(host)
+    desk.tell(host, *({"vms": vm(f"on-{host}", host, power)["vms"]} for power in ("running", "stopped")))
+    del desk.judge
+    assert "running -> stopped" in desk.finish().stop.evidence[0]
 
 
 def test_a_change_outside_the_batch_stops_nothing_unless_neutrons_server_is_in_it():

@@ -65,8 +65,8 @@ def to_standby(world: World) -> list[Effect]:
 
 def _watch(world: World, release: Release, batch: Batch) -> Ruling | None:
     watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
-    if world.state.fleet.changed_index > batch.began and (found := handing_back.changes(world, watched, batch.began)):
-        return _stop(world, "something changed while the batch was watched", found)
+    if (changes := handing_back.changes(world, watched, batch.began)).final:
+        return _stop(world, "something changed while the batch was watched", changes.final)
     if batch.failed:
         return _stop(world, "a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
     if not batch.is_running:
@@ -79,13 +79,15 @@ def _watch(world: World, release: Release, batch: Batch) -> Ruling | None:
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
-    return _once(world, silent or _not_running(world, batch), waited_s, effects.BatchPassed(), record)
+    return _once(
+        world, silent or changes.passing or _not_running(world, batch), waited_s, effects.BatchPassed(), record
+    )
 
 
 def _once(world: World, lacking: list[str], waited_s: float, *then: Effect) -> Ruling | None:
     if not lacking:
         return Ruling(list(then))
-    return _stop(world, "not all of the batch's daemons are seen to run", lacking) if waited_s > PATIENCE_S else None
+    return _stop(world, "the batch is not seen to be in order", lacking) if waited_s > PATIENCE_S else None
 
 
 def _has_answered(world: World, host: str, called: int) -> bool:
