@@ -34,6 +34,11 @@ Any row of the batch's hosts that came or ended after the batch began, but for t
 both in the log's order, so no baseline is saved, a new leader needs no memory, and a VM that stopped and started between two scans counts.
 Watching every host was ruled out: among 120,000 VMs some guest always shuts itself down. Only neutron's server, which acts from afar, has all hosts watched.
 
+That first rule was wrong, and the first run on a real OpenStack showed it. neutron's DHCP agent restarts each dnsmasq as it starts, so three addresses of the
+network node vanished 12 s after its release. The batch was held within a second, between the stop of dnsmasq and its start: the watch itself took DHCP down.
+So only the columns of VMs, ports, volumes and attachments count at once. Anything else counts if it still differs after a minute, and no batch passes while something does.
+Ignoring those tables instead would have missed a removed lease or a reopened firewall.
+
 A watch that ends in silence proves nothing, and the daemon may be the cause. So a batch passes only with a roll call at its end.
 
 ## Dark hosts

@@ -34,6 +34,7 @@ class Rulings:
     def __init__(self) -> None:
         self._last_calls: dict[str, LastCall] = {}
         self._stand_ins_at = 0
+        self._look = batches.Look()
 
     def routine(self, world: World) -> list[Ruling]:
         plans, proved = world.state.plans, world.proofs.of("vms").round
@@ -49,4 +50,4 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world) or batches.advance(world)
+        return chores.urgent(world) or batches.advance(world, self._look)

@@ -82,14 +82,14 @@ class Changes(NamedTuple):
     passing: list[str]  # A daemon that is starting may yet put these back.
 
 
-def changes(world: World, hosts: Collection[str] | None, since: int) -> Changes:
+def changes(world: World, hosts: Collection[str] | None, since: int, *, of_guests_only: bool) -> Changes:
     """What these hosts have reported after this log position.
 
     A guest's own things count at once, even if they have changed back. But a starting daemon takes DHCP, firewalls and
     exports down and builds them again, and holding it half way would do the harm. So those count once they have lasted.
     """
     found = Changes([], [])
-    for table in _WATCHED:
+    for table in _OF_GUESTS if of_guests_only else _WATCHED:
         for (host, key), claims in _histories(world, table, hosts, since).items():
             came = [world.claims.provenance(table, claim).log_index for claim in claims]
             old = claims[0].row if came[0] <= since else None
