@@ -39,6 +39,8 @@ network node vanished 12 s after its release. The batch was held within a second
 So only the columns of VMs, ports, volumes and attachments count at once. Anything else counts if it still differs after a minute, and no batch passes while something does.
 Ignoring those tables instead would have missed a removed lease or a reopened firewall.
 
+The second run stopped too: DHCP gained the two addresses of a deleted VM, which the repair keeps on purpose. So a new entry is no change if no guest has its address or port.
+
 A watch that ends in silence proves nothing, and the daemon may be the cause. So a batch passes only with a roll call at its end.
 
 ## Dark hosts

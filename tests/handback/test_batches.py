@@ -109,6 +109,16 @@ def test_what_a_starting_daemon_builds_again_counts_only_if_it_stays_away(return
     assert desk.finish().stage == ("open" if returns else "stopped")
 
 
+@pytest.mark.parametrize(("ip", "stage"), [("10.0.0.9", "open"), ("10.0.0.5", "stopped")])
+def test_a_new_dhcp_entry_counts_only_if_a_guest_has_its_address(ip, stage):
+    desk = Incident(1, {"sw1": "neutron-dhcp-agent"})
+    desk.tell("hv00", vm("guest", "hv00", ip="10.0.0.5"))
+    desk.hand_back()
+    desk.work(2)
+    desk.tell("sw1", rows(ips=[{"subnet": "s", "ip": ip, "host": "sw1", "witness": "true"}]))
+    assert desk.finish().stage == stage
+
+
 def test_a_vm_that_was_stopped_and_started_before_the_leader_looked_is_a_change():
     desk = Incident()
     host = in_second_batch(desk)[0]

@@ -96,11 +96,18 @@ def changes(world: World, hosts: Collection[str] | None, since: int, *, of_guest
             new = next((claim.row for claim in claims if not claim.ending), None)
             last = max(*came, *(claim.ending.log_index if claim.ending else 0 for claim in claims))
             others = [row for row in _states(claims) if _columns(row) != _columns(old)] if table in _OF_GUESTS else []
-            if others or old != new:
+            if others or (old != new and not (table == "ips" and not old and _only_reserves(world, key))):
                 words = f"{host}: {table.removesuffix('s')} {' '.join(key)}: {_in_words(table, old, [*others, new][0])}"
                 is_final = others or clock.age_s(world.state, last) >= LASTING_S
                 (found.final if is_final else found.passing).append(words[:600])
     return found
+
+
+def _only_reserves(world: World, address: Row) -> bool:
+    """A new DHCP entry takes nothing from anybody if no guest has its address or its port. A careful reload brings
+    many, since it keeps the addresses of VMs that are gone."""
+    in_use = any(claim.role == "claim" for claim in world.claims.current("ips", address[:2]))
+    return not (in_use or (address[2] and world.claims.current("ports", address[2:])))
 
 
 def _histories(
