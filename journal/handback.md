@@ -40,6 +40,8 @@ So only the columns of VMs, ports, volumes and attachments count at once. Anythi
 Ignoring those tables instead would have missed a removed lease or a reopened firewall.
 
 The second run stopped too: DHCP gained the two addresses of a deleted VM, which the repair keeps on purpose. So a new entry is no change if no guest has its address or port.
+The third stopped because the same addresses rejoined their security group, in every firewall. So a group's members that no guest has do not count either.
+Since every port of a batch may then change, the leader now goes through each row once, and not through all since the batch began at each turn.
 
 A watch that ends in silence proves nothing, and the daemon may be the cause. So a batch passes only with a roll call at its end.
 

@@ -1,8 +1,11 @@
 """The leader's part of a hand-back, with agents that do exactly what each test says."""
 
+from ipaddress import ip_network
+
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.members import pack
 from rollcall.replica.decide import batches
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
@@ -116,6 +119,24 @@ def test_a_new_dhcp_entry_counts_only_if_a_guest_has_its_address(ip, stage):
     desk.hand_back()
     desk.work(2)
     desk.tell("sw1", rows(ips=[{"subnet": "s", "ip": ip, "host": "sw1", "witness": "true"}]))
+    assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize(
+    ("more", "stage"),
+    [("+10.0.0.9", "open"), ("+10.0.0.5", "stopped"), ("+10.0.0.0/8", "stopped"), (" ingress,4,6,22,22,", "stopped")]
+    + [(f"+{pack([ip_network(ip)])}", stage) for ip, stage in (("10.0.0.9", "open"), ("10.0.0.5", "stopped"))],
+)
+def test_a_firewall_may_gain_only_members_that_no_guest_has(more, stage):
+    def port(rules):
+        return rows(ports=[{"port": "p", "host": "hv00", "firewall": f"egress,4,,,, ingress,4,,,,@self{rules}"}])
+
+    desk = Incident(1)
+    desk.tell("hv00", vm("guest", "hv00", ip="10.0.0.5"))
+    desk.tell("hv00", port(""))
+    desk.hand_back()
+    desk.work(2)
+    desk.tell("hv00", port(more), port(""))
     assert desk.finish().stage == stage
 
 

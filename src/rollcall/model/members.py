@@ -3,6 +3,7 @@
 import zlib
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections.abc import Iterable
+from functools import lru_cache
 from ipaddress import IPv4Network, IPv6Network
 
 MARK = "~"
@@ -33,3 +34,11 @@ def unpack(word: str, version: str) -> list[Range]:
         first += int(distance, 16)
         ranges.append((IPv6Network if version == "6" else IPv4Network)((first, int(length))))
     return ranges
+
+
+@lru_cache(maxsize=4096)
+def listed_members(remote: str, version: str) -> tuple[str, ...]:
+    """Every word of a rule's remote side, if that is a group."""
+    words = remote[1:].split("+") if remote.startswith("@") else []
+    rest = unpack(words.pop(), version) if words and words[-1].startswith(MARK) else []
+    return (*words, *(str(each if each.num_addresses > 1 else each.network_address) for each in rest))

@@ -5,8 +5,6 @@ have run for the whole watch, and each of its hosts has then answered a roll cal
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
-from math import inf
 
 from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts import clock, effects, news
@@ -14,22 +12,17 @@ from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
-from rollcall.replica.rules.handing_back import MAX_EVIDENCE, obedient
+from rollcall.replica.rules.batch_watch import Watch
+from rollcall.replica.rules.handing_back import obedient
 from rollcall.replica.rules.world import World
 
 GROWTH, LARGEST = 4, 1024
 PATIENCE_S = 120.0  # For a daemon to start, and for a host to answer.
-HOLD_AGAIN_S = LOOK_AGAIN_S = 5.0
+HOLD_AGAIN_S = 5.0
+MAX_EVIDENCE = 50
 # In a container, dnsmasq and keepalived may end with these. So only one network node's go at a time.
 _SERVING = frozenset({"neutron-dhcp-agent", "neutron-l3-agent"})
 _KINDS = ("switch", "storage", "hypervisor")  # A hypervisor's daemons need the others'.
-
-
-@dataclass(slots=True)
-class Look:
-    """When this leader last went through all that a batch has reported. A DHCP server's may be thousands of rows."""
-
-    at: float = -inf
 
 
 def _kind(world: World, host: str) -> str:
@@ -40,7 +33,7 @@ def in_order(world: World, hosts: Iterable[str]) -> list[str]:
     return sorted(hosts, key=lambda host: (_KINDS.index(_kind(world, host)), host))
 
 
-def advance(world: World, look: Look) -> Ruling | None:
+def advance(world: World, watch: Watch) -> Ruling | None:
     state, release = world.state, world.state.handback.release
     if not release or release.is_over:
         return None
@@ -49,7 +42,7 @@ def advance(world: World, look: Look) -> Ruling | None:
         return _hold_again(world, release.batch) if release.batch and is_signed else None
     if not is_signed:
         return _stop(world, "the store was restored, or has a new generation", [])
-    return _watch(world, release, release.batch, look) if release.batch else _next_batch(world, release)
+    return _watch(world, release, release.batch, watch) if release.batch else _next_batch(world, release)
 
 
 def _next_batch(world: World, release: Release) -> Ruling | None:
@@ -72,12 +65,11 @@ def to_standby(world: World) -> list[Effect]:
     return [*held, effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
 
 
-def _watch(world: World, release: Release, batch: Batch, look: Look) -> Ruling | None:
+def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling | None:
     watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
-    if is_thorough := clock.now(world.state) > look.at + LOOK_AGAIN_S * (not batch.called):
-        look.at = clock.now(world.state)
-    if (changes := handing_back.changes(world, watched, batch.began, of_guests_only=not is_thorough)).final:
-        return _stop(world, "something changed while the batch was watched", changes.final)
+    watch.follow(world, watched, batch.began)
+    if changes := watch.final(world):
+        return _stop(world, "something changed while the batch was watched", changes)
     if batch.failed:
         return _stop(world, "a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
     if not batch.is_running:
@@ -86,14 +78,12 @@ def _watch(world: World, release: Release, batch: Batch, look: Look) -> Ruling |
         return _once(world, _not_running(world, batch), waited_s, effects.BatchRan())
     if not batch.called:
         return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s else None
-    if not is_thorough:
-        return None
     silent = [f"{host}: it does not answer" for host in batch.hosts if not _has_answered(world, host, batch.called)]
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
     return _once(
-        world, silent or changes.passing or _not_running(world, batch), waited_s, effects.BatchPassed(), record
+        world, silent or watch.passing() or _not_running(world, batch), waited_s, effects.BatchPassed(), record
     )
 
 

@@ -8,6 +8,7 @@ from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.rules.batch_watch import Watch
 from rollcall.replica.rules.world import World
 
 
@@ -34,7 +35,7 @@ class Rulings:
     def __init__(self) -> None:
         self._last_calls: dict[str, LastCall] = {}
         self._stand_ins_at = 0
-        self._look = batches.Look()
+        self._watch = Watch()
 
     def routine(self, world: World) -> list[Ruling]:
         plans, proved = world.state.plans, world.proofs.of("vms").round
@@ -50,4 +51,4 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world) or batches.advance(world, self._look)
+        return chores.urgent(world) or batches.advance(world, self._watch)

@@ -20,7 +20,7 @@ from rollcall.backup.openstack.repair.safeguards import LEAP
 from rollcall.backup.openstack.repair.understood import PLAIN_VIFS
 from rollcall.backup.openstack.repair.work import MARK as STAND_IN
 from rollcall.backup.openstack.repair.work import Doubt, Server, Topic, Work, derived_id, is_derived
-from rollcall.model.members import MARK, unpack
+from rollcall.model.members import listed_members
 from rollcall.model.tables import gathered
 
 _IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /etc/protocols knows as another protocol.
@@ -41,7 +41,7 @@ class Rule(NamedTuple):
     @property
     def members(self) -> tuple[str, ...]:
         """Of a group, as an agent lists them."""
-        return _unpacked(self.remote, self.version)
+        return listed_members(self.remote, self.version)
 
     @property
     def group(self) -> str:
@@ -720,13 +720,6 @@ def _shuts_out(view: View, rule: Rule, pair: str) -> bool:
 
 def _parse(firewall: str) -> list[Rule]:
     return [Rule._make(text.split(",")) for text in firewall.split() if text not in ("none", "off", "stateless")]
-
-
-@lru_cache(maxsize=4096)
-def _unpacked(remote: str, version: str) -> tuple[str, ...]:
-    words = remote[1:].split("+") if remote.startswith("@") else []
-    rest = unpack(words.pop(), version) if words and words[-1].startswith(MARK) else []
-    return (*words, *(str(each if each.num_addresses > 1 else each.network_address) for each in rest))
 
 
 @lru_cache(maxsize=4096)
