@@ -114,10 +114,13 @@ class Operator:
             *options,
         )
         with ThreadPoolExecutor(1) as pool:
-            command = pool.submit(self.ask, *arguments)
+            command, marks = pool.submit(self.ask, *arguments), {}
             while wait([command], 0.2).not_done:
-                self.cloud.start_killed_daemons()
-        return command.result()
+                marks |= self.cloud.start_killed_daemons()
+        answer = command.result()
+        assert marks.keys() == set(self.cloud.daemons)
+        self.cloud.wait_until_at_work(marks)
+        return answer
 
     def export(self, name, dump, *options):
         """The repair's folder. The tables beside it are for whoever looks into a failure."""

@@ -117,16 +117,22 @@ class Cloud:
                 node.stop(program)
             marks[node, program] = self.log_size(node, program)
             self.start(node, program)
+        self.wait_until_at_work(marks)
+
+    def wait_until_at_work(self, marks):
         for (node, program), mark in marks.items():
             self.wait_for_log(node, program, READY[program], mark)
 
     def start_killed_daemons(self):
-        """As a service manager would."""
+        """As a service manager would. Returns where the log of each had come to."""
+        marks = {}
         for node, program in self.daemons:
             if node.has_ended(program):
                 node.stop(program)
+                marks[node, program] = self.log_size(node, program)
                 self.start(node, program)
                 wait_for(f"{program} to start", lambda node=node, program=program: not node.has_ended(program))
+        return marks
 
     def log_size(self, node, program):
         return node.log(program).stat().st_size if node.log(program).exists() else 0
