@@ -83,6 +83,7 @@ add a kind of entry instead. No test yet pins them, since no release has written
 | `joins` | Which of the backup's ids a made-up one stands for |
 | `claims`, `cards`, `second_hand` | Whether an address's row is a claim, a binding or a hold |
 | `changes`, `dropped` | Whether a departure was told before, and whether a row may be outdated |
+| `reservations` | Whether a host's copy brings back a reservation |
 | `outcomes.ask`, and the bounds on what is kept | That a VM id has one request, and which outcomes are forgotten |
 
 ## Wrong guesses

@@ -20,6 +20,8 @@ Under [eras](eras.md), a request that the store has lost was recognised only by 
 The attribute is `made_with`. It needed no code in any machine: libvirt already keeps an order's rows in the domain's metadata, which migrates with it,
 and a script must print the rows that it was given. One that drops the field works as before, since the agent compares rows without it.
 
+A new store also looks for the request's own port and mark in its backup, which may be the old store's export. It does not search the backup for other terms.
+
 ## What the mark does not show
 
 **That the create ended.** A script may start a VM and then fail to attach its volume, which looks just like a later detach. So a changed VM is `created` only on a host
