@@ -214,3 +214,11 @@ def test_nor_does_trimming_beside_silent_hosts_show_an_older_row(monkeypatch, se
             seen, host = claim.ending.after if claim.ending else claim.source.round, claim.source.host
             before[host] = world.claims.provenance("vms", claim).log_index
             assert all(seen > index for other, index in before.items() if other != host), " ".join(story)
+
+
+def test_a_state_that_no_report_had_is_not_shown_when_a_restarted_agent_retells_the_deletion():
+    """Another VM's end lies between the two states, so they are told in separate departures."""
+    racks = Racks({"a": vm("other", "a")}).play("slow:a +a=migrating-in a=running")
+    racks.change("a", removed=vm("other", "a"), why="migrated")
+    racks.play("tell:a call a! call kill:a start:a")
+    assert [claim.row.power for claim in racks.desk.world.claims.find("vms", ("v",))] == ["running"]

@@ -4,6 +4,7 @@ from rollcall.model.protocol import agent
 from rollcall.replica.control.follow import follow
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, rows
+from tests.ledger.racks import GONE, Racks, on
 
 
 def replayed(desk):
@@ -33,3 +34,14 @@ def test_an_order_that_resets_a_blind_agent_can_make_room_for_its_clones():
         desk.say(boot, agent.Proof(desk.world.state.index))
     desk.order({})
     assert [source.boot for source in desk.world.topology.sources["a"]] == ["second", "third"]
+
+
+def test_an_attachment_stops_moving_although_its_rows_were_dropped_before_they_were_judged_again():
+    racks = Racks({"a": on("a")}).play("a> call")
+    lazy, applied = replayed(racks.desk), len(racks.desk.log)
+    racks.play("+b call b! call call trim trim")
+    assert not racks.desk.world.claims.find("attachments", ("vol",))
+    for entry in racks.desk.log[applied:]:
+        follow(lazy, entry)
+    racks.desk.world = lazy
+    assert racks.readings() == GONE

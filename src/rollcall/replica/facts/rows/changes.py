@@ -124,12 +124,12 @@ def _change_rows(facts: Facts, saved: SavedReport) -> None:
     gone = {(table, row) for table, rows in removed.items() for row in rows}
     may_repeat = origin.sequence == 1 and (not origin.first or source.id in state.map.stand_ins)
     told = _told_before(facts, source, causes) if may_repeat else set()
+    told.update(_earlier_states(told, departures))
     for departure, (cause, tables) in zip(report.departures, departures, strict=True):
         if 0 < departure.version <= (saved.heard or 0):
             continue  # It was in a saved report, whether or not its rows are still remembered.
         facts.topology.witness(departure.destination if cause == "migrated" else "")
         old = () if departure.version else told
-        told.update(_earlier_states(told, tables.get("vms", []), cause))
         passed = {
             table: [row for row in rows if (table, row) not in gone and (table, row, cause) not in old]
             for table, rows in tables.items()
@@ -176,10 +176,11 @@ def _alters(report: Report) -> bool:
     return any("subnets" in blocks.unpack(block).tables for block in report.added)
 
 
-def _earlier_states(told: set[_Told], vms: list[Row], why: Why) -> list[_Told]:
+def _earlier_states(told: set[_Told], departures: list[tuple[Why, Tables]]) -> list[_Told]:
     """A VM's cause is told for every state that it was in, but history need not have more than the last."""
-    last = {row[0]: row for row in vms}
-    return [("vms", row, why) for row in vms if ("vms", last[row[0]], why) in told]
+    states = [("vms", row, why) for why, tables in departures for row in tables.get("vms", ())]
+    last = {state[1][0]: place for place, state in enumerate(states) if state in told}
+    return [state for place, state in enumerate(states) if place < last.get(state[1][0], 0)]
 
 
 def _told_before(facts: Facts, source: Source, left: Collection[tuple[str, Row]]) -> set[_Told]:

@@ -285,8 +285,8 @@ class Claims(Reported):
     def forget(self, table: str, claim: Claim) -> None:
         self.status[table][claim.number] = FORGOTTEN
         del self.notes.endings[table][claim.number]
-        if table in self.calmed:  # Some replicas would judge it again anyway, for its parent's sake. So all must.
-            self.calmed[table].add(claim.row[: len(INDEXED[table])])
+        if table in (*self.calmed, "attachments"):  # Some replicas would judge it again anyway, so all must.
+            (self.calmed if table in self.calmed else self.touched)[table].add(claim.row[: len(INDEXED[table])])
         self.changed = True
         self.notes.forgotten += 1
 

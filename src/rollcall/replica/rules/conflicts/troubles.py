@@ -102,6 +102,7 @@ class Troubles:
         self.spread: tuple[dict[Place, int], dict[Place, int]] = {}, {}
         self.unbound: dict[str, dict[str, int]] = {}  # subnet -> address that its registrar never held -> claimant
         self.shared_volumes: set[str] = set()  # With two attachments or more, so their kind matters.
+        self._troubled_users: dict[Key, list[str]] = {}  # By volume: the VMs of its attachments in `found`.
         self.shared_addresses: dict[Key, frozenset[int]] = {}  # With the sources that claim each, if several do.
         self.shared_on_record: set[Key] = set()  # Addresses of several ports, which only the backup can call shared.
         # Travellers in the air, and the ports that left with one, each with that traveller. They may be live.
@@ -292,7 +293,8 @@ class Troubles:
         if (volume := self._claims.names.own("volumes", key)) != key:  # It is only a backend's id for that one.
             self.shared_volumes.discard(key[0])
             self._record("volumes", [key], [], ("", ("volumes", key)))
-            for vm in {claim.row.vm for claim in self._claims.find("attachments", key)}:
+            named = {claim.row.vm for claim in self._claims.find("attachments", key)}
+            for vm in named.union(self._troubled_users.pop(key, ())):
                 self._record("attachments", [(*key, vm)], [], ("", ("volumes", key)))
             key = volume
         claims = self._claims.current("volumes", key)
@@ -325,7 +327,8 @@ class Troubles:
         elif not reason and claims and self._is_overtaken("volumes", [key], self._find("volumes", key)):
             reason = "overtaken"
         self._record("volumes", [key], claims, (reason, root))
-        by_vm: dict[str, list[Claim]] = {}
+        # History may have dropped every row of an attachment since it was last judged.
+        by_vm: dict[str, list[Claim]] = {vm: [] for vm in self._troubled_users.pop(key, ())}
         for claim in rows:
             by_vm.setdefault(claim.row.vm, []).append(claim)
         for vm, own in by_vm.items():
@@ -334,6 +337,8 @@ class Troubles:
             if doubled and current and (doubled[0] == "conflict" or verdict[0] in _FAINT):
                 verdict = doubled
             self._record("attachments", [(key[0], vm)], current, verdict)
+            if verdict[0]:
+                self._troubled_users.setdefault(key, []).append(vm)
 
     def _second_attachment(self, key: Key, attached: list[Claim[AttachmentRow]]) -> Name | None:
         """The root of the conflict, unless these are the two sides of one VM's migration."""
