@@ -27,4 +27,5 @@ so the mark goes after those too. It is taken off again on the way in, since `@a
 | By rack, with no customers | 81 | 3.81 s (cold), 1.56 s, 1.58 s |
 | As it is | 2 | 1.57 s, 1.51 s, 1.43 s |
 
+With 5,000 duplicate addresses, a page of the queue takes 0.7 s, and every item 2.4 s. We did not time that before the change.
 On the small drill, `approve` prints 46 lines for 3,666 steps, and `--show` 7,416. Of 46 ways in which spreadsheets and people save a file, 43 read the same. An empty file is refused, one with only its header has no rows, and one failed in the test's own printing.
