@@ -103,7 +103,10 @@ def stored(cloud, replica, source=None, reaching=True):
     if source and reaching:  # A release shows the earlier side of v0's conflict while it cannot reach the later.
         exported = all_live(exported) or until(lambda: all_live(cloud.export(replica, source)))
     del exported["scopes"], exported["hosts"]
-    tables = {name: {tuple(c for c in r if c[0] not in VERDICT) for r in rows} for name, rows in exported.items()}
+    # Without blanks, since one row's attribute gives all the others an empty cell.
+    tables = {
+        name: {tuple(c for c in r if c[1] and c[0] not in VERDICT) for r in rows} for name, rows in exported.items()
+    }
     tables["subnets"] = {tuple(c for c in r if c[0] != "report") for r in tables["subnets"]}  # That is the latest one.
     asked = [{"kind": "vm", "id": vm} for vm in ("v0", "v1", "v2", "v1999")]
     asked.append({"kind": "ip", "id": "10.1.0.3", "within": "wide"})
