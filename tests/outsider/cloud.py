@@ -352,3 +352,10 @@ class Load:
             assert reading["host"] == grant["host"], reading
             assert reading["state"] == "live" or reading["reason"] == "unreachable", reading
         print(f"{len(self.provisions)} provisions, {len(self.granted)} created, {len(self.reads)} reads")
+
+
+def with_new_fields(wish, answer):
+    """A release's answer to a provision, as this version gives it."""
+    port = {name: answer[name] for name in ("port", "ip", "proof")} | {"subnet": wish["subnet"]}
+    port["mac"] = bytes.fromhex(f"02{answer['port'][-10:]}").hex(":")
+    return {"request": wish["request"], "ignored": False, "ports": [port] * (answer["outcome"] == "created")} | answer

@@ -11,7 +11,7 @@ from itertools import accumulate
 
 import pytest
 
-from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.cloud import Cloud, slow, until, with_new_fields
 from tests.outsider.estate import write_tables
 from tests.outsider.storm import CLONED, RACKS, TWINS, PiecemealStorm, PipelinedStorm, Storm
 from tests.outsider.test_bulk import heavy_backup
@@ -83,9 +83,7 @@ def judge_provisions(storm):
         if outcome in ("created", "refused"):
             assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
             again = cloud.write(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)
-            assert again == {"request": call.asked["request"], "ignored": False} | call.answer, (
-                "a request's answer changed"
-            )
+            assert again == with_new_fields(call.asked, call.answer), "a request's answer changed"
     assert outcomes["created"]
     return dict(outcomes)
 

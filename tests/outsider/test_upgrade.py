@@ -13,7 +13,7 @@ from random import Random
 
 import pytest
 
-from tests.outsider.cloud import ORDER, Cloud, Load, slow, until
+from tests.outsider.cloud import ORDER, Cloud, Load, slow, until, with_new_fields
 from tests.outsider.estate import row
 from tests.outsider.storm import RACKS, Storm
 from tests.outsider.test_storm import FIRST, judge
@@ -23,7 +23,6 @@ RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0":
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
-NEW_FIELDS = {"request": "r", "ignored": False}  # Of an answer.
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
 VERDICT = ("state", "reason", "proof")  # These follow today's rules.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
@@ -262,7 +261,9 @@ def test_what_the_release_granted_and_decided_stands_although_todays_rules_would
         cloud.cli("seal", "s2", source=old)
         audit = cloud.read(0, "audit", kind="decision")
         upgrade(cloud)
-        assert [cloud.write(number, "provision", **WISH) for number in cloud.replicas] == [granted | NEW_FIELDS] * 3
+        assert [cloud.write(number, "provision", **WISH) for number in cloud.replicas] == [
+            with_new_fields(WISH, granted)
+        ] * 3
         assert cloud.read(0, "audit", kind="decision") == audit
 
 

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from tests.outsider.cloud import slow, until
+from tests.outsider.cloud import slow, until, with_new_fields
 from tests.outsider.estate import random_id, row
 from tests.outsider.small_cloud import setting_up
 from tests.outsider.test_upgrade import SUBNETS, old, padded, snapshots, stop, vm_on  # noqa: F401
@@ -57,7 +57,7 @@ def test_a_release_after_the_loss_of_a_migrations_destination_stands(tmp_path, o
             assert granted["outcome"] == "created"
             before = decisions(cloud)
             upgrade(cloud)
-        assert cloud.write(0, "provision", **wish) == granted | {"request": "r", "ignored": False}
+        assert cloud.write(0, "provision", **wish) == with_new_fields(wish, granted)
         assert decisions(cloud) == before
 
 

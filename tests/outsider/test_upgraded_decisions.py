@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.outsider.cloud import Cloud, slow, until
+from tests.outsider.cloud import Cloud, slow, until, with_new_fields
 from tests.outsider.estate import random_id
 from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import SUBNETS, WISH, beside_a_scrapped_host, old, upgrade, vm_on  # noqa: F401
@@ -48,4 +48,4 @@ def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_
         granted = cloud.write(0, "provision", **wish)
         assert granted["outcome"] == "created"
         upgrade(cloud)
-        assert cloud.write(0, "provision", **wish) == granted | {"request": wish["request"], "ignored": False}
+        assert cloud.write(0, "provision", **wish) == with_new_fields(wish, granted)

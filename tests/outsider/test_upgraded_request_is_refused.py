@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.outsider.cloud import Cloud, slow
+from tests.outsider.cloud import Cloud, slow, with_new_fields
 from tests.outsider.estate import random_id
-from tests.outsider.test_upgrade import NEW_FIELDS, SUBNETS, latest, old, upgrade  # noqa: F401
+from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade  # noqa: F401
 
 pytestmark = slow
 
@@ -23,4 +23,4 @@ def test_other_terms_do_not_take_its_outcome_away(tmp_path, old, upgraded):  # n
             pytest.fail(f"the rig made no VM: {granted}")
         upgrade(cloud)
         other = cloud.post(0, "provision", **wish | {"ram_mb": 2})
-        assert cloud.post(0, "provision", **wish) == (200, granted[1] | NEW_FIELDS), other
+        assert cloud.post(0, "provision", **wish) == (200, with_new_fields(wish, granted[1])), other
