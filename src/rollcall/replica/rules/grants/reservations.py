@@ -47,7 +47,9 @@ def _claimed(world: World, ports: list[Claim[PortRow]]) -> list[Claim[IpRow]]:
 
 
 def _has_a_card(world: World, request: Provision) -> bool:
-    return any(card.row.vm == request.vm for port in port_ids(request) for card in _cards(world, port))
+    """Or has had one, with a port id or a MAC that only this request gives out."""
+    own = {name for port in port_ids(request) for name in (port, mac_for(port))}
+    return any(own & {each.row.port, each.row.mac.lower()} for each in world.claims.children_of("ports", request.vm))
 
 
 def host_of_vm(world: World, held: Reservation) -> str:
@@ -142,11 +144,8 @@ def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] 
     if absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round <= world.state.gaps.cold:
         return None
     ports = world.claims.children_of("ports", request.vm)
-    had, macs, ips = (
-        [each.row for each in _claimed(world, ports)],
-        {each.row.port: each.row.mac for each in ports},
-        list[str](),
-    )
+    had, macs = [each.row for each in _claimed(world, ports)], {each.row.port: each.row.mac for each in ports}
+    ips: list[str] = []
     for port, asked in zip(port_ids(request), request.all_ports, strict=True):
         near = [
             row
