@@ -1,6 +1,6 @@
 # A caller that goes on asking makes the hand-back fail
 
-**Open.** It costs time.
+**Fixed:** only a job with an order in flight counts as draining.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,4 @@ If one is in the log just as the release comes, `handback --backup` exits 3 with
 
 **Cause.** `handing_back.draining` counts jobs that were asked after the close, and can never be granted.
 
-**Test.** `tests/handback/test_late_callers.py` is expected to fail.
+**Test.** `tests/handback/test_late_callers.py`.

@@ -1,6 +1,6 @@
 # After a restore, a hand-back leaves daemons held and names none
 
-**Open.** It gives a wrong answer.
+**Fixed:** an agent reports that its script can hold, and every such host is released, whatever the store remembers.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,4 @@
 
 **Cause.** Only the store remembers where a script holds daemons (`handback.note_step`).
 
-**Test.** `tests/outsider/test_daemons_of_a_script.py` is expected to fail.
+**Test.** `tests/outsider/test_daemons_of_a_script.py`.

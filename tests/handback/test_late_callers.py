@@ -1,13 +1,10 @@
 """A hand-back beside a caller that goes on asking."""
 
-import pytest
-
 from rollcall.model import requests
 from rollcall.model.views import Decided
 from tests.handback.incident import Incident
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/callers-hold-up-the-hand-back.md")
 def test_a_request_that_comes_after_the_drain_does_not_stop_the_release():
     desk = Incident(hypervisors=1)
     desk.decide(requests.Close())

@@ -6,7 +6,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.replica.decide import history
-from rollcall.replica.facts import audit, clock, facts
+from rollcall.replica.facts import audit, clock, deeds, facts
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger import decisions
 from tests import containers
@@ -67,6 +67,7 @@ def small_bounds(monkeypatch):
     monkeypatch.setattr(audit, "MAX_DECISIONS", 10)
     monkeypatch.setattr(facts, "MAX_DECISION_TIMES", 10)
     monkeypatch.setattr(audit, "MAX_PROVISIONS", 10)
+    monkeypatch.setattr(deeds, "MAX_DEEDS", 10)
     monkeypatch.setattr(history, "KEPT_ROWS", 30)
     monkeypatch.setattr(history, "_STEP", 10)
     monkeypatch.setattr(clock, "KEPT_S", 10)

@@ -37,7 +37,6 @@ def test_readiness_does_not_count_on_a_hold_that_the_script_lacks(tmp_path):
         assert not forecast["ready"] or outcome["outcome"] == "created", (forecast["checks"], outcome)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-a-hold.md")
 def test_a_hand_back_after_a_restore_releases_or_names_a_held_daemon(tmp_path):
     with Cloud(tmp_path) as cloud:
         with setting_up():

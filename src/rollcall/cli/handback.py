@@ -181,7 +181,7 @@ def _conclude(progress: HandBack, *, stderr: bool) -> None:
     if stop := progress.stop:
         evidence = [*stop.evidence, *(f"{host} is NOT yet held again." for host in progress.unheld[:_MOST_NAMED])]
         held = f"{len(progress.batch) - len(progress.unheld):,} of its {len(progress.batch):,} hosts are held again"
-        next_step = "Mend the cause, then run this with --again."
+        next_step = "Run `rollcall plan hold`. " * bool(progress.unheld) + "Mend the cause, then run this with --again."
         print_problem("stopped", f"The hand-back has stopped: {stop.why}. {held}.", evidence, next_step)
         raise typer.Exit(Exit.FAILED)
     lines = [f"VM {vm} may or may not have been made. See `rollcall queue`." for vm in progress.unsettled]

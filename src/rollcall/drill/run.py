@@ -47,7 +47,8 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
     """Runs the drill and writes `out`, which `rollcall.drill.out.clear` has prepared. Leaving stops everything."""
     estate = Estate(folder, options.replicas)
     if cast := handback.cast_of(folder):
-        estate.script.on_store.insert(0, Operator(0, ["standby", "--backup", str(folder.resolve() / "backup")]))
+        standby = ["standby", "--backup", str(folder.resolve() / "backup")]
+        estate.script.on_store[:0] = Operator(0, standby), Operator(0, ["call"])
     with contextlib.ExitStack() as stack:
         addresses = stack.enter_context(free_addresses(options.replicas + estate.script.newcomers))
         janitor = stack.enter_context(Janitor())

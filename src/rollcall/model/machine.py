@@ -18,6 +18,7 @@ MAX_GAP_S = 86_400.0
 REPORT_FORMAT = "2"
 # The processes of neutron's server. Under OVN they change every host's network, with no agent in between.
 SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that run them.
+SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

@@ -41,7 +41,7 @@ def advance(world: World, watch: Watch) -> Ruling | None:
     if release.stop:
         return _hold_again(world, release.batch) if release.batch and is_signed else None
     if not is_signed:
-        return _stop(world, "the store was restored, or has a new generation", [])
+        return _stop(world, "the store was restored, or has a new generation", ["So the signature can hold nothing."])
     return _watch(world, release, release.batch, watch) if release.batch else _next_batch(world, release)
 
 

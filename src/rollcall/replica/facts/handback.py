@@ -35,6 +35,6 @@ class HandBack(msgspec.Struct):
     closed: int = 0  # Since when provisioning has been.
     is_late: bool = False  # It began in standby, for hosts that the last one left.
     release: Release | None = None
-    released: int = 0
-    owed: dict[str, list[str]] = {}  # By host: daemons that were held, until a batch of it has passed.
+    released: set[str] = set()  # Hosts whose batch has passed.
+    owed: dict[str, list[str]] = {}  # By host: the daemons that a batch has released, until a batch of it has passed.
     left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.

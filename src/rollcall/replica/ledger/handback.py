@@ -47,7 +47,7 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
             batch.called, batch.since = state.index, now
             sessions.call(facts, watched)
         case effects.BatchPassed() if batch:
-            release.batch, release.since, back.released = None, now, back.released + len(batch.hosts)
+            release.batch, release.since, back.released = None, now, back.released.union(batch.hosts)
             for host in batch.hosts:
                 back.owed.pop(host, None)
         case effects.ReleaseStopped(why, evidence):
@@ -77,8 +77,8 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
 
 
 def note_step(facts: Facts, host: str, action: str) -> None:
-    """A script need not report what it holds, so the store remembers where a plan has held daemons."""
+    """Of an operator's plan."""
     if action == "hold":
-        facts.state.handback.owed.setdefault(host, [])
+        facts.state.handback.released.discard(host)
     elif action == "unhold":
         facts.state.handback.owed.pop(host, None)

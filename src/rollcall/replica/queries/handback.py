@@ -36,7 +36,7 @@ def progress(world: World) -> HandBack:
         in_incident=state.in_incident,
         draining=handing_back.draining(world)[:100] if back.closed else [],
         unsettled=handing_back.unsettled(world),
-        released=back.released,
+        released=len(back.released),
         batch=batch.hosts if batch else [],
         watch_left_s=left_s,
         waiting=len(release.waiting) if release else 0,

@@ -1,6 +1,6 @@
 """Where a hand-back stands: what it must wait for, whom it owes a release, and whom it watches."""
 
-from rollcall.model.machine import NEUTRON_SERVERS
+from rollcall.model.machine import NEUTRON_SERVERS, SCRIPT_HOLDS
 from rollcall.model.tables import unpack_attributes
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch
@@ -19,22 +19,27 @@ def unsettled(world: World) -> list[str]:
 
 
 def draining(world: World) -> list[str]:
-    """What will end by itself."""
+    """What may yet change a machine, and will end by itself. A request that has no grant will get none."""
     state = world.state
     runs = (state.plans.runs[plan] for plan in state.plans.running)
     plans = [run.progress.plan for run in runs if all(map(world.topology.answers, run.under_way.values()))]
-    vms = [vm for vm, job in state.requests.jobs.items() if not _is_stuck(world, job)]
+    vms = [vm for vm, job in state.requests.jobs.items() if job.phase is Phase.ORDERED and not _is_stuck(world, job)]
     return [*(f"plan {plan}" for plan in plans), *(f"VM {vm}" for vm in vms)]
 
 
 def owed(world: World) -> dict[str, list[str]]:
-    """By host: the daemons that must run again, as far as their names are known."""
-    state, found = world.state, dict[str, list[str]]()
+    """By host: the daemons that must run again, as far as their names are known.
+
+    A script need not report what it holds, and a restored store may not remember. So any that can hold is owed too.
+    """
+    state, back, found = world.state, world.state.handback, dict[str, list[str]]()
     for host, sources in world.topology.sources.items():
         rows = filter(None, (state.map.reported_hosts.get(source.id) for source in sources))
-        held = {name for row in rows for name in unpack_attributes(row.attributes).get("held", "").split()}
-        if sources and (held or host in state.handback.owed):
-            found[host] = sorted(held.union(state.handback.owed.get(host, ())))
+        said = [unpack_attributes(row.attributes) for row in rows]
+        held = {name for each in said for name in each.get("held", "").split()}
+        is_due = host not in back.released and (host in back.left or not back.is_late)
+        if sources and (held or host in back.owed or (is_due and any(SCRIPT_HOLDS in each for each in said))):
+            found[host] = sorted(held.union(back.owed.get(host, ())))
     return found
 
 
