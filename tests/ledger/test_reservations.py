@@ -234,7 +234,7 @@ def test_it_is_not_confirmed_once_another_vm_has_taken_a_part():
     desk = cloud()
     request = reserve(desk)
     desk.report("b", vm("rogue", "b", ip=BACK.ip, subnet="t"))
-    assert told(desk, request) == "uncertain reservation-taken"
+    assert told(desk, request) == "uncertain reservation-in-doubt"
 
 
 @pytest.mark.parametrize(

@@ -24,7 +24,6 @@ def its_host_is_retired(desk, _):
     desk.decide(requests.Retire(hosts=["a"]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reserved-without-its-grounds.md")
 @pytest.mark.parametrize("event", [a_rival_migrates, its_address_is_bound_to_another, its_host_is_retired])
 def test_a_repeat_is_not_told_to_build(event):
     desk = cloud()

@@ -74,8 +74,8 @@ def _doubt(world: World, held: Reservation) -> Problem | None:
     if not held.is_noted:
         message = f"{held.host} has yet to save its copy."
         return Problem(code="unanswered", message=message, next_step="Send the same request again later.")
-    if rival := reservations.rival(world, held):
-        return Problem(code="reservation-taken", message=f"It is still held, but {rival}.", next_step=anew)
+    if why := reservations.objection(world, held):
+        return Problem(code="reservation-in-doubt", message=f"It is still held. {why}.", next_step=anew)
     return None
 
 

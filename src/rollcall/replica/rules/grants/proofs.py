@@ -17,7 +17,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.requests.reserved import Holder
-from rollcall.replica.facts.requests.state import Job, Reservation
+from rollcall.replica.facts.requests.state import Job, Phase, Reservation
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
@@ -275,7 +275,7 @@ def _kin(world: World, subnet: Subnet) -> set[str]:
 
 def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRow], job: Job) -> bool:
     """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
-    if not (job.exported and job.orders and key[1] in job.ips):
+    if not (job.exported and (job.orders or job.phase is Phase.ORDERED) and key[1] in job.ips):
         return verdicts.is_held(world, key, rows, listed)
     is_relisted = bool(listed) and world.state.backup.index >= job.asked
     news = is_relisted or any(not row.ending or row.ending.log_index >= job.asked for row in rows)
@@ -325,8 +325,8 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -
         return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
     if not (name := _namer(world, subnet, ip, job, place)):
         return None
-    if (name, ip) in world.reserved.addresses:
-        return _promised("ip-taken", ip, world.reserved.addresses[name, ip], f"{another}.")
+    if others := [each for each in world.reserved.addresses.get((name, ip), ()) if each.request.vm != job.request.vm]:
+        return _promised("ip-taken", ip, others, f"{another}.")
     kin = (name, *(each.name for each in world.spaces.neighbours(subnet) if ranges.holds(each.spans, ip)))
     name = next((k for k in kin if any(claim.role == "claim" for claim in world.claims.current("ips", (k, ip)))), name)
     verdict = verdicts.judge(world, "ips", (name, ip))

@@ -12,7 +12,8 @@ from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, PortRow
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.facts.news import may_meet
-from rollcall.replica.facts.requests.state import Reservation
+from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests.state import Phase, Reservation
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
@@ -116,14 +117,32 @@ def cancel_waits(world: World, held: Reservation) -> Wait | None:
     return None
 
 
-def rival(world: World, held: Reservation) -> str:
-    """Says what another VM has taken of it, with no word to Rollcall."""
+def objection(world: World, held: Reservation) -> str:
+    """Why its grant no longer stands. To be told `reserved` is a leave to build, so it needs a create's checks."""
+    request, subnets = held.request, proofs.subnets_of(world, held.request)
+    job = outcomes.new_job(world.state, request, held.index)
+    job.host, job.ips, job.exported, job.phase = held.host, held.ips, held.volume_ids, Phase.ORDERED
+    if not subnets:
+        return "One of its subnets is gone"
+    for subnet, port, ip in zip(subnets, job.ports, held.ips, strict=True):
+        is_bound = any(each.row.port == port for each in world.claims.current("ips", (subnet.name, ip)))
+        if not is_bound and world.topology.registrars.get(subnet.name):
+            return f"{subnet.registrar} does not bind {ip} to its port"
+    if world.claims.find("vms", (request.vm,)):  # Its own rows would fail those checks.
+        return _rival(world, held)
+    found: list[object] = [proofs.check_host(world, subnets, held.host, job)]
+    found += [proofs.check_address(world, subnets[at], ip, job, at) for at, ip in enumerate(held.ips)]
+    found += [proofs.storage_node(world, job, volume) for volume in request.all_volumes]
+    return next((each.message for each in found if isinstance(each, proofs.Obstacle) and each.call == ()), "")
+
+
+def _rival(world: World, held: Reservation) -> str:
     vm, claims = held.request.vm, world.claims
     own = {*port_ids(held.request), *(each.row.port for each in claims.children_of("ports", vm))}
     for key in held.addresses:
         for each in claims.current("ips", key) + world.spaces.rivals(key):
             if each.role == "claim" and each.row.port not in own:
-                return f"port {each.row.port} on {each.source.host} has {key[1]}"
+                return f"Port {each.row.port} on {each.source.host} has {key[1]}"
     for volume in held.volume_ids:
         for row in (each.row for each in claims.current("attachments", (volume,))):
             if row.vm != vm and proofs.volume_kind(world, volume) != "multi":
