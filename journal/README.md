@@ -84,6 +84,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
+| [standby](standby.md) | What may a standby forget, what is drift, and how does it foretell a rebuild? |
 | [handback](handback.md) | How is a cloud given back, so that a stale database costs one batch and no crash leaves one unwatched? |
 | [agent-bundle](agent-bundle.md) | How does an agent get onto thousands of hosts? |
 | [queue-and-operator](queue-and-operator.md) | What should the queue show a person? |

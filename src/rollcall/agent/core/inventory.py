@@ -211,8 +211,11 @@ class Inventory:
             return []
         causes, left = self._leavers(version)
         in_base = {(table, row) for table, rows in removed.items() for row in rows}
+        outdated = self._before_the_base(version, set(removed.get("vms", ())))
         leavers: list[tuple[_Cause, int, str, Row]] = []
         for (table, row), (thing, first_told) in left.items():
+            if table == "vms" and row in outdated:
+                continue
             cause = causes.get(thing, _NO_CAUSE)
             if (cause[0] or (table, row) not in in_base) and not self.rows.has_identity(thing):
                 leavers.append((cause, first_told, table, row))
@@ -223,6 +226,19 @@ class Inventory:
                 tables.setdefault(table, []).append(row)
             departures.append(Departure(why, blocks.encode(tables), first_told, destination))
         return departures
+
+    def _before_the_base(self, version: int, base: set[Row]) -> set[Row]:
+        """The states of these VMs that only the machine remembers, and that came before the one which the store holds.
+        It may have dropped them, and would then take them for later ones."""
+        states: dict[str, set[Row]] = {}
+        outdated: set[Row] = set()
+        for step in self._since(version) if base else ():
+            for row in step.told.removed.get("vms", ()):
+                states.setdefault(row[0], set()).add(row)
+                outdated.discard(row)
+            for row in base.intersection(step.told.added.get("vms", ()) if step.first_told == 0 else ()):
+                outdated |= states.get(row[0], set()) - {row}
+        return outdated
 
     def _leavers(self, version: int) -> tuple[dict[Identity, _Cause], dict[tuple[str, Row], tuple[Identity, int]]]:
         """Why each thing last left; and the rows that left, oldest first, with when that was first told.

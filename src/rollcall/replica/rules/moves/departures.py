@@ -145,7 +145,7 @@ class Travels:
         sightings = self._sightings()
         if any(visit.why is None and not self._is_as_found(visit) for visit in sightings):
             return []
-        return list({(visit.last.source.id, visit.why): visit.last for visit in sightings}.values())
+        return list({(visit.last.source.id, visit.why, visit.power): visit.last for visit in sightings}.values())
 
     def grounds(self, is_listed: bool) -> list[Claim]:
         """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the backup."""
