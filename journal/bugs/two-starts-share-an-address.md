@@ -1,0 +1,12 @@
+# Two starts put one address into use twice
+
+**Open.** It can do harm.
+
+**Found by** an independent tester (a model).
+
+**How it shows.** Two stopped VMs on two hosts have one address. While the start of one is under way, or has ended `step-uncertain`, the start of the other is sent too.
+Both then run with that address. docs/queue.md says that a start lapses beside a rival that is under way or uncertain.
+
+**Cause.** `starts.at_stake` names the VM and its volumes, but not its addresses.
+
+**Test.** `tests/ledger/test_two_starts_share_an_address.py` is expected to fail.
