@@ -1,0 +1,24 @@
+"""A running VM may have a stopped one's address although no current row says so."""
+
+import pytest
+
+from tests.ledger.desk import vm
+from tests.ledger.test_grounds import approved, sent, start
+from tests.ledger.test_remedies import IP, leaves, starting, unsure_host
+from tests.ledger.test_second_thoughts import cloud
+
+HAZARDS = {
+    "a user in the air": lambda desk: leaves(desk, vm("w", "b", ip=IP)),
+    "a host that may hide addresses": lambda desk: unsure_host(desk, "ips"),
+}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/start-beside-an-unseen-address.md")
+@pytest.mark.parametrize("hazard", HAZARDS)
+def test_no_start_is_sent_beside(hazard):
+    desk = cloud(a=vm("v", "a", "stopped", ip=IP))
+    file = approved(desk, starting())
+    HAZARDS[hazard](desk)
+    start(desk, file)
+    desk.run(1, obey=False)
+    assert not sent(desk)
