@@ -1,6 +1,6 @@
 # The return to standby drops the changes that a reader of the feed has yet to read
 
-**Open.** Billing can miss VMs that Rollcall made.
+**Fixed** before any release. Billing could miss VMs that Rollcall made.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,6 @@ None of those happened. It is told to begin again with no cursor, and that gets 
 
 **Cause.** `missing.remember` drops the feed's notes once the store has no generation.
 
-**Test.** `tests/handback/test_feed_ends.py` is expected to fail.
+**Fix.** The notes stay until the standby takes another backup, or history passes them. A reader gets all up to the hand-back, and then `feed-ended`.
+
+**Test.** `tests/handback/test_feed_ends.py`.

@@ -1,6 +1,6 @@
 # A VM is started while a migrating one has its address
 
-**Open.** It can do harm.
+**Fixed** before any release. It could do harm.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,6 @@ So it is while a hypervisor is `unsure` of its addresses. For a volume, both cas
 
 **Cause.** `starts._other_users` looks only at current claims, and `starts.windows` leaves out `ips`.
 
-**Test.** `tests/ledger/test_start_beside_an_unseen_address.py` is expected to fail.
+**Fix.** Addresses have the guards that volumes had: former holders in the air count, and so do hypervisors' doubts.
+
+**Test.** `tests/ledger/test_start_beside_an_unseen_address.py`.

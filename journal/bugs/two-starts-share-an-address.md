@@ -1,6 +1,6 @@
 # Two starts put one address into use twice
 
-**Open.** It can do harm.
+**Fixed** before any release. It could do harm.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,6 @@ Both then run with that address. docs/queue.md says that a start lapses beside a
 
 **Cause.** `starts.at_stake` names the VM and its volumes, but not its addresses.
 
-**Test.** `tests/ledger/test_two_starts_share_an_address.py` is expected to fail.
+**Fix.** It names the bare addresses too. So an uncertain start also holds up a VM with the same address on another network.
+
+**Test.** `tests/ledger/test_two_starts_share_an_address.py`.

@@ -7,7 +7,6 @@ from tests.handback.incident import Incident
 from tests.ledger.billing import Billing
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="journal/bugs/hand-back-cuts-the-feed.md")
 def test_it_still_gets_the_incidents_last_changes():
     desk, billing = Incident(hypervisors=1), Billing()
     billing.read(desk.world)
@@ -17,3 +16,5 @@ def test_it_still_gets_the_incidents_last_changes():
     desk.hand_back()
     assert not desk.finish().in_incident
     assert request.vm in [change.vm for change in billing.step(desk.world).changes]
+    with pytest.raises(Refused, match="you have had every change"):
+        billing.step(desk.world)

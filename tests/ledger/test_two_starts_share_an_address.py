@@ -9,10 +9,8 @@ from tests.ledger.test_grounds import approved, sent, start
 from tests.ledger.test_remedies import IP, obey, starting
 from tests.ledger.test_second_thoughts import cloud
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/two-starts-share-an-address.md")
 
-
-@pytest.mark.parametrize("first", ["done", *(pytest.param(each, marks=BUG) for each in ("under way", "uncertain"))])
+@pytest.mark.parametrize("first", ["done", "under way", "uncertain"])
 def test_the_second_start_is_not_sent(first):
     desk = cloud(a=vm("v", "a", "stopped", ip=IP), b=vm("w", "b", "stopped", ip=IP))
     files = approved(desk, starting()), approved(desk, starting("w", "b"))

@@ -27,6 +27,7 @@ class Missing(msgspec.Struct):
     turns: list[Turn] = []
     premises: tuple[str, int, int] | None = None  # Of the backup. None: there is no feed.
     began: int = 0  # When those last changed. Earlier rows may have had other ids or owners.
+    ended: int = 0  # When the cloud was handed back. The notes then stay as they are, for readers that are behind.
     floor: int = 0  # Gaps and turns up to this index may have been dropped.
     seeded: int = 0  # Since this index, the backup's VMs that no host reports have gaps too.
     due: list[str] = []  # VMs to judge, the next last.

@@ -31,12 +31,14 @@ REVIEW_S = 30  # With no news, open gaps are judged again this often.
 def remember(world: World) -> None:
     """Call after each entry."""
     state, notes, recast = world.state, world.missing, world.claims.recast_ports
+    backup = state.backup.id, state.backup.index, state.backup.renamed
     if state.epoch.signed is None:
-        recast.clear()
-        world.missing = Missing() if notes.began or notes.gaps else notes
-        return
-    premises = (state.backup.id, state.backup.index, state.backup.renamed) if state.reports_count else None
-    if premises != notes.premises:
+        if notes.began:
+            notes.ended = notes.ended or state.index
+            world.missing = notes if notes.premises == backup and oldest(world) <= notes.ended else Missing()
+        return recast.clear()
+    premises = backup if state.reports_count else None
+    if premises != notes.premises or notes.ended:
         _begin(world, premises)
     if not premises:
         return recast.clear()
@@ -63,7 +65,7 @@ def _begin(world: World, premises: tuple[str, int, int] | None) -> None:
     gaps = {vm: gap for vm, gap in gaps.items() if gap.since and not claims.current("vms", (vm,))}
     notes = world.missing
     notes.gaps, notes.turns, notes.due, notes.occasion = gaps, [], [], ()
-    notes.premises, notes.began, notes.seeded = premises, world.state.index, 0
+    notes.premises, notes.began, notes.ended, notes.seeded = premises, world.state.index, 0, 0
     if premises and len(ended := np.fromiter(reversed(claims.notes.endings["vms"]), np.int64)):
         _open(world, claims.at("vms", ended[_unclaimed(world, view(claims.columns.keys["vms"])[ended])].tolist()))
 
@@ -121,6 +123,10 @@ def _trim(world: World) -> None:
             del notes.gaps[vm]
         notes.floor = world.state.index
     del notes.turns[: bisect_left(notes.turns, oldest(world), key=attrgetter("index"))]
+
+
+def newest(world: World) -> int:
+    return world.missing.ended or world.state.index
 
 
 def oldest(world: World) -> int:

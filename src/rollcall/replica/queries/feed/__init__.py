@@ -17,6 +17,7 @@ from rollcall.replica.queries.feed import cursors
 from rollcall.replica.queries.feed.cursors import ALL, Cursor
 from rollcall.replica.queries.feed.past import Past
 from rollcall.replica.queries.lookups import Lookups
+from rollcall.replica.rules import missing
 from rollcall.replica.rules.world import World
 
 _TABLES = "vms", "ports", "ips"
@@ -53,7 +54,7 @@ def page(world: World, wanted: FeedQuery) -> FeedPage:
     return FeedPage(
         changes=[change for change in found if not (cursor.listing and change.state == "deleted")],
         cursor=cursors.spell(world, after),
-        more=cursor.listing or after != Cursor(world.state.index),
+        more=cursor.listing or after != Cursor(missing.newest(world)),
         listing=cursor.listing,
     )
 
@@ -78,7 +79,7 @@ def _ended(world: World, table: str, after: int) -> Iterator[tuple[int, Ending]]
 
 def _touches(world: World, past: Past, after: int, most: int) -> tuple[int, dict[_Touch, float]]:
     """A log position, and every time up to there at which a VM may have changed."""
-    claims, rows, until = world.claims, Lookups(world), world.state.index
+    claims, rows, until = world.claims, Lookups(world), missing.newest(world)
     firsts = {table: news.first_after(world, table, after) for table in _TABLES}
     ended = {table: list(_ended(world, table, after)) for table in _TABLES}
     for table in _TABLES:

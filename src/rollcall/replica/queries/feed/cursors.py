@@ -39,7 +39,7 @@ def read(world: World, text: str) -> Cursor:
     found = _FORM.fullmatch(text)
     if text and not found:
         raise BadInput("That is no cursor of the feed.", next_step="Give the last page's `cursor`, or none.")
-    cursor = Cursor(world.state.index, 0, listing=True)
+    cursor = Cursor(missing.newest(world), 0, listing=True)
     if found:
         cursor = Cursor(int(found[2]), int(found[3], 16) if found[3] else ALL, found[1] == "l")
         if not 0 < cursor.at <= world.state.index or spell(world, cursor) != text:
@@ -53,4 +53,7 @@ def read(world: World, text: str) -> Cursor:
             raise Refused(message, code="too-far-behind", next_step=_BEGIN_AGAIN)
     if not world.missing.premises:
         raise Refused(f"There is no feed yet: {verdicts.why_not_counting(world)}.", code="not-rebuilt")
+    if cursor == Cursor(world.missing.ended):
+        message = "The cloud was handed back, and you have had every change up to then."
+        raise Refused(message, code="feed-ended", next_step="Follow your control plane from here on.")
     return cursor

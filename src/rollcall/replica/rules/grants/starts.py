@@ -12,7 +12,7 @@ from rollcall.model.rows import AttachmentRow, IpRow, VmRow
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import Tables
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.rules.conflicts.troubles import power_of
+from rollcall.replica.rules.conflicts.troubles import is_shared, power_of
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.grants import proofs
@@ -30,16 +30,23 @@ def _is_base(attachment: AttachmentRow) -> bool:
     return "backing-store" in attribute(attachment, "features")
 
 
+def _connected(rows: Tables) -> list[IpRow]:
+    """The addresses that the start puts into use."""
+    down = {port[0] for port in rows.get("ports", ()) if is_link_down(port)}
+    return [address for address in map(IpRow._make, rows.get("ips", ())) if address.port not in down]
+
+
 def at_stake(world: World, rows: Tables) -> set[str]:
     """The names that two starts under way may not share."""
     volumes = (name for row in _written(rows) for name in world.claims.names.all(row.volume))
-    return {*volumes, *(row[0] for row in rows.get("vms", ()))}
+    return {*volumes, *(address.ip for address in _connected(rows)), *(row[0] for row in rows.get("vms", ()))}
 
 
 def windows(world: World, rows: Tables) -> Windows:
     """Who must answer first."""
     volumes = [row.volume for row in _written(rows)]
-    fleet = join(absences.anywhere(world, table) for table in ("vms", "attachments")[: 1 + bool(volumes)])
+    tables = ["vms", *["attachments"] * bool(volumes), *["ips"] * bool(_connected(rows))]
+    fleet = join(world.cover.anywhere("hypervisor", table=table) for table in tables)
     nodes = {claim.source.host for volume in volumes for claim in world.claims.current("volumes", (volume,))}
     return join([fleet._replace(attested=()), world.cover.hosts(sorted(nodes), table="hosts")._replace(unfenced=())])
 
@@ -73,9 +80,9 @@ def _objections(world: World, rows: Tables) -> Iterator[str]:
             yield f"{vm.host} cannot see which volumes it has"
         for attachment in _written(rows):
             yield from _other_writers(world, vm, attachment.volume)
-        down = {port[0] for port in rows.get("ports", ()) if is_link_down(port)}
-        for address in map(IpRow._make, rows.get("ips", ())):
-            yield from _other_users(world, vm, address) if address.port not in down else ()
+        subnets = _on_their_networks(world, {address.subnet for address in _connected(rows)})
+        for address in _connected(rows):
+            yield from _other_users(world, vm, address, subnets[address.subnet])
     yield from _uncertain_starts(world, rows)
     if hosts := absences.anywhere(world, "vms").unfenced:
         yield f"an old management daemon on {hosts[0]} may be about to start a copy"
@@ -116,15 +123,29 @@ def _other_writers(world: World, vm: VmRow, volume: str) -> Iterator[str]:
         yield f"{blind[0]} cannot see whether one of its VMs has volume {volume}"
 
 
-def _other_users(world: World, vm: VmRow, address: IpRow) -> Iterator[str]:
-    key = address[:2]
-    if key not in world.troubles_of("ips", key).found["ips"]:
-        return
-    for claim in world.claims.current("ips", key) + world.spaces.rivals(key):
-        if claim.role != "claim" or claim.row.shared == address.shared == "true":
+def _on_their_networks(world: World, names: set[str]) -> dict[str, list[str]]:
+    """For each subnet, itself and those under whose ids a row that has ended may name the same address."""
+    networks = {
+        each.name: each.row.network for each in map(world.topology.subnet, world.topology.subnet_names()) if each
+    }
+    return {
+        name: sorted(
+            {name, *(other for other, network in networks.items() if network and network == networks.get(name))}
+        )
+        for name in names
+    }
+
+
+def _other_users(world: World, vm: VmRow, address: IpRow, subnets: list[str]) -> Iterator[str]:
+    listed = world.backup.find("ips", address[:2])
+    found = [claim for subnet in subnets for claim in world.claims.find("ips", (subnet, address.ip))]
+    for claim in found + world.spaces.elsewhere(address[:2]):
+        if claim.role != "claim" or (is_shared(claim.row, listed) and is_shared(address, listed)):
             continue
-        for port in world.claims.current("ports", (claim.row.port,)):
-            if port.row.vm != vm.vm and not is_link_down(port.row) and _activity(world, port, port.row.vm):
+        for port in (port for port in world.claims.find("ports", (claim.row.port,)) if port.row.vm != vm.vm):
+            if port.row.vm and _may_be_between_hosts(world, port.row.vm):
+                yield f"VM {port.row.vm} may be on its way to another host, with its address {address.ip}"
+            if not (claim.ending or port.ending or is_link_down(port.row)) and _activity(world, port, port.row.vm):
                 yield f"port {port.row.port} on {port.source.host} may be using its address {address.ip}"
 
 
