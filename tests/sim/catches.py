@@ -55,7 +55,7 @@ CATCHES = {
     "a restored store learns of reservations from their hosts": ("bookings", 6),
     "every address of a request is held": ("bookings", 3),
     "a cancel needs a roll call": ("bookings", 15),
-    "a reservation keeps what its VM still lacks": ("bookings", 29),
+    "a reservation keeps what its VM still lacks": ("bookings", 58),
     "a write-off waits for what left": ("losses", 8),
 }
 
