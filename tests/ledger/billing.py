@@ -15,7 +15,7 @@ class Billing:
         for change in page.changes:
             # History may drop the last addresses of a VM that no host has.
             self.vms[change.vm] = replace(change, index=0, at=0, addresses=change.addresses * bool(change.hosts))
-            if change.state == "deleted":
+            if change.state in ("deleted", "absent"):
                 del self.vms[change.vm]
         return page
 

@@ -68,7 +68,7 @@ def test_the_backups_vms_are_unknown_while_a_host_is_dark():
     desk, reader = cloud(LISTED, vm("w", "b"), dark=["b"]), Billing(limit=1)
     assert sorted(news(reader, desk)) == [f"v unknown {IP}", "w unknown"]
     desk.join("b", vm("w", "b"))
-    assert news(reader, desk) == ["w present b", f"v deleted {IP}"]
+    assert news(reader, desk) == ["w present b", f"v absent {IP}"], "it may be shelved, so it is not deleted"
 
 
 def test_a_deletion_is_told_even_if_history_has_dropped_its_rows_before_the_proof():

@@ -57,7 +57,7 @@ class Follower:
         if world.missing.premises and before >= max(missing.oldest(world), answers._hidden_until):
             cursor = feed.cursors.spell(world, feed.Cursor(before))
             for change in {each.vm: each for each in feed.page(world, FeedQuery(cursor=cursor)).changes}.values():
-                if change.state == "deleted" and answers.owed.is_owed(name := ("vms", (change.vm,))):
+                if change.state in ("deleted", "absent") and answers.owed.is_owed(name := ("vms", (change.vm,))):
                     self.sim.breach("absence", f"billing is told of {replace(change, addresses=[])}", thing=name)
 
 

@@ -24,13 +24,14 @@ class VmChange(Struct, kw_only=True):
 
     present: by its hosts' last reports, even if they are silent now.
     unknown: no host reports it. It may be moving, or on a silent host. The other fields are the last known, or empty.
-    deleted: it is proven to be nowhere.
+    deleted: it has left its last host, and is proven to be on none.
+    absent: only the backup has it, and it is proven to be on no host. It was deleted or shelved.
     """
 
     index: int
     at: float  # Unix time. It orders nothing.
     vm: str
-    state: Literal["present", "unknown", "deleted"]
+    state: Literal["present", "unknown", "deleted", "absent"]
     project: str = ""
     name: str = ""
     hosts: list[str] = []  # Several while it migrates or is in conflict.

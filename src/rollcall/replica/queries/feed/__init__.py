@@ -52,7 +52,7 @@ def page(world: World, wanted: FeedQuery) -> FeedPage:
     after = Cursor(*due[len(taken)][:2], cursor.listing) if len(taken) < len(due) else Cursor(until)
     found = filter(None, (past.vm(touch[2], touch[0], touches[touch]) for touch in taken))
     return FeedPage(
-        changes=[change for change in found if not (cursor.listing and change.state == "deleted")],
+        changes=[change for change in found if not (cursor.listing and change.state in ("deleted", "absent"))],
         cursor=cursors.spell(world, after),
         more=cursor.listing or after != Cursor(missing.newest(world)),
         listing=cursor.listing,

@@ -48,7 +48,8 @@ class Past:
         def left(_: str, claim: Claim) -> bool:
             return bool(claim.ending and claim.ending.log_index == gap.since)
 
-        change.state, change.left_at = "deleted" if ended == index else "unknown", gap.at
+        change.state = "unknown" if ended != index else "deleted" if gap.since else "absent"
+        change.left_at = gap.at
         ports = self._world.backup.children("ports", vm)
         listed = (address for port in ports for address in self._listed(port.port))
         return self._fill(change, gap.row, self._addresses(vm, left) if gap.since else listed)
