@@ -41,7 +41,7 @@ records the rebuild's effects in the child, and asks the usual census and scopes
 without `roster confirm` most real clouds would read blocked all year.
 
 On 30 seeded clouds with faults it gives the states that the rebuild then gives, and blocks just the subnets that then refuse a VM. It cannot foresee an
-agent that reports but would decline the generation, or a daemon that cannot be held.
+agent that reports but would decline the generation, or a hold that is offered and then fails.
 
 OpenStack's trial uses that child's export. Its `repair.sql` stops without `verify`'s word, and `verify` gives that only with the signing key and a
 fenced store. Beside a living OpenStack the first drift report called the DHCP servers' ports rogue: a converted dump has only their addresses.

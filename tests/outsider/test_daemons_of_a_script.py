@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from tests.outsider import machine
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import write_tables
@@ -20,7 +18,6 @@ with runpy.run_path({machine.__file__!r})["editing"](sys.argv[1]) as tables:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ready-though-it-cannot-hold.md")
 def test_readiness_does_not_count_on_a_hold_that_the_script_lacks(tmp_path):
     with Cloud(tmp_path) as cloud:
         with setting_up():

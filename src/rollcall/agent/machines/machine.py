@@ -11,7 +11,7 @@ from rollcall.agent.machines.legacy import DAEMONS, Legacy
 from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import REPORT_FORMAT, SCRIPT_HOLDS, ActionFailed, Blind, Change, Scan
+from rollcall.model.machine import REPORT_FORMAT, SCRIPT_HOLDS, UNHOLDABLE, ActionFailed, Blind, Change, Scan
 from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
@@ -169,6 +169,8 @@ class Machine:
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
+        scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
+        fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)
         fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})
 

@@ -5,6 +5,8 @@ No entry does this. It is for a copy that is then thrown away, such as a forked 
 
 from msgspec.structs import replace
 
+from rollcall.model.machine import UNHOLDABLE
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import Signed
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
@@ -13,7 +15,7 @@ from rollcall.replica.ledger import order
 
 
 def rebuild(facts: Facts) -> None:
-    """Each agent that answers now is fenced, has its old daemons held, reports the same rows and answers a call."""
+    """Each reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
     state = facts.state
     answering = [source for source in state.fleet.sources.values() if source.reachable]
     state.index += 1
@@ -23,12 +25,9 @@ def rebuild(facts: Facts) -> None:
     state.operator.chores.clear()
     state.index += 1
     for source in answering:
-        source.session, source.baseline, source.obeys, source.legacy = (
-            state.index - 1,
-            state.index,
-            not source.unfit,
-            [],
-        )
+        row = state.map.reported_hosts.get(source.id)
+        source.session, source.baseline, source.obeys = state.index - 1, state.index, not source.unfit
+        source.legacy = attribute(row, UNHOLDABLE).split() if row else []
         facts.changed(source)
     state.index += 1
     sessions.call(facts, None)
