@@ -64,3 +64,16 @@ and an unproven list of hosts, are findings of their own. It would also call too
 A diff cannot show a deleted duplicate, since the VM is as in the backup. So each step is recorded with its owner when it is sent, and becomes a deed with its outcome.
 `diff --project` leaks: an address that passed between two customers shows the former port to the new owner, and nothing to the former. Each side of a
 difference now goes only to its own owner, with a fixed list of columns.
+
+## At Larkspur's size
+
+One run of `rollcall drill --preset larkspur --script incident --seed 1 --agents-per-process 30` kept all 27 promises. It had 20 cores that were
+shared with other work, at a load average of up to 180, so its times are upper bounds. The loss came before every agent had reported to the standby. The script now waits for that.
+
+| Step | Time |
+| --- | --- |
+| Close, drain and write the export, about 280,000 changes and 1,690 reports | 47 s, of which about 19 s went on the reports' files |
+| `compare` | 13 s, and about 2 GB in the command that also exports |
+| Release some 4,000 hypervisors with `--watch 2`, through a kill of every replica | 62 s |
+
+With the default watch, Larkspur's 19 batches would take three and a half hours. With a dark rack and no roster, the store's own export had 63,957 findings, all `unknown`.
