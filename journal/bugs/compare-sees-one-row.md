@@ -1,6 +1,6 @@
 # `compare` passes a database that gives one address to two ports
 
-**Open.** It gives a wrong answer.
+**Fixed:** where the database has several rows for a thing, a machine must show each.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,4 @@ If it comes last, it is found. `handback --backup` releases the daemons on that 
 
 **Cause.** `diff` compares each claim with only the newest of the backup's rows for its key.
 
-**Test.** `tests/handback/test_compare_misses.py` is expected to fail.
+**Test.** `tests/handback/test_compare_misses.py`.

@@ -1,6 +1,6 @@
 # `compare` passes a subnet on the wrong network, and a host of the wrong size
 
-**Open.** It gives a wrong answer.
+**Fixed:** every column that both sides give is compared.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,4 @@ docs/handback.md leaves out only the columns that no machine shows.
 
 **Cause.** `comparison._of_subnets` looks only at `cidr`, and `_of_hosts` only at names.
 
-**Test.** `tests/handback/test_compare_misses.py` is expected to fail.
+**Test.** `tests/handback/test_compare_misses.py`.

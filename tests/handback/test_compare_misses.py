@@ -11,9 +11,6 @@ from tests.ledger.desk import Desk, rows
 from tests.outsider.estate import write_tables
 from tests.sim.truth import merged
 
-SECOND_ROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/compare-sees-one-row.md")
-COLUMNS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/compare-skips-columns.md")
-
 
 def database():
     return {table: [row_fields(table, row) for row in own] for table, own in merged(SITE, OLD, NEW).items()}
@@ -32,7 +29,7 @@ def test_the_true_database_is_equal(tmp_path):
     assert not findings(tmp_path, database())
 
 
-@pytest.mark.parametrize("place", [pytest.param(0, marks=SECOND_ROW), 2], ids=["first", "last"])
+@pytest.mark.parametrize("place", [0, 2], ids=["first", "last"])
 @pytest.mark.parametrize(("table", "wrong"), [("ips", {"port": "new-port"}), ("vms", {"host": "b"})])
 def test_a_second_row_for_one_thing_is_found(tmp_path, table, wrong, place):
     tables = database()
@@ -40,7 +37,6 @@ def test_a_second_row_for_one_thing_is_found(tmp_path, table, wrong, place):
     assert findings(tmp_path, tables)
 
 
-@COLUMNS
 @pytest.mark.parametrize(("table", "wrong"), [("subnets", {"network": "another"}), ("hosts", {"ram_mb": "999999"})])
 def test_a_column_that_a_machine_shows_is_compared(tmp_path, table, wrong):
     tables = database()

@@ -2,20 +2,21 @@
 
 import sys
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
 
 from rollcall.model.protocol import log
-from rollcall.model.requests import Provision
-from rollcall.model.tables import Key, row_fields
+from rollcall.model.requests import Kind, Provision
+from rollcall.model.tables import COLUMNS, Key, Row, row_fields, row_key
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations
 from rollcall.replica.rules.world import World
 
@@ -49,7 +50,8 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         if each.change != "gone" or (table, key) not in reserved:
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
-    found += (each for each in _unvouched(copy, reserved, on_record) if (each.kind, each.id, each.within) not in listed)
+    doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
+    found += (each for each in doubts if (each.kind, each.id, each.within) not in listed)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
         totals.setdefault(kind, {})[change] = count
@@ -97,20 +99,20 @@ def _on_record(world: World) -> Iterator[_Record]:
             yield table, old[:1], blanks.supplied(table, row, old)
 
 
+def _doubt(table: str, key: Key, why: str) -> Difference:
+    ref = readings.ref_of(table, key)
+    return Difference(kind=ref.kind, id=ref.id, within=ref.within, project="", change="unknown", after={"why": why})
+
+
 def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Record]) -> Iterator[Difference]:
     """Where the database departs from the store, and no machine can say which is right."""
-
-    def unknown(table: str, key: Key, why: str) -> Difference:
-        ref = readings.ref_of(table, key)
-        return Difference(kind=ref.kind, id=ref.id, within=ref.within, project="", change="unknown", after={"why": why})
-
     for table, key in sorted(reserved):
         if not copy.backup.find(table, key):
-            yield unknown(table, key, "the store holds it reserved. Add it to the database, or release it")
+            yield _doubt(table, key, "the store holds it reserved. Add it to the database, or release it")
     for table, key, values in on_record:
         for fields in (row_fields(table, row) for row in copy.backup.find(table, key)[:1]):
             if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
-                yield unknown(table, key, f"the store's backup has {', '.join(other)}, which no machine shows")
+                yield _doubt(table, key, f"the store's backup has {', '.join(other)}, which no machine shows")
 
 
 def _replace_backup(copy: World, parts: list[bytes]) -> None:
@@ -145,21 +147,48 @@ def _unseen(world: World) -> dict[str, Difference]:
 def _of_hosts(copy: World, unseen: dict[str, Difference]) -> list[Difference]:
     known, topology = copy.state.map, copy.topology
     absent = (host for host in known.backup_hosts if not (topology.answers(host) or host in known.retired))
-    lacking = (host for host in topology.sources if topology.answers(host) and host not in known.backup_hosts)
+    rows = known.reported_hosts.values()
     return [
         *(_unknown(host, "it has no agent") for host in sorted(absent) if host not in unseen),
-        *(Difference(kind="host", id=host, project="", change="created") for host in sorted(lacking)),
+        *(
+            each
+            for row in sorted(rows)
+            if topology.answers(row.host)
+            for each in _columns("hosts", [row], row.host, copy)
+        ),
     ]
 
 
 def _of_subnets(copy: World) -> list[Difference]:
     known, found = copy.state.map, []
     for name in sorted({*filter(known.reported_subnets.get, known.reported_subnets), *known.added_subnets}):
-        ranges = {row.cidr for row in known.reported_subnets.get(name) or [known.added_subnets[name]]}
-        after, listed = {"cidr": " ".join(sorted(ranges))}, known.backup_subnets.get(name)
-        if not listed:
-            found.append(Difference(kind="subnet", id=name, project="", change="created", after=after))
-        elif ranges != {listed.cidr}:
-            before = {"cidr": listed.cidr}
-            found.append(Difference(kind="subnet", id=name, project="", change="changed", before=before, after=after))
+        found += _columns("subnets", known.reported_subnets.get(name) or [known.added_subnets[name]], name, copy)
     return found
+
+
+def _columns(table: str, reported: Iterable[Row], name: str, copy: World) -> list[Difference]:
+    """Of a host or a subnet. Few databases or machines give every column, so a blank on either side says nothing."""
+    known = copy.state.map
+    kind: Kind = "host" if table == "hosts" else "subnet"
+    if not (listed := known.backup_hosts.get(name) if table == "hosts" else known.backup_subnets.get(name)):
+        return [Difference(kind=kind, id=name, project="", change="created")]
+    before, after = {}, {}
+    for row in sorted(reported):
+        for column, was, now in zip(COLUMNS[table], listed, row, strict=False):
+            if was and now and sorted(was.split()) != sorted(now.split()) and column not in blanks.unseen(row):
+                before[column], after[column] = was, now
+    return [Difference(kind=kind, id=name, project="", change="changed", before=before, after=after)] * bool(before)
+
+
+def _further_rows(copy: World) -> Iterator[Difference]:
+    """`diff` looks at one row for each thing. Where the database has several, a machine must show each."""
+    columns = copy.backup.columns
+    for table in JUDGED:
+        numbers = np.arange(len(columns.keys[table]))
+        repeated = columns.rows(table, numbers[columns.index[table].before(numbers) >= 0])
+        for key in sorted({row_key(table, row) for row in repeated}):
+            rows, shown = copy.backup.find(table, key), [claim.row for claim in copy.claims.current(table, key)]
+            odd = [old for old in rows if all(diff.differing(table, row, old) for row in shown or rows[:1])]
+            is_shared = table == "ips" and all(row.shared == "true" for row in rows)
+            if len(rows) > 1 and odd and (shown or not is_shared):
+                yield _doubt(table, key, f"the database has {len(rows)} rows, and no machine shows {odd[0][:-1]}")
