@@ -4,8 +4,8 @@
 
 **How it shows.** After 169 s, `verify` ended with `northbound-outdated`: "ovn has not reported". Its advice was to copy the database again.
 
-**Cause.** The northbound server had answered nobody for 18 s, so its agent was blind, and the export was taken in those seconds. It was probably compacting its file:
-the southbound one paused four minutes later, and then 2,042 of 2,244 scopes read blocked. The checklist's own `ovsdb-client backup` also blinded the agent, for 14 s,
+**Cause.** The northbound server was compacting its file and answered nobody for 19 s, so its agent was blind when the export was taken.
+The southbound one did so for 13 s four minutes later, and then 2,042 of 2,244 scopes read blocked. The checklist's own `ovsdb-client backup` also blinded the agent, for 14 s,
 right before the export.
 
 **Fix.** With `--northbound`, both commands wait up to two minutes while some host says that a server is slow to answer, and until it has answered a roll call again.
