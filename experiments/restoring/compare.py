@@ -10,7 +10,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, groupby, islice
 from pathlib import Path
 from unittest.mock import patch
 
@@ -25,7 +25,17 @@ def piped(server):
         server.execute(iter(partial(text.read, 1 << 20), ""), "the dump")
 
 
-def side_by_side(server, size, before=""):
+def largest_first(portions):
+    return sorted(portions, key=lambda each: -min(each.size, parts.PORTION_BYTES))
+
+
+def taking_turns(portions):
+    tables = [list(own) for _, own in groupby(portions, lambda each: (each.database, each.table))]
+    placed = ((place / len(own), portion) for own in tables for place, portion in enumerate(own))
+    return [portion for _, portion in sorted(placed, key=lambda each: each[0])]
+
+
+def side_by_side(server, size, before="", order=largest_first):
     def load(portion):
         script = cut.script(portion)
         *opening, _ = islice(script, len(portion.session) + 2)
@@ -36,7 +46,7 @@ def side_by_side(server, size, before=""):
         cut.add(DUMP)
         server.execute(chain(cut.databases.values(), *cut.definitions.values()), "the definitions")
         with ThreadPoolExecutor(CONNECTIONS) as pool:
-            list(pool.map(load, sorted(cut.portions, key=lambda each: -min(each.size, size))))
+            list(pool.map(load, order(cut.portions)))
 
 
 WAYS = {
@@ -45,6 +55,7 @@ WAYS = {
     # MariaDB sorts what one transaction puts into an empty table, and builds each index from the bottom.
     "tables-in-bulk": partial(side_by_side, size=1 << 60, before="BEGIN;"),
     "portions-in-order": partial(side_by_side, size=16 << 20, before="SET unique_checks = 1;"),
+    "taking-turns": partial(side_by_side, size=16 << 20, before="SET unique_checks = 1;", order=taking_turns),
     "chosen": lambda server: server.restore(DUMP),
 }
 

@@ -40,7 +40,7 @@ def restore(dumps: Iterable[Path], server: Server, connections: int, only: Colle
         for path, script in parts.definitions.items():
             _run(server, script, str(path))
         with ThreadPoolExecutor(connections) as pool:
-            list(pool.map(partial(_load, server, parts), _taking_turns(parts.portions)))
+            list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
         for path, script in parts.routines.items():
             _run(server, script, f"a trigger or routine of {path}")
         _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
@@ -69,15 +69,6 @@ def _require_vacant(server: Server, databases: Collection[str]) -> None:
         evidence=[sql.one_line(name + ", from a restore that has not finished" * held[name]) for name in held],
         next_step="Check that this is the right server. Name the lost databases with --only, or drop these yourself.",
     )
-
-
-def _taking_turns(portions: list[Portion]) -> list[Portion]:
-    """Connections that fill one table wait for each other's pages. So each table is spread over the whole load."""
-    tables: dict[tuple[str, str], list[Portion]] = {}
-    for portion in portions:
-        tables.setdefault((portion.database, portion.table), []).append(portion)
-    placed = ((place / len(own), portion) for own in tables.values() for place, portion in enumerate(own))
-    return [portion for _, portion in sorted(placed, key=lambda each: each[0])]
 
 
 def _load(server: Server, parts: Parts, portion: Portion) -> None:
