@@ -51,3 +51,12 @@ fenced store. Beside a living OpenStack the first drift report called the DHCP s
 `python -m benchmarks.standby_year` plays days as fast as it can on three real replicas. Its first run, at a twentieth of Larkspur, gained 21 MiB a night.
 The test of rows and snapshots had passed. `Joins` was in a reference cycle with its own cache, the store freezes its objects, and so every replaced
 backup's columns stayed. With that cycle broken, the median of a replica went from 444 MiB in the first 40 days to 450 MiB in the last of 160.
+
+| Run, on a busy machine | A replica's memory | Its disk | Forecast against the rebuild |
+| --- | --- | --- | --- |
+| 365 days at a twentieth | Medians by quarter of 451, 455, 456 and 458 MiB; the others within 5 | 23 to 87 MiB after the first weeks, with no trend | Equal in every count |
+| 8 days at full size | 1,245 to 1,737 MiB | 109 to 328 MiB, and still rising on one | 4,510 reserved addresses too many |
+| 4 days at full size | 1,292 to 1,649 MiB | 109 to 207 MiB | Equal in every count |
+
+The second run took its forecast while the night's sweep could still be forgetting, so the benchmark now waits for that. No day's churn counted as drift.
+The longest step at full size was 0.67 s. A day there takes 25 s, and the whole year has not been run. The cause of the last 2 MiB a quarter is not known.

@@ -1,6 +1,6 @@
 # After a restore from a standby's copy, a request is refused that has made its VM
 
-**Open.** It gives a wrong answer.
+**Fixed.** A cold start in standby counts as one in a rebuild does. So in a later rebuild a chosen id may wait for silent hosts.
 
 **Found by** an independent tester (a model).
 
@@ -9,4 +9,4 @@ A repeat is `refused` with "Nothing was created", without waiting for that host.
 
 **Cause.** `may_hide_grants` is set only if the copy has a generation. The history after a standby's copy may have had one too.
 
-**Test.** `tests/standby/test_restored_from_standby.py` is expected to fail.
+**Test.** `tests/standby/test_restored_from_standby.py` failed without the fix.

@@ -35,7 +35,7 @@ class Answers:
         self._hidden_until = index  # No reader sees what a restored store passes through before its first entry.
         self._said, self._versions, self._shown_since, self._proven_absent = {}, {}, {}, {}
         self._held, self._generation = {}, 0
-        self._era, self.ports_seen = "", {}  # By each era that has ended since the rebuild, in order.
+        self._era, self.ports_seen = "", {}  # By each era that has ended in standby or a rebuild, in order.
 
     @property
     def index(self):
@@ -62,7 +62,8 @@ class Answers:
             self._audit(self.reader())
 
     def _end_era(self, cold):
-        if (reader := self.reader()).status().generation:
+        status = (reader := self.reader()).status()
+        if status.generation or status.phase == "standby":
             self.ports_seen[self._era] = {name for name in self.truth.known if name[0] == "ports" and reader.rows(name)}
         self._era = era_name(cold.data)
 

@@ -6,10 +6,8 @@ from rollcall.replica.queries import provisions
 from tests.ledger.test_grants import come_back, new_term
 from tests.standby.test_ageing import cloud
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restored-from-standby.md")
 
-
-@pytest.mark.parametrize("copy", ["of the incident", pytest.param("of the standby", marks=BUG)])
+@pytest.mark.parametrize("copy", ["of the incident", "of the standby"])
 def test_a_chosen_id_is_not_refused_while_its_vm_runs_on_a_silent_host(copy):
     lost, desk = cloud(), cloud()
     lost.rebuild()

@@ -11,10 +11,11 @@ from rollcall.replica.facts.state import State
 def begin(facts: Facts, nonce: bytes) -> None:
     """The state may be an old copy. So no agent is reachable until it reports again, and no open job goes on."""
     state, gaps = facts.state, facts.state.gaps
-    if state.epoch.signed is not None:
+    may_have_served = state.epoch.signed is not None or state.stands_by  # A lost history may have had the rebuild.
+    if may_have_served:
         gaps.ended[gaps.era] = state.index
         gaps.ended.setdefault("", 0 if gaps.may_hide_grants else state.index)
-    gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, state.epoch.signed is not None
+    gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, may_have_served
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     _end_jobs(state)
     suspension.begin(facts)
