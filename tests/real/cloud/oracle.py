@@ -57,7 +57,10 @@ def tenants(cloud):
     cloud.database.dump(tenants.dump, *cloud.lost_databases)
     print("\nThe dump is taken.")
     if HAS_NEWER_HOST:
-        tenants.add_vm(cloud.add_hypervisor("hv4", 14).name)
+        cloud.add_hypervisor("hv4", 14)
+        cloud.driver.wait_until_wired(cloud)  # Zed takes a new chassis for dead until it has answered a sync.
+        wait_for("neutron to use it", lambda: any(a["alive"] for a in cloud.api.get("network", "/agents?host=hv4")))
+        tenants.add_vm("hv4")
     tenants.work(CALLS_AFTER[cloud.driver.name], None, cloud.driver.name)
     cloud.driver.wait_until_wired(cloud)
     return tenants
