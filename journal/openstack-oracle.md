@@ -5,7 +5,7 @@ found 40 resources that differed from the lost database, of which the report nam
 
 ## The design
 
-A seed draws 10 API calls before the dump and 25 after it, in two projects, and whether a host is dark or newer than the dump. The databases are lost and repaired twice.
+A seed draws 16 API calls before the dump and 25 after it (32 under OVN), in two projects, and whether a host is dark, newer than the dump or in a second cell. The databases are lost and repaired twice.
 Every field that the APIs list is compared with its lost value. Then all is edited, hard rebooted and migrated, and domains and flows must be as before the loss.
 
 | Question | Chosen | Rejected |
@@ -29,12 +29,44 @@ A warning about one field still excuses the others of that resource. The compari
 
 Writing the comparison also showed that a deleted port, network, snapshot or idle group's rule would come back unnamed. The report now lists what no machine confirms.
 
+## With routers, floating IPs and cells
+
+Seeds 100 to 114, but for 112, which was passed over by mistake. Each ran on the code of its moment, and only seed 100 was run again. Of these 14, two were clean: 111 (2026.2-ovn-cells) and 114 (2025.2-ovs), both with a dark host.
+The last five, from 109 on, had every fix of the repair below, and found no further fault in it.
+
+| Seed | Cloud | Find in the repair | Rule now |
+| --- | --- | --- | --- |
+| 100 | 2026.2-ovs-cells | An L3 agent's worker passed for a daemon with unread settings. A group lacked its newer rule, unnamed | Only a master is asked. The report names the groups to which a recovered rule may belong |
+| 101, 103 | 2026.2-ovn-cells, 2026.1-ovn | [nova's copy of a port lacked its floating IP](bugs/cache-loses-dhcp-and-floating-ips.md). A gone VM's port and a floating IP's new one were unnamed. A gateway port read `ACTIVE` | The ports are named, and one from OVN is active only if it is up there |
+| 102 | 2026.1-ovs | [A dark host's port regained a deleted rule](bugs/dark-hosts-port-regains-a-rule.md). An idle floating IP was unnamed | Idle floating IPs are listed |
+| 104 | 2025.2-ovs | A newer port on no host got a lasting rule in each of its group's members, which would admit the address's next owner | It gets a stand-in, which joins the group |
+| 105 | 2025.2-ovn | The dump's copy of a port lagged behind its floating IP | The copy itself is compared |
+| 107 | 2025.1-ovn | A subnet that had lost its DNS server got neutron's default, unnamed | Named |
+| 108 | zed-ovs | A stopped VM kept a deleted rule, unnamed: after the first repair neutron rewrote its flows, and the second believed them. Rules for a dark member's newer pairs outlasted the second repair | Such flows confirm nothing. A port leaves a recovered group that its own groups cover |
+
+Reading for these calls also showed that the L3 agent would bring back a deleted VM's floating IP. The repair now dissociates it.
+
+Other failures were the oracle's own.
+
+| Seed | Failure | Now |
+| --- | --- | --- |
+| 11 | A q35 VM gained a `pcie-root-port` at its hard reboot. With no loss, a VM had 5, still 5 after a hard reboot, and 6 after an attachment and another | Exactly one spare is expected after a start |
+| 101, 103 | An edit gave the metadata port an IPv6 address, as it does with no loss. The last check booted into a group whose name no machine knows | Left out after edits. It boots only from what is listed |
+| 106, 108 | A VM lost the name of a group that gave it no further rule. A rebuilt VM was locked for `hw_input_bus` | The report says that hosts show rules and no groups. That lock is allowed up to 2025.1, and so is a stopped VM's for rules that nothing confirms |
+| 108, 109 | Zed copies a config drive by ssh, and takes a new chassis for dead | Such a VM is not moved, and the lab waits. Neither change has been run on Zed |
+| 110 | The lost database had a running, migrated port as `DOWN`, and the repaired one as `ACTIVE` | Unchanged, so such a seed still fails |
+| 113 | A VM was locked for a volume that the dump gives to another project, as the manual says | The same |
+
+Seed 108 would still fail too: until its second repair, a dark member's pairs are admitted by rules of their own, which are other flows with the same effect.
+
+## Cost
+
+A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
+nova's periodic tasks run at their usual pace until the loss. We did not measure what that gains.
+
 ## What it does not cover
 
-No call makes routers, floating IPs, QoS or trunks. Its clouds have one cell. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
+Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No call makes QoS or trunks, or comes between
+the two repairs. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
 
-It has been run on only a few seeds, and took 649 s on `2026.2-ovs` at a load of about 85. That run failed on each port's number on its switch, which is new at
-every start and is now left out. Nothing else in the flows differed. Its file is not called `test_…`, and so is not in CI, until it is seen to be steady.
-
-Seed 11 on `2025.1-ovn` fails one check: a q35 VM gained a `pcie-root-port` at its hard reboot. Probably libvirt added a new spare for one that a hot-plugged
-device had taken, as it would with the true database. No run without a loss has confirmed that, so the check stays as it is.
+Eight of the first nine seeds found a fault in the repair, so more seeds probably will too. Its file is not called `test_…`, and so is not in CI.
