@@ -24,6 +24,10 @@ def links(node, guest):
     return [virsh(node, "domif-getlink", guest.name, guest.mac, *how).split()[1] for how in ((), ("--config",))]
 
 
+def starting_at_boot(node):
+    return virsh(node, "list", "--all", "--autostart", "--name").split()
+
+
 def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
     for node, guest in ((hv1, ONE), (hv2, TWO)):
         node.run("ip", "link", "add", "br-front", "up", "type", "bridge")
@@ -31,16 +35,20 @@ def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
         for each, interface in ((TWIN, ""), (guest, card(guest))):
             virsh(node, "define", "/dev/stdin", input=each.xml(version=None, interface=interface))
             virsh(node, "start", each.name)
+        virsh(node, "autostart", TWIN.name)
     before = virsh(hv2, "dumpxml", "--inactive", TWO.name)
     with Site(dict.fromkeys((hv1, hv2), hypervisor(networks={"br-front": NETWORK}))) as site:
         roll_call(site)
         site.carry_out("resolve", "vm", TWIN.vm, "--keep", "hv1", "--reversible")
         assert [virsh(node, "domstate", TWIN.name).strip() for node in (hv1, hv2)] == ["running", "shut off"]
+        assert (starting_at_boot(hv1), starting_at_boot(hv2)) == ([TWIN.name], [])
         with pytest.raises(CommandFailed, match="its copy on hv1 is running"):
             site.carry_out("plan", "start", TWIN.vm, "--host", "hv2")
         site.carry_out("plan", "stop", TWIN.vm, "--host", "hv1")
         site.carry_out("plan", "start", TWIN.vm, "--host", "hv2")
         assert [virsh(node, "domstate", TWIN.name).strip() for node in (hv1, hv2)] == ["shut off", "running"]
+        assert (starting_at_boot(hv1), starting_at_boot(hv2)) == ([], [TWIN.name])
+        assert "urn:rollcall" not in virsh(hv2, "dumpxml", TWIN.name) + virsh(hv2, "dumpxml", "--inactive", TWIN.name)
 
         claims = site.ask("explain", "ip", IP, "--subnet", SUBNET)["claims"]
         ports = {claim["fields"]["host"]: claim["fields"]["port"] for claim in claims}

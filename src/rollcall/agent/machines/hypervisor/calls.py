@@ -37,6 +37,7 @@ _UNDEFINE = (
     | libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM
 )
 _KEEP_TPM, _KEEPS_TPM_SINCE = 1 << 6, 8_009_000  # Bindings that were built on an older libvirt lack the flag's name.
+_AUTOSTART_NAMESPACE = "urn:rollcall:autostart:1"  # Of the note that a stop has switched autostart off.
 _DEFINITIONS = (0, libvirt.VIR_DOMAIN_XML_INACTIVE)  # The running one, and the one that it will next start with.
 
 
@@ -150,6 +151,9 @@ def _start(handle: libvirt.virDomain) -> None:
         if handle.isActive():  # This fails too if libvirt has gone away.
             raise
         raise ActionFailed(f"libvirt could not start it: {error}") from error
+    if fromstring(handle.XMLDesc()).find(f"metadata/{{{_AUTOSTART_NAMESPACE}}}*") is not None:
+        handle.setAutostart(True)
+        _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, None)
 
 
 def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
@@ -173,6 +177,9 @@ def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
+    if handle.autostart():  # Its host's next boot would start it, perhaps beside another copy.
+        _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, "<suspended/>")
+        handle.setAutostart(False)
     if not handle.isActive():
         return
     _make_persistent(handle)  # Or it would vanish.
@@ -264,10 +271,14 @@ def _note_unplugged(handle: libvirt.virDomain, ports: set[str]) -> None:
     """Before the card goes, which may be long after this call. nova's metadata will go on listing the port."""
     note = Element("ports")
     note.text = " ".join(sorted(ports))
+    _set_note(handle, "unplugged", UNPLUGGED_NAMESPACE, tostring(note, encoding="unicode"))
+
+
+def _set_note(handle: libvirt.virDomain, prefix: str, namespace: str, xml: str | None) -> None:
+    """In the metadata of both definitions. None removes it."""
     live, saved = libvirt.VIR_DOMAIN_AFFECT_LIVE, libvirt.VIR_DOMAIN_AFFECT_CONFIG
     flags = (live if handle.isActive() else 0) | (saved if handle.isPersistent() else 0)
-    xml = tostring(note, encoding="unicode")
-    handle.setMetadata(libvirt.VIR_DOMAIN_METADATA_ELEMENT, xml, "unplugged", UNPLUGGED_NAMESPACE, flags)
+    handle.setMetadata(libvirt.VIR_DOMAIN_METADATA_ELEMENT, xml, prefix, namespace, flags)
 
 
 def _check_removable(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
