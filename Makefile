@@ -12,7 +12,7 @@ drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
 
 test: .venv/installed-dev
-	$(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra --durations 30
+	PYTHONHASHSEED=1 $(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra --durations 30
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -8,6 +8,11 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # As the command line does. Otherwise numpy starts a spinning thread for each core, in every process that a test starts.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+# A seeded test is the same in each run only if its sets keep their order. The processes that it starts each get their
+# own order, as real ones do.
+if "PYTEST_XDIST_WORKER" in os.environ:
+    os.environ.pop("PYTHONHASHSEED", None)
+
 
 def pytest_runtest_logreport(report):
     """Tells of a worker's failure at once, and not only when the whole suite has ended."""

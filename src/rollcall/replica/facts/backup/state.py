@@ -29,7 +29,7 @@ class BackupState(msgspec.Struct):
     unrenamed: set[int] = set()  # Sources whose rows may still go by the joins before. See `renaming`.
     renamed: int = 0  # When any last were renamed.
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
-    taken_at: float = 0  # In Unix time, if a standby took it.
+    taken_at: float = 0.0  # In Unix time, if a standby took it.
     is_a_dump: bool = False  # Likewise.
     next: Next | None = None
 
