@@ -28,7 +28,7 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
             facts.claims.columns.foresee({table: count * 9 // 8 for table, count in rows.items()})  # Some come twice.
         case effects.BackupNamed():
             backup.id, backup.parts, backup.read_as = effect.id, effect.parts, effect.read_as
-            backup.index, backup.taken_at = facts.state.index, 0
+            backup.index, backup.taken_at = facts.state.index, 0.0
             backup.missing = set(range(backup.parts + bool(backup.read_as))) - facts.backup.parts.keys()
             if not backup.missing:
                 _finish(facts)
