@@ -33,7 +33,6 @@ class Nights:
             self.clock.run(DAY_S)
         if any(agent.disk and agent.disk.generation > 99 for agent in sim.agents.values()):
             raise Violation("fence", "an agent obeys a standby")
-        sim.counts["sweeps in standby"] += bool(sim.world.claims.notes.dropped_to)
         sim.plane.doings, self.lost = doings, True
         with patch.object(sim, "start"), patch.object(sim.operator, "rebuild", self._rebuild):
             chaos.play()
