@@ -272,3 +272,16 @@ def test_a_second_incident_needs_a_new_generation_and_takes_no_old_word():
     desk.decide(requests.Attest(hosts=["hv-off"]))
     desk.work(5)
     assert desk.provision("again").outcome == "created"
+
+
+def test_a_watch_that_begins_just_before_a_tick_of_the_clock_is_not_cut_short():
+    desk = Incident(1)
+    desk.hand_back(watch_s=2)
+    desk.now += 1
+    desk.roll_call()
+    desk.now += 0.9
+    desk._obey("hv00", desk.source("hv00").tasks[0].order)
+    began = desk.now
+    while desk.progress.batch:
+        desk.run(0.05, obey=False)
+    assert desk.now - began >= 2

@@ -19,6 +19,7 @@ from rollcall.replica.rules.world import World
 GROWTH, LARGEST = 4, 1024
 PATIENCE_S = 120.0  # For a daemon to start, and for a host to answer.
 HOLD_AGAIN_S = 5.0
+_TICK_S = 1.0  # A watch may have begun this long after the time that the clock then showed.
 MAX_EVIDENCE = 50
 # In a container, dnsmasq and keepalived may end with these. So only one network node's go at a time.
 _SERVING = frozenset({"neutron-dhcp-agent", "neutron-l3-agent"})
@@ -77,7 +78,7 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
             return _order(world, due, holds=False)
         return _once(world, _not_running(world, batch), waited_s, effects.BatchRan())
     if not batch.called:
-        return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s else None
+        return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s + _TICK_S else None
     silent = [f"{host}: it does not answer" for host in batch.hosts if not _has_answered(world, host, batch.called)]
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
