@@ -59,6 +59,9 @@ The snapshot route existed. So the command loads a snapshot, replaces its backup
 `diff` alone would call too much equal. A host that never reported, and that the new database leaves out, has no row on either side. So silent and unsure hosts,
 and an unproven list of hosts, are findings of their own. It would also call too much different: an address that the store holds reserved is not a fault in a database that keeps it.
 
+Even so the first version passed too much, as independent testers (models) showed: a second row for one address, a reserved address on another customer's port,
+a subnet that no machine shows with another range or no gateway. The rule is now that what no machine shows must be as the store has it, or it is `unknown`.
+
 ## Customers' reports
 
 A diff cannot show a deleted duplicate, since the VM is as in the backup. So each step is recorded with its owner when it is sent, and becomes a deed with its outcome.

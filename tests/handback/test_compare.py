@@ -87,7 +87,7 @@ def test_a_host_that_was_never_heard_is_unknown_though_the_database_leaves_it_ou
     desk = Desk(merged(SITE, NEW))
     desk.join("a", OLD)
     desk.settle()
-    assert findings(desk, rows(hosts=[host_row("a")]), OLD) == {"host b": "unknown"}
+    assert findings(desk, rows(hosts=[host_row("a")], subnets=[SUBNET]), OLD) == {"host b": "unknown"}
 
 
 def test_nothing_is_equal_while_a_host_may_be_missing():
@@ -105,3 +105,19 @@ def test_what_went_with_a_retired_host_differs_only_if_the_database_has_it(desk)
     desk.decide(requests.Release())
     assert findings(desk, SITE, OLD) == {}
     assert findings(desk, SITE, OLD, NEW)["vm new"] == "gone"
+
+
+def test_a_reserved_address_must_stay_on_its_port():
+    desk = running(OLD, vm("old", "a"))
+    moved = rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "port": "anothers"}])
+    assert findings(desk, SITE, vm("old", "a"), moved) == {"ip 10.0.0.5": "unknown"}
+
+
+@pytest.mark.parametrize(
+    "wrong", [None, {"cidr": "10.0.0.0/16"}, {"network": "m"}, {"gateway_ip": ""}, {"allocation_pools": ""}]
+)
+def test_a_subnet_that_no_machine_shows_must_be_as_on_record(wrong):
+    subnet = SUBNET | {"subnet": "unseen", "gateway_ip": "10.0.0.1", "allocation_pools": "10.0.0.10-10.0.0.99"}
+    desk = running(rows(subnets=[subnet]), {})
+    assert findings(desk, SITE, rows(subnets=[subnet])) == {}
+    assert findings(desk, SITE, rows(subnets=[subnet | wrong] if wrong else [])) == {"subnet unseen": "unknown"}

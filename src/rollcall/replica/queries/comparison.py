@@ -8,7 +8,8 @@ import msgspec
 import numpy as np
 
 from rollcall.model.protocol import log
-from rollcall.model.requests import Kind, Provision
+from rollcall.model.requests import Kind, Provision, Ref
+from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import COLUMNS, Key, Row, row_fields, row_key
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
@@ -16,6 +17,8 @@ from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.backup.contradictions import allowed
+from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations
 from rollcall.replica.rules.world import World
@@ -38,7 +41,8 @@ class Comparison(msgspec.Struct):
 def compare(copy: World, parts: list[bytes]) -> Comparison:
     """It uses the copy up."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
-    on_record = list(_on_record(copy))
+    on_record, holders = list(_on_record(copy)), _holders(copy, reserved)
+    subnets = _subnets_on_record(copy)
     _replace_backup(copy, parts)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
@@ -51,6 +55,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
+    doubts += *_reassigned(copy, holders), *_unvouched_subnets(copy, subnets)
     found += (each for each in doubts if (each.kind, each.id, each.within) not in listed)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
@@ -113,6 +118,51 @@ def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Rec
         for fields in (row_fields(table, row) for row in copy.backup.find(table, key)[:1]):
             if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
                 yield _doubt(table, key, f"the store's backup has {', '.join(other)}, which no machine shows")
+
+
+def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]]:
+    """The ports for which the store keeps each reserved address."""
+    keys = (key for table, key in reserved if table == "ips")
+    return {
+        key: {row.port for row in (*world.backup.find("ips", key), *(c.row for c in world.claims.find("ips", key)))}
+        for key in keys
+    }
+
+
+def _reassigned(copy: World, holders: dict[Key, set[str]]) -> Iterator[Difference]:
+    held = _held(copy)
+    for key, ports in sorted(holders.items()):
+        others = {row.port for row in copy.backup.find("ips", key)} - ports - {""}
+        if others and ("ips", key) not in held:
+            yield _doubt("ips", key, f"the store holds it reserved, but not for port {min(others)}")
+
+
+def _subnets_on_record(world: World) -> dict[str, SubnetRow]:
+    rows = (world.state.map.backup_subnets | world.state.map.added_subnets).items()
+    return {name: row for name, row in rows if readings.read(world, Ref(kind="subnet", id=name)).state != "absent"}
+
+
+def _unvouched_subnets(copy: World, on_record: dict[str, SubnetRow]) -> Iterator[Difference]:
+    """Machines outrank the record, in whatever they report."""
+    known = copy.state.map
+    for name, old in sorted(on_record.items()):
+        new, reported = known.backup_subnets.get(name), known.reported_subnets.get(name) or ()
+        is_current = all(row.cidr == old.cidr for row in reported)
+        gateways = {ip for row in reported for ip in ranges.gateways(row)} or set(
+            ranges.gateways(old) if is_current else ()
+        )
+        pools = ranges.pools(old) if is_current and all(ranges.pools(row) is None for row in reported) else None
+        if not new:
+            why = "the store has it on record, and the database lacks it"
+        elif not reported and (new.cidr, new.network) != (old.cidr, old.network or new.network):
+            why = f"the store has it as {old.cidr} on network {old.network}, which no machine shows"
+        elif lacking := gateways.difference(ranges.gateways(new)):
+            why = f"the database lacks its gateway, {min(lacking)}"
+        elif pools is not None and ranges.common(allowed(new), pools) != ranges.common(allowed(new), allowed(new)):
+            why = "the store has narrower allocation pools for it, which no machine shows"
+        else:
+            continue
+        yield Difference(kind="subnet", id=name, project="", change="unknown", after={"why": why})
 
 
 def _replace_backup(copy: World, parts: list[bytes]) -> None:
