@@ -46,3 +46,24 @@ dark ones. `attest` reopens them.
 **A volume's second id** is the same kind of fault. Renaming rows as they arrive would need the backup first, and an agent's
 differences and an operator's approvals quote rows exactly. So rows stay as reported, and a look-up returns those of both ids.
 If storage has an image under each id, that is a conflict: the backup is too old to say which one holds the data.
+
+## The rule, case by case
+
+A subnet that nobody describes could have any range, so it overlaps everything on its ports' network.
+One whose network nothing shows may be on any, so it and those that overlap it need each other's proofs, but bind nothing at each other's registrars.
+If a port is on another network than its subnet states, its addresses count on both. Lists and exports show an address that is
+in use once, under the subnet that its holder names.
+
+A gateway address is never released. `::ffff:10.0.0.1` is `10.0.0.1`. A registrar's row for one of its own VMs is both a binding and that VM's claim.
+
+Likewise a volume is one volume under its own id and under the `backend_id` by which storage knows it.
+
+No plan removes a binding while a host could be holding its address. That is checked at the draft, and again before the step. It could if:
+
+- It claims or holds the address, under `*` or any subnet that may be on the same network. The bound port's own rows count under every id.
+- A port left it with the address and is still moving, or the bound port is moving or in conflict.
+- It has the bound port, and is `unsure` of its addresses or of that VM's ports. If no host has the port, any hypervisor in the subnet's
+  reach that is unsure of its addresses counts.
+
+In a conflict this leaves out the side that stays, claims that the plan takes away first, and what a switch holds for a port that it lacks, as a
+second DHCP server does.

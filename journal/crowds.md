@@ -142,3 +142,16 @@ single addresses without Arrow took a second off that. Shipping each part's rows
 `fleet check` now plays again only the machines that changed, which cut that step's workers from 23 to 9 CPU s at 1x. The checker judges reads and
 the export in forked slices, and gave identical verdicts on a Larkspur drill. The machine had no idle cores, so its gain in time is not measured.
 Reading the tables, a third of its time, still ends on one thread for the addresses.
+
+## What a gateway paces
+
+A gateway with many agents pings each every 2 s, which takes three packets. It paces all else that it does with them:
+
+| What | Goes as fast as |
+| --- | --- |
+| Taking new connections | The link carries them without loss, up to 1,000 a second for each process |
+| Asking for first reports | The store saves them |
+| Roll calls and acknowledgements | Agents answer, and the link carries them. At worst they go with the next ping |
+
+Each second in which hosts become unreachable, a gateway logs how many were `silent` or `stale`, had an `unsaved` change, `closed` their connection or
+were `dropped`. An agent logs why its own connection ended.

@@ -63,3 +63,15 @@ on a virtual disk that others were using heavily:
 
 One copy is quickest, but a power cut could then leave an agent with its weakest guard on the night it matters. Two
 copies also survive one bad sector. The other two are in `experiments/agent_storm/storm.py`.
+
+## The state file's layout, and leave to create
+
+Agents save the log position in `memory` before each command, and otherwise once a minute. The file has two slots, written in turn, each with one 4 KiB page twice. A page is the line
+`rollcall-agent/2` with the number of the save, padded JSON and an XXH3-64 checksum. The latest sound page counts.
+It also has the id of each create until the store has saved its outcome.
+
+A create also needs the store's *leave*. When its turn comes, the agent reports that it intends to begin, and waits until that report
+is saved. The store then checks the address, volume, room and VM id again, and ends the session if one is gone. Leave lapses with the
+lease. So the store knows which creates may have begun, even if the agent's disk is old or lost.
+
+A gateway repeats a command that was refused with `no-session`, `no-lease`, `observing` or `busy`, unless the link is too slow to carry a lease.

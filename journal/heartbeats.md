@@ -84,3 +84,17 @@ the roll call, which everything waits for.
 **The zombie.** When it visited all 4,200 agents on the saturated machine, no gateway lost its lease and the checker found
 no provision wrongly refused. One agent called its gateway silent, and dialled again. We did not establish why. But a tick could ride
 on the zombie's ping, and so judge the real link without having read it. Now it rides only on the real link's.
+
+## Reports and timeouts in 0.5.0
+
+A session's first report, the *baseline*, comes from a scan begun after the session was granted. Every report is a difference
+from what the store holds, so nothing saved is sent again. It also lists what came and went since the last report, and why.
+If over 200,000 changed rows are unsaved, the agent starts a new baseline. A blind agent scans again every second.
+
+| After | This happens |
+| --- | --- |
+| 3 to 4 s of silence from a gateway | The agent dials another, and keeps whichever answers first. It hangs up after 5 s more |
+| 4 s of silence from an agent | Its host reads unreachable ([later](../docs/leases.md), while many answer late). The connection is closed after 90 s |
+| 4 s in which a host's change is not saved | That host reads unreachable until it is |
+| 1.5 s in which a gateway's lease is not renewed (4 s on a congested network) | The gateway moves to another replica. Its agents stay connected |
+| 6 s of that (12 s), or 2.5 s if it is cut off from most replicas | The gateway drops its agents |

@@ -87,3 +87,15 @@ Only the hold covers a twin that was seen to come and is deleted, even just befo
 The same goes for a stopped copy that is deleted during the flight (`a> call +b=stopped b!`). It is surely later, and looks like a VM that arrived and was shut down
 between two scans. So its trap keeps a hold, and has lost its check at a `gap_s` of 0.
 A VM whose arrival and deletion are both lost so [needs `abandon`](bugs/evidence-lost.md), which the file of departures had spared.
+
+## Waits and traces, case by case
+
+A provision waits out a `gap_s` of up to 15. The queue offers `abandon` for a migration that has not ended after five minutes.
+
+A VM that vanished with no cause, and was not seen deleted since, stays `unknown` (`unconfirmed`) with all that it had while it has a *trace*:
+
+- A registrar still binds its address.
+- Its volume is exported to a hypervisor that does not use it, or attached it for another VM only after this one left.
+- Its registrar or storage node has not answered since it left.
+
+A copy of it reads `live`, and traces keep only what that lacks.

@@ -93,3 +93,52 @@ Drawn estates 63317 and 63318 failed on right answers. In the first, hosts newer
 connect, cannot read their rack, and so are in every reach. In the second, a new subnet's only address went at time 0, before any
 scan. The easy fix for that was to call the subnet doubtful, but that also stops the checks on what is granted in it. So the
 checker only stops demanding that the store know it. Sixty further drawn estates, from 71000, passed.
+
+## The rules, case by case
+
+A rack is accounted for by a confirmed roster, or in this way:
+
+- **Its cables are whole.** Every switch that serves the rack answers, and together they list a cable to every hypervisor that
+  has reported from it. A switch serves its own rack, and that of any hypervisor it is cabled to. An empty list proves nothing,
+  unless the rack has no hypervisor on record and no subnet names it. Nor does one from LLDP, or from a script without `whole_cables`. Retiring a hypervisor that had no cable does not make the list whole.
+
+A host that any row of the backup names is waited for, and so is one that another machine names, whatever the roster says. That may be at
+the end of a cable or a tunnel, a storage client, a subnet's registrar, or a migration's destination.
+
+A volume may be on any storage node, and on any hypervisor or switch once one of that kind has reported a volume or has one in the backup.
+
+A host's rack on record is its agent's `rack` setting, or else the roster's or the backup's.
+A silent host may have been moved since. It always holds up the rack on record. What else it holds up
+depends on the evidence of where it is now:
+
+- **A cable leads to it.** It also holds up the racks that this switch serves.
+- **A roster gives its rack.** It holds up nothing more, unless a cable says that it is elsewhere, or its last one is pulled later. Confirming a roster also
+  confirms the rack that a host has reported for itself, as long as none of its cables has been pulled.
+- **Nothing places it.** It could be in any rack whose cables are not whole, so it holds up all of those.
+- **Its own rack is listed without it,** by whole cables or a roster file. It has been moved or scrapped, so it also holds up
+  every subnet. That stays so if the switch then falls silent.
+- **Only its name is known.** It holds up every subnet, unless a rack's own switch has a cable to it.
+
+A host that answers may have moved too, and a bundle takes its `rack` setting from a file that may be as old as the backup. So
+it also counts in the rack that a roster gives it, and in those that its switch serves, unless a roster picks one. With no cable
+and no roster row, it counts in every rack whose cables are not whole, if it has no `rack` setting or its cable was pulled.
+Wherever it counts, it must answer the roll call, be fenced and be sure of its addresses.
+
+A new VM goes on a host only if the subnet reaches its rack on record, and every rack that disputes it:
+
+- The roster's, if that is another.
+- That of its switch, until a roster row answers it. So racks that share a switch need a roster file.
+- That of its switch even then, if its own rack's switch leads only to others.
+
+`attest --rack` and `retire --rack` leave out a silent host whose rack is disputed in this way, or is listed without it, since it may be running
+elsewhere. Name it with `--host`. If no other host there is silent, they refuse with `seem-moved`.
+
+## Telling a second machine from the first
+
+| The new agent has | It is taken for |
+| --- | --- |
+| The same run of the kernel | The same machine if the folder of its credentials, or the one above it, is the very same, and else another |
+| Another run | The same machine if both know their hardware, and the board's UUID and the lowest burnt-in MAC are the same. Else another |
+
+The second machine is forgotten with no command once the first is back, and the second reports all that it had under a new name,
+from the same folder. From a new folder it needs `retire`.

@@ -85,3 +85,9 @@ silent later. A proof lapses while a host is expected that has never answered, b
 `retire` is the one decision that writes things off. It now lists them first, and `diff` and the report count them as
 `lost`. For a host that never reported, the backup is all there is. So some of its "lost" VMs were deleted before the
 outage, and those that moved there count as gone. The report says so.
+
+## Which addresses an attested host may hold
+
+Whatever the host may hold stays `unknown`, and neither `release` nor `plan leftovers`
+touches it. That includes any address which a port once had in the host's reach, unless that port was seen to be deleted
+and has not migrated since the host last answered.

@@ -56,3 +56,9 @@ second, once. More patience (four times the busy time, not three) held a store 2
 A slow replica's gateways first move to another replica, which costs no session. A gateway on a tenth of the others' bandwidth
 then carries about a tenth of the bytes, so that should do. It drops its agents only if its own batches still take over a second
 to reach a sound replica. This has run only against a fake store, not on a capped link.
+
+## Edge cases
+
+A report that changes nothing, such as one of refused commands, may wait for any time.
+
+A gateway that shares a slow replica's link sends its agents to other gateways. If all replicas are slow alike, nobody moves.
