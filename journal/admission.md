@@ -48,3 +48,13 @@ the same client's provisions for other subnets to sleep.
 - A burst that reaches five replicas within one commit can get five times the places.
 - Before the rebuild has settled, or while a request waits over 2 s for a busy store, only the replica's 256 places bound it.
 - A subnet that shares a slow agent with a flooded one is admitted, but waits behind what is queued there.
+
+## The limits in force
+
+A new provision gets 429 `queue-full` if about 3 s of work already waits for its registrar, its storage node, or its host or every hypervisor in reach.
+Any replica would say the same, so wait for `Retry-After`. It gets 429 `overloaded` if 256 wait at this replica. A subnet is shed for neither
+while it has less than an equal share.
+
+A client has up to 32 point reads and 512 writes under way for each replica. Further calls wait, mostly newest first, and beyond 20,000 they
+raise `Unavailable`. A provision whose queue is full is sent again for three quarters of the timeout, and then raises it with the code `queue-full`.
+`await client.connect(8)` opens its connections ahead of a load.

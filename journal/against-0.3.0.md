@@ -86,3 +86,45 @@ The store's share and memory at ten times Larkspur have no figures here, since m
 Commits 7f92a23 to 495ebd0 settled in 2.4, 2.9 and 2.2 s on one machine, and 7c7dd7a in 1.9 to 2.0. Reads at 2,000 a second had a p99
 of 7.6, 1.1 and 1.2 s, and now 0.6 to 0.7. A restart took 3.8 to 4.1 s, and now 1.9 to 2.3, but the later runs had their bytecode
 compiled beforehand, which saves each process 0.3 to 0.5 s at its start. Memory is unchanged.
+
+## The two versions in full
+
+0.3.0 is commit 911c35d. "This version" is the commit named beside each table.
+
+An idle 32-core AMD EPYC virtual machine runs three replicas and all the agents. This version and 0.3.0 ran alternately: commit 916988b with
+`default`, and commit 0907fe3 with `load`. Both have those guards. Each one's first run on the fresh machine is in brackets. Every run kept every promise.
+
+    python benchmarks/drill_cpu.py --preset larkspur --script SCRIPT
+
+| What | Script | Measured | 0.3.0 | Target | |
+| --- | --- | --- | --- | --- | --- |
+| Order to settled | `default` | (3.00) 2.48, 2.21, 2.40 s | (6.90) 4.49, 4.63, 4.44 s | 2.5 s | Narrowly met, and **missed** in the first run |
+| Reads at 50 a second through the storm, p99 | `default` | (2,688) 204, 167, 210 ms | (1,192) 334, 405, 559 ms | | |
+| A replica's memory, all its processes | `default` | (1,554) 1,523, 1,501, 1,560 MiB | (1,260) 1,230, 1,209, 1,251 MiB | 1,024 MiB | **Missed**, and worse |
+| Export as CSV | `default` | (3.8) 3.3, 2.2, 2.3 s | (3.3) 2.0, 2.3, 2.0 s | 10 s | Met |
+| Connecting the agents, before the order | `default` | (7.4) 6.8, 6.1, 6.3 s | (17.2) 5.8, 6.0, 5.6 s | | |
+| Settled: provisions at 100 a second, p99 | `load` | (9,187) 91, 97, 97 ms | (68) 63, 60, 67 ms | 100 ms | Worse, and **missed** in the first run |
+| Reads at 2,000 a second beside them, p99 | `load` | (11,988) 19, 28, 20 ms | (9) 9, 10, 10 ms | 20 ms | **Missed**, and worse |
+
+On another such machine, commit 031e453 settled in (2.20) 2.48, 2.64 and 3.06 s, so the target is not met reliably.
+
+These are from commit 7c7dd7a, on two such machines:
+
+| What | Script | Measured | 0.3.0 | Target | |
+| --- | --- | --- | --- | --- | --- |
+| The store's share | See below | 1.09, 1.08 s | 1.61, 1.77, 1.77 s | 0.8 s | **Missed** |
+| Reads at 2,000 a second through the storm, p99 | `default:seconds=10,reads=2000` | 647, 605, 742 ms | | 100 ms | **Missed** |
+| Whole store restarted, to settled | `restart` | 2.3, 1.9, 2.2 s; no row sent again | | 2 s | **Missed** in two runs |
+
+The first whole version, a6bc120, took 13.5 and 10.6 s to settle on the second machine.
+
+An idle agent cost its gateway 83 µs a second in 0.3.0, against 39. A libvirt agent then took about 1% of a core and 60 MiB.
+
+## Failures that are not explained
+
+Three failures are not explained. None gave a wrong answer.
+
+- Three times, a machine's first drill backed up under 2,000 reads a second: in the table above, and twice on earlier commits, where it
+  failed its verdict. That client's [copies kept a backlog alive](retry-storm.md). The drill has not been measured since.
+- On an overloaded machine, the zombie's visit made some 180 agents miss their heartbeats, so four reads were needlessly `unknown`.
+- On that machine, reads got no answer for up to 11 s after all five replicas had restarted under load and said that they were serving.

@@ -36,3 +36,10 @@ connected a second later. Enrolling and unpacking took 1.0 s of processor time; 
 Each agent had 41 MB resident, 20 MB with shared pages divided.
 
 **Not run.** The service path is tested against a stand-in for `systemctl`, and the playbook only with local connections.
+
+## What a bundle needs and leaves
+
+It unpacks into `/opt/rollcall-agent`, and needs 50 MB and a C library as new as its maker's. A new bundle keeps the last `agent.toml` as
+`agent.old`, and older `code-` folders may be deleted. With `--dir`, the agent logs to `hosts/HOST/agent.log` there.
+Only hypervisors have a default source, since the wrong source would report a full machine as empty.
+A token enrols only the hosts that it names, and only while the store has a quorum.

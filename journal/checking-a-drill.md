@@ -79,3 +79,10 @@ On a shared machine, with the load average at times above 400. Each run had a fr
 
 The last two ran on the native merge, and were picked because they hang every disk. The store was settled 2.5 s and 3.5 s
 after the disks returned. Seeds 9201 to 9206 on the small preset kept the 20 verdicts and the 12 further checks.
+
+## How the timings are taken
+
+`rows_resent` is counted from the agents' messages. `replica_peak_mib` is sampled every 0.1 s, and shared pages count once per process.
+`settled_s` needs the backup and every reachable agent's report saved on a majority and merged, every scope open that can be, and the list of
+hosts to show every reachable agent covered at one moment. A time in `recoveries` includes a new session for each agent that the fault cost its own,
+however late it noticed. A second fault before then counts towards the first.

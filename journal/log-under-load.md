@@ -47,3 +47,16 @@ The leader's one loop is the limit, at about 150 MB/s with two followers. TLS an
 
 The five-replica run once waited for ever. The replica's own log showed why: a read had reached a fresh link just ahead
 of the subscription, and the log closed the link for it. Such a request is now dropped, like any that comes too early.
+
+## Each sickness and its timer
+
+| Fault | What happens |
+| --- | --- |
+| A full disk | The replica acknowledges nothing. A leader hands over at once |
+| A disk that finishes nothing for 5 s | The same. A leader hands over if the others' disks work |
+| A `credentials` folder that hangs or cannot take a change of members | The replica serves on, but cannot rejoin after a restart. A change waits for a quorum's folders |
+| A link that passes heartbeats but no entries | A leader hands over after 5 s, and 1 s more for each MiB on its way. A follower reports it after 10 s |
+| A clock that is before its certificate begins | Its log takes part, also in a cold start. Its API, gateways and enrolment refuse everyone. The others' notices name a clock that is hours off |
+| A certificate that is expired, revoked or foreign, or a clock by which the others' have expired | It is kept out, and a cold start waits for it. The others say why |
+| A log process that hangs | The others go on as if it were silent. After 3 s its API says that it does not serve |
+| A store process that hangs, or cannot load the data | A leader hands over after 3 s. The replica stands last in elections |

@@ -93,3 +93,11 @@ the client got under 3,000 reads answered in all. The store was nearly empty, so
 - Safety now also rests on `credentials/members`. If a majority of some earlier set of voters all get their whole folders back from
   before they left it, nothing distinguishes that from a restore of the store. The agents' guards remain for that case.
 - A removed replica is trusted until its certificate is revoked. It must be able to dial in, to learn that it was removed.
+
+## Who hears of a change
+
+Clients, gateways, and agents that use the replicas' own gateways keep the signed changes in `credentials/directory`, and
+apply them to the addresses in their config files. Each hears from any replica that it can reach, even a removed one. One that
+was away until all the replicas that it knew had stopped needs a new address in its config file.
+
+If the newcomer of a `replace` never comes, the operator replaces that one, or removes both.

@@ -26,3 +26,20 @@ any text.
 
 **Provisions in the audit log** have their own bound. They also take only the room that other records leave in a listing, since
 a scheduler would otherwise fill the newest hundred within a second.
+
+## Chosen ids, broken creates and late decisions
+
+You may choose an id of another form, such as `order-77`. The store cannot tell whether that is new, so after a cold start it waits for
+those hosts too. Before any, only a grant waits, for its subnet's reach, and not in a subnet that has a registrar or that you have added.
+
+If a create breaks off half way, or its agent dies after [getting leave](../docs/agents.md#the-state-file) to begin, nobody may know whether it made a VM. The request then stays `uncertain`,
+keeps its address and volume, and is in `rollcall queue`. It becomes `created` once the whole VM is reported running. After an
+agent's restart under libvirt, it goes on by itself if the VM is defined and has never run, or if every hypervisor answers, none has
+the VM, and [libvirt's log](../docs/machines.md#libvirt) proves that it never ran. Otherwise delete what it has half
+made, and run `rollcall abandon VM`. The answer is then `uncertain` for good, with the code `abandoned`.
+The queue offers `plan delete` only for a VM that the request is shown to have made. Any other VM with that id may be somebody else's, and `abandon` leaves it as it is.
+
+A decision with no `after` counts as made when its connection was opened or last answered. If its subject has been decided since then, it gets 429
+and changes nothing. Send it again if you still mean it. A serving replica holds each TLS handshake until its store has caught up,
+so that what you decided at another replica before you dialled counts as earlier. That covers a lag of 1.5 s. The hold lasts 2 s at most, so allow more than that to connect.
+The subject is its hosts or racks, the roster, or otherwise the same terms.

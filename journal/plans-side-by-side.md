@@ -29,3 +29,15 @@ and decisions after every entry.
 
 **The simulator's plans never overlapped.** The first test only switched the field on, and its own check that two hosts
 had ever been busy failed. It now plants leftovers on two registrars.
+
+## What each removal waits for
+
+| The step removes | Who must answer | It lapses if |
+| --- | --- | --- |
+| A side of a conflict | The hosts of the side that stays, for a binding those that could have its port, and for an attachment those that could have its volume | That side has gone, moved or stopped, or the conflict is over |
+| A binding | Every host that could have its port | A host has the port or the address, the port has moved since the draft, or a provision under way needs it |
+| An export | Its client, and for a leftover the hosts that have the volume attached | The client uses it, a VM with the volume is moving, or a provision under way needs it |
+
+No plan drafts or sends an `unbind` while [a host could be holding the address](../docs/evidence.md#bindings-in-use).
+
+A step waits up to a minute for a host that does not answer, and then lapses. A side that an uncertain step may yet remove cannot be kept. Steps that run side by side share a call for 5 s.

@@ -85,3 +85,26 @@ names. It found nothing in the first 8,000 seeds, so we checked that it can. Fir
 
 A scripted test found that an override of three empty disks was accepted and then did nothing. It is now refused.
 Reading the code again found that a leader would resend a rotten snapshot for ever; it now checks the file as it sends.
+
+## Cold starts, overrides and torn writes in detail
+
+A cold start waits for every replica, because the absent one may have the only copy left of a write whose other holders were
+rolled back. A replica whose disk is full or hung counts in the first three rows while it answers, as long as a majority can write.
+The exception is a hung disk with the longest log: if the others need entries that are not in its memory, they wait for it.
+
+An override picks the most recent history among the replicas that are in touch, and loses whatever only the others had. A replica
+that returns later adopts the new history. An override is refused while there is a quorum, and lapses after a minute or once there
+is one. If it has not worked within 30 s, the command exits with 6. If one of its replicas falls silent meanwhile, bring that back, or
+run the override again on the same machine. If a full disk holds it up, make room.
+
+A log gives way in an election only to one that knew of its last override. Otherwise the two are rivals. A running quorum goes on,
+and a rival that returns adopts its history. After `--keep-this-history`, the rivals move their logs aside and rejoin.
+A log notices within a second that a disk was mounted over its folder, and starts again on that disk.
+
+Each segment opens with a state, in MessagePack: the cluster, the replica, its term and vote, its overrides, the members, and the newest snapshot. That
+frame's header is the segment's *mark*, and is rewritten after each sync: `synced` is the segment's synced length, and `stamp` is 1
+once another segment follows. Releases up to 0.3.0 left both at 0.
+
+A bad frame in the newest segment is a torn write, unless the mark or a later frame's `synced` lies beyond it. Anything else that is
+wrong is damage. A mark reaches the disk with the next sync, so damage to the last write before a power cut can pass for a torn
+write, and then counts as a rolled-back disk. So does a failed `fsync`. A running log checks its folder and its files' sizes twice a second.

@@ -27,3 +27,13 @@ It replaces one file by a rename. The old certificate stays good meanwhile, and 
 
 - `retire` does not revoke. A retired host whose agent connects with a good certificate is taken back, as before, and is then renewed.
 - A replica that enrols nobody lacks the key, and logs that it did not renew. The warning 30 days ahead remains.
+
+## Expiry and revocation
+
+Certificates last five years, and `doctor` warns 30 days ahead. A connected agent's is renewed in its last year, under the same serial, by any replica that enrols.
+A replica serves a renewed certificate once it is restarted, and the warning stays until then. A certificate's open links end when it expires, and the other end logs why.
+An agent that is expired or revoked reads `silent` although its host runs, so read its log before you `attest` or `retire`.
+
+Revoke a replica or a gateway from a client that has the signing key. Then every agent, gateway and client
+[refuses it too](../docs/promises.md#who-may-do-what), from its next contact with an honest server. They remember that in
+`credentials/revocations`. A revoked replica needs [a new certificate](../docs/replicas.md#tasks).

@@ -32,3 +32,10 @@ that only another replica knew to be revoked is refused only there.
 - Both commands hold the file and its ledger in memory. Neither was measured at Larkspur's size.
 
 [Spares](spares.md#on-the-real-code) has the runs under faults.
+
+## What a restore keeps
+
+The agents report again what runs. Later decisions and audit records are lost. The members, the revocations and the highest
+generation stay, as far as any restored replica's folder still knows them. A damaged file, or another store's, is refused.
+A replica that you miss goes back with the others, unless its log is from later elections. If the store then waits, stop all and restore
+each again. One replica that is restored beside a running quorum only rejoins it.

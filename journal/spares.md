@@ -71,3 +71,11 @@ restored replica started. It now begins that history at the start, and we checke
 - There are more sets of voters, and the operator does not choose them. The promise about `credentials/members` covers each.
 - A site's loss and a restart within 10 s still need an operator.
 - A voter whose log works but whose store does not keeps its vote.
+
+## When a vote moves
+
+| When | The cluster, by itself |
+| --- | --- |
+| A voter's log has not worked for 10 s | Gives its vote to a spare of the zone with the fewest. It becomes a spare, and no cold start waits for it |
+| The loss of one zone would stop the store | Moves a vote to a spare elsewhere that has worked for 30 s. That wait doubles each time the spare loses a vote again, up to 64 minutes |
+| You remove a voter | Gives its vote to a spare. To have fewer voters, remove the spares too |

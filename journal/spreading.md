@@ -91,3 +91,13 @@ among equals the queue gathers at whoever is the gate. Real agents did the same 
 filled unevenly. Now a majority must also have pulled three times as fast.
 
 A follower with a slow disk takes up to 256 MiB beyond what it has synced, so that its store stays current.
+
+## The sizes and timers in force
+
+An entry of 16 KiB or more, up to 128 MiB, goes around the leader. The other replicas fetch it from whoever has it, and the
+leader orders only its SHA-256 digest. So it crosses to each replica once, even after a retry or an election. A replica that is
+asked for it and sends nothing is passed over after 1.5 s, and 1 s more for each MiB asked. Each replica still
+writes the whole entry, and it is acknowledged only once a majority has synced it.
+
+Heartbeats have their own connections, so a transfer causes no election. A killed leader is noticed at once, and a silent one
+after 1.5 to 2 s.

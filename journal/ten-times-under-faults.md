@@ -62,3 +62,40 @@ We grew the second fleet from 208 to 1,000 machines while the fault runs went on
 took 162 s, the next 200 took 190 s, and from those we expected 330 s for the last 392. They took about 530 s. All 1,000 were up,
 with one minute of our allowance left, which went on fetching the results above. **So no rebuild has run on them.** Stopping at
 800 would have left enough for four runs. Starting machines gets slower as the fleet grows: leave twice the estimate.
+
+## The runs against their floors, targets and 0.3.0
+
+Larkspur has 70 MB of encoded rows. Each replica had four gateways, and each machine one core for its tunnelled link.
+
+Each figure is one run, of commit 0bb52ca or 1a50a9a. The runs with faults had other machines than the two without, and
+more machines were joining their network meanwhile. At 10x the script's zombie visits all 42,000 agents after the rebuild has settled.
+
+| What | Measured | Floor | Target | |
+| --- | --- | --- | --- | --- |
+| Larkspur | 2.9 s; 0.3.0 took 5.2 s on other such machines | 0.5 s | 2 s | **Missed** |
+| 10x; the checker did not judge this run | 20.6 s; 0.3.0 took 195 s | 5 s | 12 s | **Missed** |
+| 10x, leader killed at 9 s | 17.4 s | | 3 s more | No clean run to compare |
+| 10x, two replicas cut off for 16 s | 26.7 s; the other three kept their leases | | | |
+| 10x, a replica restarted with an empty disk; not judged | 19.1 s; it caught up in 14 s | | | |
+| 10x, one replica at 160 Mbit/s | 25.5 s | | The majority's pace | **Missed** |
+| 10x, replicas at 1 Gbit/s, in three sites 20 ms apart | 16.1 s | | No collapse | Met |
+| Reads at 50 a second through the storm, p99 | 0.41 s; at 10x in three sites 0.40 s | | 0.1; 0.25 s | **Missed** |
+| What the busiest replica sends at 10x, against the rows' size | 0.96, 0.94 times, in the first 21 s | 0.8 | 1.5 | Met |
+| Leases lost, elections or changes of store from load alone | None, in the two runs at 10x where no replica failed or lagged | | None | Met |
+| A replica's memory | 1.5 GiB; 7.1 to 7.5 GiB at 10x | | 1; 6 GiB | **Missed** |
+
+At 10x the storm takes 13 to 21 s, and the roll call 2 to 6 s. Half of a store's time in the storm is the first touch of its memory.
+
+These were last measured before the latest changes for speed, at commits 7f92a23 to 495ebd0:
+
+| What | Measured | Target | |
+| --- | --- | --- | --- |
+| 3x | 8.6 s | 4 s | **Missed** |
+| Larkspur, leader killed at 1 s | 3.5 s, against 2.7, 3.6 and 2.7 s | 1 s more | Met |
+| Settled, with 100 provisions and 2,000 reads a second, p99 | Provisions 504, 246 ms; reads 435, 52 ms. In the first run the clients' machine had other work | 100; 20 ms | **Missed** |
+| All five killed: the slowest provision | 5.2 s; no row sent again | 2 s | **Missed** |
+| From `rollcall init` to the first new VM | 32 s | 120 s | Met |
+
+The last row includes copying the 14 MB bundle to the 200 machines, and enrolling 4,200 real agents with `exec` sources. Rollcall
+was already installed on the replicas, no rack was dark, and the checker did not judge that run.
+Not run at 10x: power lost on all five, and provisions on a settled store.
