@@ -134,3 +134,14 @@ But then replaying an old log under a changed placement rule would give other an
 - A gateway dropped its agents as soon as its lease ran out. On a starved machine the stores fell 6 s behind, all
   gateways did so at once, and 4,200 handshakes made the stores slower still: 110 s in one run, and never in another.
   Agents stop obeying by themselves when the lease ends, so a gateway now drops them only if the log has stopped too.
+
+## Who could hold a thing in 0.5.0
+
+Any hypervisor could hold a VM, any hypervisor or switch a port, and any host a volume. An attachment could be on its
+volume's clients, or on any hypervisor if the storage node is silent or is read by `rbd` or `tgt`.
+While an export has no user, a former client counts too, until it has answered a roll call since its own export ended.
+An address could be on any host in its subnet's reach.
+
+An attachment is `reserved` if its VM is the backup's, is on no host, and was not seen deleted.
+The backup's rows lie apart from the agents', so
+they cannot overwrite one. Each report names the one that it follows, so no clock orders anything.

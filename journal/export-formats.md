@@ -111,3 +111,14 @@ connections need committed staging tables, which a killed command would leave in
 Those were before the default for `attributes` and the batches made ahead, which took the load alone from 8.4 and 9.0 s
 to 8.1 and 8.3 s on a busy machine. Yet with them the whole command took 11.0, 10.3 and 11.6 s on another idle machine,
 with no run of the earlier code beside it. **So that load is not reliably under 10 s.**
+
+## When an export is not replaced, and what its rows show
+
+A folder is not replaced by an older state, by a store that has lost changes which the folder has, nor by another store that was
+rebuilt with no backup, nor from another backup that the reports have yet to bear out (`poorer-export`). One of its VMs or subnets
+in a report does that, and so does `rebuild --trust-backup`. A SQLite file
+is not replaced while a `-wal` or `-journal` file lies beside it (`in-use`).
+
+Where subnets overlap, an address is shown under the id that `get` answers with. An open provision's addresses and attachments
+are `unknown`, with no source. Their scopes are then not `complete` in the export, although `get` may call them so.
+A subnet's `gateway_ip` lists every gateway that any source has named for it, and `allocation_pools` what all that count allow.

@@ -71,3 +71,9 @@ A second run had all 32 cores, and the later fixes. It kept all 20 promises, set
 settled after 2.8 s just before it. The backup came after the reports, so by the look of it the renaming is most of the difference. The stall did not show, which does not explain it.
 
 **Tests.** tests/ledger/test_made_up_ids.py, test_disks_by_path.py, test_blanks.py and test_volume_owners.py; tests/real/machines/test_plain_cloud.py on real libvirt; tests/drill/test_plain_libvirt.py.
+
+## What is only a likeness
+
+A mere likeness joins nothing: a name, a MAC or a port's id alone, a UUID elsewhere in the XML, or a card and a port that are left over on one VM.
+Nor is anything joined to a VM that has neither a UUID nor a MAC.
+A volume is joined by its path if nothing else names the disk, or only a serial that the backup lacks.

@@ -70,3 +70,55 @@ waited for for ever. It is now dropped if it holds exactly the columns' sums. `4
 count. `1.28E+02` and `4.096` stay refused: the first may have lost digits, and the second is ambiguous.
 
 The same check on the converted hosts and volumes after the change to one parser (125 variants) found no misreading.
+
+## What is accepted and refused, case by case
+
+A missing file is an empty table, but a folder with none of them is an error. So is any file in it that would not be read, such as
+`ips.xlsx` or `ips (2).csv`, except for a README, a log or a checksum. A folder holds tables or dumps, not both.
+Rows may repeat or contradict each other, and then the safer counts: a volume is multi-attach, or an address may be given out,
+only if every row says so. A roster is a hosts.csv under any name, but is refused if it gives a host two racks or kinds.
+
+| If a row leaves out | It is taken from |
+| --- | --- |
+| A port's or attachment's `host` | Its VM's row. An attachment whose VM nothing places waits until every hypervisor has answered once |
+| An address's `port` | Nothing, but the address waits for its own `host`, if that is an expected one |
+| A subnet's `network` | Its ports. If they show none, it gives out no address that any other subnet names, and it and each subnet that overlaps it wait for one another's hosts |
+
+| Part | Accepted |
+| --- | --- |
+| File | `.csv`, `.tsv` or `.txt`, in any letter case; a byte-order mark; LF, CRLF or CR |
+| Fields | Commas, semicolons, tabs or `\|`; quotes; a space after every delimiter; trailing delimiters |
+| Header | Any order, case, spacing or punctuation (`RAM (MB)`); a title or `sep=;` above it; repeats below |
+| Rows | Blank rows; a data frame's unnamed first column; a last row `Total` with the sums |
+| Values | `true`, `t`, `yes`, `y`, `1` and their opposites; `4`, `004`, `4.0`; any spelling of an IPv6 address; a CIDR with host bits |
+
+These are refused: another encoding, a row with too few or too many fields, a broken quote, a line above the header that could be
+a row, `4,096` or `4.096`, a mistyped gateway, a field over 65,536 characters, and the characters NUL, U+001E and U+001F. Ids are compared exactly, so `007` is not `7`.
+Only spaces, and other characters that do not show, are dropped from around an id, and a note counts them. If your machines' ids really
+have such spaces, add `--exact-ids`.
+
+`\N` is an empty value. `NULL` is usually one too, but it stays text where it is a row's own id or refers to such a row.
+In free text it is empty only if the backup seems to write empty values that way, and a note says how it was read. A backup
+that uses `NULL` both as a reference and for empty values is refused: save it with empty fields.
+
+**Gateways and pools** count under other names too. The addresses in a column of subnets.csv such as `gateway`, `gw` or `router` are added
+to `gateway_ip`. Where a row has no `allocation_pools`, the ranges in `allocation_pool`, `pool`, `pool1` and the like take its place.
+A pool is `FIRST-LAST` or one address. These are refused: any other spelling, such as `20-99`; a cell of only lone addresses in pairs, which
+may mean ranges; and a pool that is split into `pool_start` and `pool_end`. A cell with only a name or `N/A` limits nothing,
+except that `none` or `[]` in `allocation_pools` allows no address.
+
+**Unfinished work is dropped,** so that what the lost controller meant to do is never replayed. That covers columns such as
+`task_state`, `pending_*` and `evacuate_to`, and values such as `deleting` in a `status` column. The rows stay, and a note
+counts what was dropped.
+
+**From an export,** the `absent` rows and the columns that it adds are skipped, and ids, `NULL` and `\N` are taken as written. The
+`spreadsheet` format is refused, because it alters text. A table with an export's columns, also as a roster, needs the export's manifest
+beside it, and at least the rows which that counts. If you remove rows on purpose, correct the count. If the manifest is lost and you know the
+tables to be whole, add `--unchecked`. No export is refused for a pool: neutron's JSON, a CIDR and
+`10.0.0.20-99` are read, and a note counts the cells that cannot be, which allow few addresses or none. The tables of a SQL export may be saved as CSV, all seven and `manifest`, and their
+`attributes` are then unpacked. `NULL` and `\N` are read there as in any saved file.
+
+A backup of over 8 MiB is sent while it is read, and `status` calls it `being-read-…` meanwhile.
+One that lists none of three or more connected agents is refused as foreign before anyone is fenced. Otherwise the reports must show
+that its subnets and VMs are not here. When a backup is replaced, `roster confirm` has kept its hosts and `--roster` has not.
+The generation is advanced if the new backup's is not below it.

@@ -83,3 +83,15 @@ Judging is sliced, 300 keys at a time, but reads wait for it. With 30% of VMs in
 fifths of it spelling rows out. One native look-up for each key made that 10.3 s. Both ran on a busy machine.
 
 A snapshot is 4 MiB frames that load side by side. It took 0.8 s to write and 0.7 s to load at 1x, and 2.9 s and 2.2 s at 3x.
+
+## The ledger's threads and hashes in 0.5.0
+
+The log holds what was said and what the leader decided. Applying it calls no rule. A decision is void, and made again, if contrary news is logged first.
+
+Every rule is in Python, on one thread. Other threads index each entry's rows in C before it is applied, and flag the few that
+disagree. A read judges only its own resource, and the rest are judged in pauses. Long jobs are cut into slices so that reads pass
+between them. Bulk answers, such as `export` and `diff`, run in a
+forked child that sees one log position.
+
+Three things rest on 64-bit hashes alone: that a binding and a claim name the same address and port, that two rows of a bulk
+answer are the same resource, and that two resources are alike enough to be judged together. Everything else is compared exactly.
