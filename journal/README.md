@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, what was tried, and why the winner won. Figures here are those of the
 day; current ones are in [docs/performance.md](../docs/performance.md). Options that were built and lost are in
-[experiments/](../experiments). Each bug, fixed or open, has a file in [bugs/](bugs): who found it, how it showed, its cause, the fix, its test and its cost.
+[experiments/](../experiments). Each bug, fixed or open, has a file in bugs/, [listed by cause](bugs/README.md): who found it, how it showed, its cause, the fix, its test and its cost.
 
 These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effects](effects.md), [dated signs of life](dated-signs-of-life.md),
 [owners](owners.md), [made-up ids](made-up-ids.md), [unread is a doubt](unread-is-a-doubt.md), [cold starts](rejoin-and-cold-start.md),

@@ -1,0 +1,478 @@
+# Bugs by cause
+
+Each bug, fixed or open, is listed once, under its main cause. The causes are model-labelled, from each file's title and the start of
+its account. The [known issues](../../docs/known-issues.md) and the [README](../../README.md) say which bugs are open.
+
+## A lost history was taken for the whole, or a whole one was doubted
+
+- [added-subnet-cannot-return](added-subnet-cannot-return.md)
+- [address-of-a-lost-flight](address-of-a-lost-flight.md)
+- [advance-before-a-power-cut](advance-before-a-power-cut.md)
+- [attested-host-vm-made-again](attested-host-vm-made-again.md)
+- [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
+- [client-misses-revocation](client-misses-revocation.md)
+- [created-on-the-wrong-host](created-on-the-wrong-host.md)
+- [credited-despite-a-volume](credited-despite-a-volume.md)
+- [derived-id-passes-for-random](derived-id-passes-for-random.md)
+- [early-advance-revives-refused](early-advance-revives-refused.md)
+- [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
+- [host-named-late-after-a-restore](host-named-late-after-a-restore.md)
+- [leads-about-restores](leads-about-restores.md)
+- [long-roster-leaves-no-secret](long-roster-leaves-no-secret.md)
+- [lost-request-vm-moved](lost-request-vm-moved.md)
+- [lost-request-with-other-terms](lost-request-with-other-terms.md)
+- [lost-vm-made-beside-its-binding](lost-vm-made-beside-its-binding.md)
+- [lost-vm-with-another-port](lost-vm-with-another-port.md)
+- [lost-vm-without-its-volume](lost-vm-without-its-volume.md)
+- [needless-doubt-after-power-cut](needless-doubt-after-power-cut.md)
+- [old-memory-creates-twice](old-memory-creates-twice.md)
+- [older-vm-trimmed](older-vm-trimmed.md)
+- [one-agent-stops-provisioning](one-agent-stops-provisioning.md)
+- [power-cut-credits-another-request](power-cut-credits-another-request.md)
+- [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md)
+- [refusal-lost-in-a-restore](refusal-lost-in-a-restore.md)
+- [refused-after-its-vm-was-deleted](refused-after-its-vm-was-deleted.md)
+- [requests-outlive-their-era](requests-outlive-their-era.md)
+- [restore-credits-another-request](restore-credits-another-request.md)
+- [restore-forgets-a-hold](restore-forgets-a-hold.md)
+- [restore-forgets-members](restore-forgets-members.md)
+- [restore-loses-a-departure](restore-loses-a-departure.md)
+- [restore-refuses-made-vm](restore-refuses-made-vm.md)
+- [restored-from-standby](restored-from-standby.md)
+- [restored-store-makes-a-vm-again](restored-store-makes-a-vm-again.md)
+- [restored-store-went-on](restored-store-went-on.md)
+- [retry-after-a-bind](retry-after-a-bind.md)
+- [retry-after-a-power-cut](retry-after-a-power-cut.md)
+- [retry-beside-a-silent-host](retry-beside-a-silent-host.md)
+- [retry-long-after-a-restore](retry-long-after-a-restore.md)
+- [reused-was-not-final](reused-was-not-final.md)
+- [rival-after-a-power-cut](rival-after-a-power-cut.md)
+- [rival-has-the-maker-refused](rival-has-the-maker-refused.md)
+- [rival-of-a-retry](rival-of-a-retry.md)
+- [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
+- [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
+- [unnoticed-restore](unnoticed-restore.md)
+- [vm-made-again-beside-a-registrar](vm-made-again-beside-a-registrar.md)
+- [wiped-host-hides-a-restore](wiped-host-hides-a-restore.md)
+
+## A migration's start or end was missed or mismatched
+
+- [abort-while-down](abort-while-down.md)
+- [arrival-then-deletion](arrival-then-deletion.md)
+- [arrival-while-agent-down](arrival-while-agent-down.md)
+- [arrival-while-down](arrival-while-down.md)
+- [deleted-after-an-abort](deleted-after-an-abort.md)
+- [departure-lost-in-restart](departure-lost-in-restart.md)
+- [earlier-copy-ends-midway](earlier-copy-ends-midway.md)
+- [end-beside-a-midway-end](end-beside-a-midway-end.md)
+- [evidence-lost](evidence-lost.md)
+- [flight-without-its-address](flight-without-its-address.md)
+- [flights-that-end-too-soon](flights-that-end-too-soon.md)
+- [held-address-in-flight](held-address-in-flight.md)
+- [history-told-again](history-told-again.md)
+- [leftover-passes-for-running](leftover-passes-for-running.md)
+- [leftover-revived](leftover-revived.md)
+- [lingering-copy-ends-midway](lingering-copy-ends-midway.md)
+- [many-moves-with-no-id](many-moves-with-no-id.md)
+- [midway-is-lost](midway-is-lost.md)
+- [move-hides-conflict](move-hides-conflict.md)
+- [moves-that-never-end](moves-that-never-end.md)
+- [passes-for-a-deletion](passes-for-a-deletion.md)
+- [registrars-guest-in-flight](registrars-guest-in-flight.md)
+- [relisted-host-retells](relisted-host-retells.md)
+- [restart-drops-arrival](restart-drops-arrival.md)
+- [restart-drops-departed-rows](restart-drops-departed-rows.md)
+- [resumed-source-hides-a-flight](resumed-source-hides-a-flight.md)
+- [retold-departures](retold-departures.md)
+- [retold-end-undoes-a-deletion](retold-end-undoes-a-deletion.md)
+- [retold-state-goes-backwards](retold-state-goes-backwards.md)
+- [return-onto-a-leftover](return-onto-a-leftover.md)
+- [second-departure-taken-for-repeat](second-departure-taken-for-repeat.md)
+- [stale-leftover-note](stale-leftover-note.md)
+- [start-beside-an-unseen-address](start-beside-an-unseen-address.md)
+- [stopped-arrival-passes-for-a-copy](stopped-arrival-passes-for-a-copy.md)
+- [usurped-flight-never-ends](usurped-flight-never-ends.md)
+- [visit-while-down](visit-while-down.md)
+
+## Missing evidence passed for proof, or the wrong hosts were awaited
+
+- [address-set-by-hand](address-set-by-hand.md)
+- [attachment-without-a-host](attachment-without-a-host.md)
+- [base-of-a-retired-host](base-of-a-retired-host.md)
+- [bundle-keeps-old-rack](bundle-keeps-old-rack.md)
+- [class-plan-trusts-bindings](class-plan-trusts-bindings.md)
+- [clone-of-a-paused-host](clone-of-a-paused-host.md)
+- [copy-on-another-disk](copy-on-another-disk.md)
+- [create-outcome-guessed](create-outcome-guessed.md)
+- [detach-beside-a-dark-node](detach-beside-a-dark-node.md)
+- [detach-on-a-blank](detach-on-a-blank.md)
+- [displaced-needs-an-operator](displaced-needs-an-operator.md)
+- [export-forgets-an-addresses-host](export-forgets-an-addresses-host.md)
+- [foreign-backup-and-silent-hosts](foreign-backup-and-silent-hosts.md)
+- [heard-address-is-released](heard-address-is-released.md)
+- [hosts-not-awaited](hosts-not-awaited.md)
+- [left-out-vms-lose-their-holds](left-out-vms-lose-their-holds.md)
+- [lost-log-creates-twice](lost-log-creates-twice.md)
+- [multiattach-from-the-backup](multiattach-from-the-backup.md)
+- [nameless-card-binding-is-leftover](nameless-card-binding-is-leftover.md)
+- [nothing-to-do-for-the-unknown](nothing-to-do-for-the-unknown.md)
+- [observed-host-leaves-confirmed-list](observed-host-leaves-confirmed-list.md)
+- [older-vm-taken-for-made](older-vm-taken-for-made.md)
+- [overtaken-volume-reads-live](overtaken-volume-reads-live.md)
+- [own-export-is-a-trace](own-export-is-a-trace.md)
+- [pools-forgotten](pools-forgotten.md)
+- [queue-offers-anothers-vm](queue-offers-anothers-vm.md)
+- [rack-decision-takes-moved-host](rack-decision-takes-moved-host.md)
+- [refused-after-it-was-built](refused-after-it-was-built.md)
+- [retire-leaves-request-uncertain](retire-leaves-request-uncertain.md)
+- [retired-registrar-closed-its-subnets](retired-registrar-closed-its-subnets.md)
+- [retyped-volume-attached-twice](retyped-volume-attached-twice.md)
+- [roster-outlives-a-pulled-cable](roster-outlives-a-pulled-cable.md)
+- [seal-outlives-its-grounds](seal-outlives-its-grounds.md)
+- [second-machine-detaches](second-machine-detaches.md)
+- [second-machine-with-definitions](second-machine-with-definitions.md)
+- [shared-rbd-volume-refused](shared-rbd-volume-refused.md)
+- [silent-dhcp-server](silent-dhcp-server.md)
+- [silent-former-client](silent-former-client.md)
+- [silent-registrar-revives-address](silent-registrar-revives-address.md)
+- [subnet-absent-with-its-registrar](subnet-absent-with-its-registrar.md)
+- [suspended-roster-blocks-cabled-racks](suspended-roster-blocks-cabled-racks.md)
+- [tgtd-forgets](tgtd-forgets.md)
+- [twin-retires-second-machine](twin-retires-second-machine.md)
+- [unexport-under-unsure-guest](unexport-under-unsure-guest.md)
+- [unsure-dhcp-server](unsure-dhcp-server.md)
+- [unsure-hides-addresses](unsure-hides-addresses.md)
+- [unsure-storage-gives-volume](unsure-storage-gives-volume.md)
+- [usurper-ends-volumes](usurper-ends-volumes.md)
+- [vm-loses-its-owner](vm-loses-its-owner.md)
+- [what-nobody-knows](what-nobody-knows.md)
+
+## One address or resource went by several names
+
+- [address-spellings](address-spellings.md)
+- [any-subnet](any-subnet.md)
+- [binding-of-a-held-address-removed](binding-of-a-held-address-removed.md)
+- [dnsmasq-binds-cards](dnsmasq-binds-cards.md)
+- [held-address-reads-absent](held-address-reads-absent.md)
+- [leftovers-miss-a-holder](leftovers-miss-a-holder.md)
+- [local-volume-reads-absent](local-volume-reads-absent.md)
+- [mapped-range-never-ends](mapped-range-never-ends.md)
+- [network-named-by-bridge](network-named-by-bridge.md)
+- [network-under-another-name](network-under-another-name.md)
+- [networkless-subnet-and-a-dark-rack](networkless-subnet-and-a-dark-rack.md)
+- [one-address-under-two-ids](one-address-under-two-ids.md)
+- [one-card-two-ports](one-card-two-ports.md)
+- [other-uuid-ends-a-likeness](other-uuid-ends-a-likeness.md)
+- [overlap-list-differs-from-get](overlap-list-differs-from-get.md)
+- [overlap-scope-complete](overlap-scope-complete.md)
+- [ovn-binds-another-mac](ovn-binds-another-mac.md)
+- [ovs-guest-address-released](ovs-guest-address-released.md)
+- [registrar-with-vms](registrar-with-vms.md)
+- [relay-answers-late](relay-answers-late.md)
+- [renaming-takes-back-a-read](renaming-takes-back-a-read.md)
+- [resolve-in-overlapping-subnets](resolve-in-overlapping-subnets.md)
+- [resolve-lapses-half-way](resolve-lapses-half-way.md)
+- [resolve-unbinds-under-another-id](resolve-unbinds-under-another-id.md)
+- [router-pair](router-pair.md)
+- [serial-hides-a-path](serial-hides-a-path.md)
+- [stale-binding-is-not-stale](stale-binding-is-not-stale.md)
+- [stray-subnet-reservation-crash](stray-subnet-reservation-crash.md)
+- [stray-witness-and-a-dark-host](stray-witness-and-a-dark-host.md)
+- [stray-witness-is-unbound](stray-witness-is-unbound.md)
+- [stray-witness-reads-absent](stray-witness-reads-absent.md)
+- [subnet-without-a-network](subnet-without-a-network.md)
+- [taken-address-reads-absent](taken-address-reads-absent.md)
+- [true-port-hides-a-lookalike](true-port-hides-a-lookalike.md)
+- [twin-macs](twin-macs.md)
+- [unplug-by-mac](unplug-by-mac.md)
+
+## An agent misread its machine, or acted wrongly on it
+
+- [addresses-a-definition-names](addresses-a-definition-names.md)
+- [created-vm-arp](created-vm-arp.md)
+- [created-vm-leases](created-vm-leases.md)
+- [created-vm-saved-volume](created-vm-saved-volume.md)
+- [created-vm-serial](created-vm-serial.md)
+- [data-file-at-a-start](data-file-at-a-start.md)
+- [data-file-at-an-exit](data-file-at-an-exit.md)
+- [delete-erases-the-tpm](delete-erases-the-tpm.md)
+- [detach-behind-a-link](detach-behind-a-link.md)
+- [device-taken-for-a-template](device-taken-for-a-template.md)
+- [disks-behind-a-disk](disks-behind-a-disk.md)
+- [disks-by-other-names](disks-by-other-names.md)
+- [dnsmasq-files](dnsmasq-files.md)
+- [failed-step-counted-as-done](failed-step-counted-as-done.md)
+- [folder-closed-to-root](folder-closed-to-root.md)
+- [format-in-the-definition](format-in-the-definition.md)
+- [headers-unread](headers-unread.md)
+- [hosts-other-addresses](hosts-other-addresses.md)
+- [image-with-a-suffix](image-with-a-suffix.md)
+- [images-misjudged](images-misjudged.md)
+- [libvirt-gateway-given-out](libvirt-gateway-given-out.md)
+- [link-to-a-file-server](link-to-a-file-server.md)
+- [metadata-address-reads-live](metadata-address-reads-live.md)
+- [named-overlay](named-overlay.md)
+- [neutron-inside-apache](neutron-inside-apache.md)
+- [new-vm-without-its-network](new-vm-without-its-network.md)
+- [no-new-vm-on-a-vlan](no-new-vm-on-a-vlan.md)
+- [nothing-fences-ovn](nothing-fences-ovn.md)
+- [nova-died-before-the-agent](nova-died-before-the-agent.md)
+- [novas-data-file](novas-data-file.md)
+- [novas-disk-on-a-file-server](novas-disk-on-a-file-server.md)
+- [open-target-kept-its-volume](open-target-kept-its-volume.md)
+- [ovn-address-with-prefix](ovn-address-with-prefix.md)
+- [ovn-load-balancers](ovn-load-balancers.md)
+- [partition-taken-for-a-volume](partition-taken-for-a-volume.md)
+- [placed-where-refused](placed-where-refused.md)
+- [placed-without-the-bridge](placed-without-the-bridge.md)
+- [plain-guest-closes-subnets](plain-guest-closes-subnets.md)
+- [qcow2-volume-given-as-raw](qcow2-volume-given-as-raw.md)
+- [raw-base-read-as-qcow2](raw-base-read-as-qcow2.md)
+- [ready-though-it-cannot-hold](ready-though-it-cannot-hold.md)
+- [remote-volume-taken-as-raw](remote-volume-taken-as-raw.md)
+- [running-data-file](running-data-file.md)
+- [stopped-overlay](stopped-overlay.md)
+- [stopped-vm-keeps-old-address](stopped-vm-keeps-old-address.md)
+- [suspended-card](suspended-card.md)
+- [target-with-two-units](target-with-two-units.md)
+- [template-on-a-file-server](template-on-a-file-server.md)
+- [template-under-stopped-volume](template-under-stopped-volume.md)
+- [tgt-target-without-a-unit](tgt-target-without-a-unit.md)
+- [unfit-agent-took-orders](unfit-agent-took-orders.md)
+- [unplug-a-subport](unplug-a-subport.md)
+- [unplug-blocks-the-cloud](unplug-blocks-the-cloud.md)
+- [volume-as-host-device](volume-as-host-device.md)
+
+## OpenStack's repair kept a stale value, or misjudged what runs
+
+- [address-pairs-not-restored](address-pairs-not-restored.md)
+- [backend-guessed-by-majority](backend-guessed-by-majority.md)
+- [cache-loses-dhcp-and-floating-ips](cache-loses-dhcp-and-floating-ips.md)
+- [cdrom-volume-made-read-only](cdrom-volume-made-read-only.md)
+- [dark-hosts-port-regains-a-rule](dark-hosts-port-regains-a-rule.md)
+- [deleted-members-range-returns](deleted-members-range-returns.md)
+- [detached-volume-returns](detached-volume-returns.md)
+- [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
+- [dhcp-comes-back](dhcp-comes-back.md)
+- [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
+- [flavors-topology-outlasts-a-resize](flavors-topology-outlasts-a-resize.md)
+- [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
+- [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
+- [hybrid-firewall-hides-pairs](hybrid-firewall-hides-pairs.md)
+- [link-local-hop-refused](link-local-hop-refused.md)
+- [newer-routers](newer-routers.md)
+- [newer-rule-admits-a-deleted-range](newer-rule-admits-a-deleted-range.md)
+- [newer-subnet-loses-its-settings](newer-subnet-loses-its-settings.md)
+- [newer-vm-loses-its-topology](newer-vm-loses-its-topology.md)
+- [old-rebuild-passes-for-new](old-rebuild-passes-for-new.md)
+- [old-unshelving-locks](old-unshelving-locks.md)
+- [one-joiner-holds-a-large-group](one-joiner-holds-a-large-group.md)
+- [pairs-lost-under-ovn](pairs-lost-under-ovn.md)
+- [ports-router-becomes-the-gateway](ports-router-becomes-the-gateway.md)
+- [reattached-volume-is-deleted](reattached-volume-is-deleted.md)
+- [rebuilt-vm-keeps-ide](rebuilt-vm-keeps-ide.md)
+- [recovered-vm-takes-no-snapshot](recovered-vm-takes-no-snapshot.md)
+- [repair-calls-it-gone](repair-calls-it-gone.md)
+- [repair-changes-firewalls](repair-changes-firewalls.md)
+- [repair-disables-router-port](repair-disables-router-port.md)
+- [repair-empties-unchanged-group](repair-empties-unchanged-group.md)
+- [repair-ends-dhcp-beside-slaac](repair-ends-dhcp-beside-slaac.md)
+- [repair-guesses-disks](repair-guesses-disks.md)
+- [repair-keeps-gateway-and-link](repair-keeps-gateway-and-link.md)
+- [repair-keeps-old-image](repair-keeps-old-image.md)
+- [repair-keeps-the-dumps-value](repair-keeps-the-dumps-value.md)
+- [repair-leaves-floating-address](repair-leaves-floating-address.md)
+- [repair-leaves-vm-unlaunched](repair-leaves-vm-unlaunched.md)
+- [repair-makes-groups-stateful](repair-makes-groups-stateful.md)
+- [repair-misses-later-members](repair-misses-later-members.md)
+- [repair-misses-other-firewalls](repair-misses-other-firewalls.md)
+- [repair-of-newer-clouds](repair-of-newer-clouds.md)
+- [repair-offloads-unshelved-vm](repair-offloads-unshelved-vm.md)
+- [repair-renumbers-unfiltered-port](repair-renumbers-unfiltered-port.md)
+- [repair-reopens-address-groups](repair-reopens-address-groups.md)
+- [repair-sees-one-claim](repair-sees-one-claim.md)
+- [repair-swaps-cards](repair-swaps-cards.md)
+- [repair-swaps-scsi-disks](repair-swaps-scsi-disks.md)
+- [repair-undoes-transfer](repair-undoes-transfer.md)
+- [resize-builds-another-machine](resize-builds-another-machine.md)
+- [resized-vm-keeps-numa](resized-vm-keeps-numa.md)
+- [restarted-neutron-agent](restarted-neutron-agent.md)
+- [routed-subnets-lose-dhcp](routed-subnets-lose-dhcp.md)
+- [second-loss-skips-safe-values](second-loss-skips-safe-values.md)
+- [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
+- [shelved-vm-keeps-anothers-port](shelved-vm-keeps-anothers-port.md)
+- [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
+- [stale-attachment-holds-volume](stale-attachment-holds-volume.md)
+- [two-gateways-pass-for-one](two-gateways-pass-for-one.md)
+- [unchanged-ipip-rule-refused](unchanged-ipip-rule-refused.md)
+- [unread-firewall-reopens](unread-firewall-reopens.md)
+- [unseen-change-of-hardware](unseen-change-of-hardware.md)
+- [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
+- [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
+- [withheld-port-returns](withheld-port-returns.md)
+
+## A backup, export or comparison dropped or misread data
+
+- [backup-hides-its-limits](backup-hides-its-limits.md)
+- [backup-of-hosts-replaces-an-export](backup-of-hosts-replaces-an-export.md)
+- [backup-read-in-part](backup-read-in-part.md)
+- [backup-rows-disagree](backup-rows-disagree.md)
+- [blank-host-is-a-change](blank-host-is-a-change.md)
+- [checksum-beside-backup-is-refused](checksum-beside-backup-is-refused.md)
+- [compare-sees-one-row](compare-sees-one-row.md)
+- [compare-skips-columns](compare-skips-columns.md)
+- [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
+- [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
+- [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
+- [dump-with-users-is-refused](dump-with-users-is-refused.md)
+- [dump-without-a-tables-rows](dump-without-a-tables-rows.md)
+- [dump-without-its-only-cell](dump-without-its-only-cell.md)
+- [dump-without-version-or-subnets](dump-without-version-or-subnets.md)
+- [export-as-backup-beats-report](export-as-backup-beats-report.md)
+- [export-as-the-next-backup](export-as-the-next-backup.md)
+- [export-complete-with-unknown](export-complete-with-unknown.md)
+- [export-cut-in-a-header](export-cut-in-a-header.md)
+- [export-destroys-last-good](export-destroys-last-good.md)
+- [export-frees-pending-provision](export-frees-pending-provision.md)
+- [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
+- [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
+- [pool-of-one-address](pool-of-one-address.md)
+- [shared-address-holders](shared-address-holders.md)
+- [sql-export-as-a-backup](sql-export-as-a-backup.md)
+
+## A check or decision was applied at the wrong time
+
+- [callers-hold-up-the-hand-back](callers-hold-up-the-hand-back.md)
+- [decision-id-taken-over](decision-id-taken-over.md)
+- [detach-removes-its-own-ground](detach-removes-its-own-ground.md)
+- [diff-order-after-compaction](diff-order-after-compaction.md)
+- [diff-pages-differ](diff-pages-differ.md)
+- [dropped-backup-keeps-its-hosts](dropped-backup-keeps-its-hosts.md)
+- [early-choice-skips-the-planner](early-choice-skips-the-planner.md)
+- [expired-agent-stays](expired-agent-stays.md)
+- [export-outlasts-expiry](export-outlasts-expiry.md)
+- [grant-on-old-evidence](grant-on-old-evidence.md)
+- [hand-back-cuts-the-feed](hand-back-cuts-the-feed.md)
+- [held-address-judged-by-chance](held-address-judged-by-chance.md)
+- [held-for-after-a-release](held-for-after-a-release.md)
+- [history-that-is-gone](history-that-is-gone.md)
+- [keys-cannot-be-withdrawn](keys-cannot-be-withdrawn.md)
+- [lagging-replica-calls-part-saved](lagging-replica-calls-part-saved.md)
+- [last-copy-removed](last-copy-removed.md)
+- [late-attest-of-a-rack](late-attest-of-a-rack.md)
+- [late-request-undoes-newer](late-request-undoes-newer.md)
+- [observed-roster-confirmed](observed-roster-confirmed.md)
+- [part-of-a-plan-was-taken](part-of-a-plan-was-taken.md)
+- [plans-acted-on-their-draft](plans-acted-on-their-draft.md)
+- [queued-create-outlives-its-grant](queued-create-outlives-its-grant.md)
+- [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
+- [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
+- [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
+- [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
+- [reserved-without-its-grounds](reserved-without-its-grounds.md)
+- [resolve-unbinds-first](resolve-unbinds-first.md)
+- [roster-and-order-apart](roster-and-order-apart.md)
+- [trimmed-attachment-stays-moving](trimmed-attachment-stays-moving.md)
+- [two-starts-share-an-address](two-starts-share-an-address.md)
+- [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
+- [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
+
+## An earlier release's data or programs meant something else
+
+- [conflict-side-after-upgrade](conflict-side-after-upgrade.md)
+- [first-release-replayed](first-release-replayed.md)
+- [mixed-builds-diverge](mixed-builds-diverge.md)
+- [old-approve-drops-kept](old-approve-drops-kept.md)
+- [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
+- [retry-after-an-upgrade](retry-after-an-upgrade.md)
+- [upgrade-during-an-action](upgrade-during-an-action.md)
+- [upgrade-forgets-retired-uncabled](upgrade-forgets-retired-uncabled.md)
+- [upgrade-forgot-readmitted-hosts](upgrade-forgot-readmitted-hosts.md)
+- [upgrade-is-no-cold-start](upgrade-is-no-cold-start.md)
+- [upgrade-keeps-words-unwary](upgrade-keeps-words-unwary.md)
+- [upgrade-splits-a-stay](upgrade-splits-a-stay.md)
+- [upgrade-takes-rows-for-first](upgrade-takes-rows-for-first.md)
+- [upgrade-undoes-release](upgrade-undoes-release.md)
+- [upgraded-plan-forgets-cold-start](upgraded-plan-forgets-cold-start.md)
+- [upgraded-release-beside-a-silent-host](upgraded-release-beside-a-silent-host.md)
+- [upgraded-replicas-disagree](upgraded-replicas-disagree.md)
+- [upgraded-request-is-refused](upgraded-request-is-refused.md)
+- [upgraded-request-makes-second-vm](upgraded-request-makes-second-vm.md)
+- [upgraded-roster-loses-hosts](upgraded-roster-loses-hosts.md)
+
+## The log or a lease mishandled a failure, delay or clock
+
+- [change-shows-late](change-shows-late.md)
+- [cold-start-left-one-out](cold-start-left-one-out.md)
+- [create-never-begins-on-a-slow-link](create-never-begins-on-a-slow-link.md)
+- [deaf-holder](deaf-holder.md)
+- [doctor-gives-up-on-a-lagging-replica](doctor-gives-up-on-a-lagging-replica.md)
+- [elections-renew-dead-leases](elections-renew-dead-leases.md)
+- [full-disk-misses-newcomers](full-disk-misses-newcomers.md)
+- [full-laggard-blocks-cold-start](full-laggard-blocks-cold-start.md)
+- [given-up-history-won](given-up-history-won.md)
+- [giving-up-a-move](giving-up-a-move.md)
+- [hung-log-says-working](hung-log-says-working.md)
+- [hung-longest-log-blocks-rejoin](hung-longest-log-blocks-rejoin.md)
+- [late-host-stays-reachable](late-host-stays-reachable.md)
+- [late-link](late-link.md)
+- [log-line-ended-the-process](log-line-ended-the-process.md)
+- [lost-grant-refuses-its-neighbours](lost-grant-refuses-its-neighbours.md)
+- [lost-writes-passed-for-whole](lost-writes-passed-for-whole.md)
+- [members-file-cannot-be-written](members-file-cannot-be-written.md)
+- [moved-back-unheard](moved-back-unheard.md)
+- [named-host-shows-late](named-host-shows-late.md)
+- [override-never-wins-on-slow-links](override-never-wins-on-slow-links.md)
+- [override-outruns-clock](override-outruns-clock.md)
+- [ovn-pauses-at-the-export](ovn-pauses-at-the-export.md)
+- [replica-clocks-time-plans](replica-clocks-time-plans.md)
+- [revocation-stalls-the-store](revocation-stalls-the-store.md)
+- [short-pause-ended-a-plan](short-pause-ended-a-plan.md)
+- [short-terms-keep-leases](short-terms-keep-leases.md)
+- [sick-agent-blocked-the-cloud](sick-agent-blocked-the-cloud.md)
+- [sick-replica-stopped-the-rest](sick-replica-stopped-the-rest.md)
+- [small-files-not-synced](small-files-not-synced.md)
+- [status-counts-a-loading-store](status-counts-a-loading-store.md)
+- [unsaved-change-shows-late](unsaved-change-shows-late.md)
+- [wait-needs-no-quorum](wait-needs-no-quorum.md)
+- [wrong-clock-ends-a-call](wrong-clock-ends-a-call.md)
+- [zombie-costs-a-lease](zombie-costs-a-lease.md)
+
+## Work or size had no bound
+
+- [each-router-walks-every-port](each-router-walks-every-port.md)
+- [false-subnet-full](false-subnet-full.md)
+- [leftovers-of-networkless-subnets](leftovers-of-networkless-subnets.md)
+- [many-address-pairs](many-address-pairs.md)
+- [many-mounts](many-mounts.md)
+- [many-stray-subnets](many-stray-subnets.md)
+- [many-subnets-without-a-network](many-subnets-without-a-network.md)
+- [much-used-volume](much-used-volume.md)
+- [subnet-ids-are-kept](subnet-ids-are-kept.md)
+- [wide-rows](wide-rows.md)
+
+## Slips in commands, code or tests, and unknown causes
+
+- [api-takes-unchecked-input](api-takes-unchecked-input.md)
+- [apply-calls-rules](apply-calls-rules.md)
+- [call-waited-for-a-rebuild](call-waited-for-a-rebuild.md)
+- [console-keeps-a-silent-host-live](console-keeps-a-silent-host-live.md)
+- [cursor-displaced-by-finished](cursor-displaced-by-finished.md)
+- [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
+- [lab-privsep-deadlock](lab-privsep-deadlock.md)
+- [ledger-closed-by-the-rules](ledger-closed-by-the-rules.md)
+- [leftovers-behind-a-foreign-one](leftovers-behind-a-foreign-one.md)
+- [lists-filter-on-one-row](lists-filter-on-one-row.md)
+- [lost-revival](lost-revival.md)
+- [manual-and-program](manual-and-program.md)
+- [new-backup-kills-the-store](new-backup-kills-the-store.md)
+- [not-reproduced](not-reproduced.md)
+- [plan-with-nothing-to-do](plan-with-nothing-to-do.md)
+- [queue-offered-what-could-not-work](queue-offered-what-could-not-work.md)
+- [queue-offers-an-empty-plan](queue-offers-an-empty-plan.md)
+- [refusal-advises-retire](refusal-advises-retire.md)
+- [release-picks-a-subnet](release-picks-a-subnet.md)
+- [repeated-option-is-dropped](repeated-option-is-dropped.md)
+- [restless-conflict-never-queued](restless-conflict-never-queued.md)
+- [two-stories-for-the-operator](two-stories-for-the-operator.md)
+- [volume-of-another-project](volume-of-another-project.md)
