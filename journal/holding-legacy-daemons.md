@@ -22,3 +22,17 @@ guest without a network. This was reasoned, not tried; `hold` is refused while o
 
 **Still open.** A stopped daemon's socket keeps receiving, so SIGCONT may run orders that a stale controller sent meanwhile.
 Killing it instead would be safe, but only where something restarts it. The manual tells the operator.
+
+## How daemons and their unfinished work are found
+
+Inside uwsgi or Apache, `neutron-api` is known by its title, its user or uwsgi's file. An Apache whose configuration mounts it, with none of those,
+may serve others in the same workers: it keeps its host from being fenced, until you stop it or add its program to `legacy`.
+
+A name in `legacy` matches a program, a script of Python, Ruby, Perl and the like, or Java's main class, jar or a folder on its class path.
+A systemd service or shell script of that name also leaves the host unfenced. To hold that, add the name of its program.
+
+Unless nova runs free, a VM's folder in its `instances_path` that has no domain makes the host unsure, since the VM may be
+in a hard reboot. Let nova finish, or move the folder away if it was left behind.
+
+On shared storage, no folder shows its host. There, **start the agent 11 minutes before the hold**, or the host is unsure until nova has run free for that long.
+Where nova is dead, agents list up to 20,000 such `folders`, and a VM that has one but no domain reads `unknown`.

@@ -42,3 +42,9 @@ in an object of the pool. Nothing ever removed it, so a detached volume never be
 Now it is a note in memory that ends when the client is seen as a watcher, or after 60 s; the store's own reservation is what
 lasts. The end-to-end test then found a VM created and detached between two scans, which left the note standing and refused
 the next request. So the pool is scanned every second while a note is open.
+
+## What a scan sees in 0.5.0
+
+Each scan opens the new images and 250 others, so in a pool of 90,000 a size or an
+export can be 45 minutes old.
+A stopped VM has no watcher, and tgtd forgets its targets when it restarts. So under both, a volume is free only once every hypervisor has answered.

@@ -72,3 +72,7 @@ answering pings. In the same run it was then blind, with its reason, until it re
 Now it takes 0.07 s. `controlInfo` shows the lock without taking it, but it is not enough: during a migration `jobStats` is
 itself the call that hangs. So it also runs on a thread, for half a second at most. A guest that cannot say keeps its last
 direction, and a new migration shows by QEMU's connection.
+
+## While no relay answers
+
+A hypervisor is blind while it waits for the first answer, for 5 minutes if no relay is reading. After that it is unsure of its ports while none answers.

@@ -100,3 +100,39 @@ at first still believed, since a script promises to fail if it cannot see everyt
 ## Tests
 
 tests/machines/test_unplaced.py, test_kept_back.py, test_legacy.py, test_exec.py, test_links.py and test_witnesses.py, and in tests/real/machines test_unheld_addresses.py, test_cards_unread.py and test_legacy.py.
+
+## What libvirt places in 0.5.0, case by case
+
+A guest that was started without libvirt is read from QEMU's options and `-readconfig` files, and Rollcall cannot act on it. An option or
+device that is not understood may be a card or a disk, and so may a passed-through PCI device, by its class.
+
+A definition that a migration leaves behind is a `leftover`, not a stopped VM. The agent notes those in its state folder, since libvirtd forgets.
+
+A disk is a volume by its serial, by `volume-UUID` in its name, or by being the image that `volumes.source` gives for it.
+A plain guest's serial that is no volume of the backup yields to [its path](../docs/backups.md#ids-that-a-machine-does-not-know), and neither is given out.
+A VM also holds each volume that it reaches otherwise, with the way in the attachment's `features`: `backing-store`, `data-file`,
+`copy-target`, `host-device`, `link-target` or `next-boot`. One that cinder has migrated since the backup reads `unknown`.
+
+| An image with no id | Is taken for |
+| --- | --- |
+| A local file with no hard link, nova's own, or one in `plain_disks` | No volume |
+| A volume's base in RBD, on a file server or in the folder of its id; a further file that QEMU has open | A template. The host lists in `bases` the ids that its name allows, and those are not given out until a minute after its last VM has gone |
+| Any other disk of a plain guest whose `path` is in [the backup](../docs/backups.md#ids-that-a-machine-does-not-know) | That volume |
+| An open disk in RBD or iSCSI | Any volume that storage shows this host to have. The VM is unsure |
+| Any other | Any volume. The host is unsure |
+
+The bases of a disk that is not open are in its header (qcow2, qcow, QED or VMDK). Until that has been read, the host is unsure. File servers and
+devices are read in the background, as the file's owner if root is denied. While one is slow, its last answer stands for up to 60 s.
+
+| The VM is | Its addresses come from | Also held |
+| --- | --- | --- |
+| nova's | OVN, or nova's metadata and the firewall's flows | Those on which these disagree, and allowed address pairs |
+| Any other | Its card's `<ip>` elements, and its filter's `IP` and `IPV6`. If those are several, the backup says which are shared | Its ARP entries and leases |
+
+On each entry of `networks`, the host's own addresses are held, and all that a libvirt network leases or names.
+
+If a held address's network is in
+doubt too, as when a plain guest's address fits only another network's range, it is held in every subnet.
+
+Sources name the other hosts that they know of: tunnel peers, OVN chassis, LLDP neighbours, storage clients and migrations'
+destinations.

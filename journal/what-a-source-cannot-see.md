@@ -40,3 +40,34 @@ cables or the operator's roster.
 
 **Aliases are for the right agent.** A storage or network agent on a machine with guests must not clear that machine's name,
 or its VMs would pass for gone. So there only the hypervisor's agent gives aliases.
+
+## What the attributes mean
+
+| Table | Attributes |
+| --- | --- |
+| subnets | `kept_back`, `dhcp_options` (from `dnsmasq`: each subnet's gateway, DNS servers and routes) |
+| volumes | `snapshots` (from `rbd`: cinder's, each as `ID,BYTES`) |
+| hosts | `report_format`, `starts` (`last` if no create starts a VM before it has all its parts. A script should say so too, or a lost request whose VM has changed stays `uncertain`), `held` and `unheld` (old daemons), `compute_id` (nova's, unless nova-compute runs free), `node`, `bases`, `unfiltered`, `port_options` (its dnsmasq serves some port's own options), `ghost_ports` (switch ports of VMs that are not here), `cannot` (actions that no source here can do; on a port, binding or export, the one that no plan may ask for that row), `creates_on` (networks that a new VM can be wired to, `*` for any or `-` for none; placement prefers such a host) |
+| vms | `made_with` (the port and address that Rollcall made it with), `manager`, `domain`, `machine_type`, `firmware`, `disks` (nova's with their `base` file and SCSI `unit`), `scsi_model`, `cpu_topology` (of several CPUs), `video_model` (unless virtio), `guest_agent`, `fittings`, `rescued`, `saved`, `launcher`, `leftover`, `unstarted` (Rollcall defined it, and libvirt's log proves that it never ran); from nova `user`, `user_name`, `project_name`, `flavor`, `flavor_id`, `extra_specs`, `image_properties`, `root_gb`, `ephemeral_gb`, `swap_mb`, `image`, `created` |
+| ports | `vif`, `firewall`, `qos`, `security_groups`, `trunk_parent`, `owned_by`, `device`, `index`, `model`, `mtu`, `bridge`, `network_type`, `segment`, `physical_network`, `cut_off`, `addresses`, `unclaimed`, `allowed_ranges`, `exact_pairs`, `unpaired` |
+| attachments | `device`, `bus`, `protocol`, `source`, `servers`, `auth_user`, `secret_uuid`, `shareable`, `boot`, `readonly`, `encryption` |
+| ips | Of a router, also from `ovs`: `device`, `dynamic` (from a router advertisement), `router_read`, and on one address of each namespace `nat` and `routes` |
+
+Agents read the security rules in force, for [OpenStack's repair](../docs/openstack.md#what-the-repair-does).
+
+| Firewall | Read from | Reported in |
+| --- | --- | --- |
+| Open vSwitch | Its flows, every 30 s | The port's `firewall` |
+| Hybrid | `iptables-save`, `ip6tables-save` and `ipset save`, every 30 s. They must use neutron's backend of iptables | The port's `firewall` |
+
+A `firewall` lists each remote group's members, those after the 16th compressed. If that takes over 48 KiB, as for tens of thousands
+of scattered addresses, the lists end in `more`. A port with over 16 KiB of rules even then has no `firewall`.
+Under the hybrid firewall, a last word `stateless` says that the port's connections are not tracked.
+
+`dnsmasq` and `ovn` hold every address of a port, a NAT rule or a load balancer. Any other that their settings name, such as `exclude_ips`, a dynamic range or a name server, is `kept_back` and never given out.
+
+dnsmasq lists no DHCP server's or router's own address, so its proof
+waits until every switch, or host with that among its `roles`, has answered once or is attested.
+
+An address that dnsmasq gives to one MAC, and that a port with another has, is in conflict.
+But dnsmasq outranks nova's metadata and an agent's memory of a stopped VM: the address that it gives such a port is `live`, and the former one `reserved`.
