@@ -5,6 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.queries import provisions
+from tests.ledger.billing import listing
 from tests.ledger.desk import rows
 from tests.ledger.plain import SUBNET, card, cloud, exported, guest, mac, refusal, uuid
 from tests.ledger.test_reservations import notes_due
@@ -35,3 +36,15 @@ def test_its_address_is_not_released_in_the_next_incident():
     second = cloud(rows(**reloaded), a=built)
     second.decide(requests.Release())
     assert refusal(second, ip=IP)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reserved-vm-loses-its-owner.md")
+def test_billing_learns_its_owner_and_its_address():
+    change = listing(reserve_and_build()[0].world)[uuid(9)]
+    assert (change.project, [each.ip for each in change.addresses]) == ("acme", [IP])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reserved-vm-loses-its-owner.md")
+def test_the_port_that_its_request_names_does_not_read_absent():
+    desk, port, _ = reserve_and_build()
+    assert desk.read("port", port.port) != "absent"
