@@ -1,6 +1,6 @@
 # A reserved VM's address is exported with no port, and the next incident gives it out again
 
-**Open.** One address is given to two VMs.
+**Fixed.** One address was given to two VMs.
 
 **Found by** an independent tester (a model), with the runbook on real libvirt.
 
@@ -13,6 +13,9 @@
 
 An older VM's unseen address outlasts the same steps, since its row names its port.
 
-**Likely cause.** Only the reservation ties the address to the card, and the return to standby ends that.
+**Cause.** Only the reservation ties the address to the card, and the return to standby ends that.
 
-**Test.** `test_its_address_is_not_released_in_the_next_incident` in `tests/ledger/test_reserved_on_plain_libvirt.py` is expected to fail.
+**Fix.** An export gives such an address the port that may have it: the card with the answer's id or MAC, or else the VM's first on that network.
+The next rebuild then keeps it like any other unseen address.
+
+**Test.** `test_its_address_is_not_released_in_the_next_incident` in `tests/ledger/test_reserved_on_plain_libvirt.py`.

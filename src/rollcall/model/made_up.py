@@ -36,7 +36,8 @@ ID_COLUMNS = {
 _REPORTED = "reported_"
 _PUNCTUATION = str.maketrans("", "", "-:.{} ")
 _NOTES = {_REPORTED + name for name in chain(_DOUBTS, *ID_COLUMNS.values())}
-MARKS = frozenset({MADE_UP, CARD, UNNAMED_DISKS, *_NOTES})
+FROM_REQUEST = "from_request"  # The columns of a VM's row that its reservation has filled in.
+MARKS = frozenset({MADE_UP, CARD, UNNAMED_DISKS, *_NOTES, FROM_REQUEST, _REPORTED + "name", _REPORTED + "project"})
 
 
 def digits(text: str) -> str:
@@ -91,11 +92,20 @@ def sure_of_disks(row: Row) -> Row:
     return (*row[:-1], pack_attributes(about if about["unsure"] else about | {"unsure_why": ""}))
 
 
+def as_requested(vm: Row, values: Mapping[str, str]) -> Row:
+    """A VM's row with its reservation's name or project."""
+    old = dict(zip(COLUMNS["vms"], vm, strict=False))
+    notes = {_REPORTED + name: old[name] for name in values} | {FROM_REQUEST: " ".join(values)}
+    return (*{**old, **values}.values(), pack_attributes(unpack_attributes(vm[-1]) | notes))
+
+
 def as_reported(table: str, row: Row) -> Row:
-    """The inverse of `renamed` and `sure_of_disks`."""
-    if _REPORTED not in row[-1] or MADE_UP not in row[-1]:
+    """The inverse of `renamed`, `sure_of_disks` and `as_requested`."""
+    if MADE_UP not in row[-1] or not (_REPORTED in row[-1] or FROM_REQUEST in row[-1]):
         return row
     cells, about, places = list(row), unpack_attributes(row[-1]), ID_COLUMNS.get(table, {})
+    for name in {"name", "project"}.intersection(about.pop(FROM_REQUEST, "").split()) if table == "vms" else ():
+        cells[COLUMNS[table].index(name)] = about.pop(_REPORTED + name, "")
     for note in _NOTES.intersection(about):
         if (name := note.removeprefix(_REPORTED)) in places:
             cells[places[name]] = about.pop(note)

@@ -303,6 +303,7 @@ class ReservationMade(Message, frozen=True):
     """It takes the place of the job, which has no order left."""
 
     vm: str
+    project: str
 
 
 class ReservationTaken(Message, frozen=True):

@@ -51,7 +51,7 @@ class Facts:
         self.macs = Macs(self.claims)
         self.marks = Marks(self.claims)
         self.backup = Backup(self.topology)
-        self.joins = Joins(self.backup.columns, state.backup.matches)
+        self.joins = Joins(self.backup.columns, state.backup.matches, state.requests.given)
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)

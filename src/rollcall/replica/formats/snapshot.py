@@ -119,7 +119,7 @@ def _load(file: BinaryIO) -> World:
     world.proofs, world.missing = header.proofs, header.missing
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())
-    world.joins = Joins(world.backup.columns, world.state.backup.matches)
+    world.joins = Joins(world.backup.columns, world.state.backup.matches, world.state.requests.given)
     world.backup_changed()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)

@@ -44,7 +44,7 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
         case effects.Failed():
             outcomes.fail(facts, job, effect.problem)
         case effects.ReservationMade():
-            reservations.make(facts, job)
+            reservations.make(facts, job, effect.project)
         case effects.Dismissed():
             outcomes.dismiss(facts, job)
             if effect.is_reused:

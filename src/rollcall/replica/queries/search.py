@@ -12,7 +12,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Ref
 from rollcall.model.tables import COLUMNS, Key
 from rollcall.model.views import MAX_FOUND, Reading
-from rollcall.replica.queries import readings, related
+from rollcall.replica.queries import readings, related, reservations
 from rollcall.replica.rules.world import World
 
 SHORTEST_BEGINNING = 4
@@ -50,6 +50,7 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
     with suppress(BadInput):
         ip, sides = canonical_ip(text.strip()), (world.claims.columns, world.backup.columns)
         keys = {key for columns in sides for key in columns.rows("ips", columns.scan("ips", 1, ip), 2)}
+        keys.update((subnet, ip) for subnet in world.reserved.subnets.get(ip, ()))
         yield from (("ips", key) for key in sorted(keys))
     for table, column in [("ports", "mac")] * bool(_MAC.fullmatch(text)) + [("vms", "name"), ("vms", "project")]:
         for columns in (world.claims.columns, world.backup.columns):
@@ -69,7 +70,9 @@ def _matches(world: World, text: str) -> Iterator[Ref]:
 
     def new(names: Iterator[tuple[str, Key]]) -> Iterator[Ref]:
         for name in names:
-            if name not in seen and (world.claims.find(*name) or world.backup.find(*name)):
+            if name not in seen and (
+                world.claims.find(*name) or world.backup.find(*name) or reservations.holding(world, *name)
+            ):
                 seen.add(name)
                 yield readings.ref_of(*name)
 

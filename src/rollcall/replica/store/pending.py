@@ -5,9 +5,11 @@ import numpy as np
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
 from rollcall.model.views import ScopeView
 from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import census, reservations
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.grants.reservations import port_with
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -17,11 +19,21 @@ def _unshown(world: World, table: str) -> dict[Key, dict[str, str]]:
     found = {}
     for key in reservations.promised(world, table):
         verdict, held = verdicts.judge(world, table, key), reservations.holding(world, table, key)
-        if held and verdict.state == "absent":
+        if port := _unseen_port(world, key, verdict, held) if table == "ips" else "":
+            found[key] = {"state": "reserved", "source": f"reservation:{held[0].request.request}", "port": port}
+            found[key] |= {"state": "unknown", "reason": verdict.reason} if verdict.state == "unknown" else {}
+        elif held and verdict.state == "absent":
             found[key] = {"state": "reserved", "source": f"reservation:{held[0].request.request}"}
         elif verdict.state == "absent" or not verdict.row:
             found[key] = {"state": "unknown", "reason": "unconfirmed"}
     return found
+
+
+def _unseen_port(world: World, key: Key, verdict: verdicts.Verdict, held: list[Reservation]) -> str:
+    """For an address that nothing else ties to its card. With no port, the next rebuild could release it."""
+    if any(each.row.port and not each.ending for each in verdict.shown) or verdict.state == "live":
+        return ""
+    return next(filter(None, (port_with(world, each, key[0], key[1]) for each in held)), "")
 
 
 def _unknown(world: World, table: str) -> list[Key]:

@@ -22,7 +22,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Job, Phase, Said
-from rollcall.replica.rules.grants import made, proofs, repeats
+from rollcall.replica.rules.grants import made, owners, proofs, repeats
 from rollcall.replica.rules.world import World
 
 MAX_TAKEN = 8
@@ -120,8 +120,13 @@ def _issue(world: World, job: Job, orders: list[tuple[str, Order]]) -> list[Effe
     """The first of these. With none left, all is ready for the caller to build the VM."""
     source = proofs.commandable(world, orders[0][0] if orders else job.host, "host")
     if isinstance(source, Source) and world.state.may_order and job.generation == world.state.epoch.generation:
-        return [effects.OrderSent(job.request.vm, source.id) if orders else effects.ReservationMade(job.request.vm)]
+        return [effects.OrderSent(job.request.vm, source.id) if orders else _reserved(world, job)]
     return _requeue(world, job)
+
+
+def _reserved(world: World, job: Job) -> Effect:
+    found = [project for volume in job.request.all_volumes for project in owners.of_volume(world, volume)]
+    return effects.ReservationMade(job.request.vm, owners.project_for(job.request, found))
 
 
 def _requeue(world: World, job: Job, *, ip_is_taken: bool = False) -> list[Effect]:

@@ -3,6 +3,8 @@
 Only what is certain is joined: a VM by its domain's UUID, a port by its VM and MAC, a volume by its path, and a subnet
 by its network and range, each if exactly one fits. The operator's word comes first. No report plays a part, so it does
 not matter which side came first, and a row gets the same ids whenever it is told.
+
+Where the backup lacks a VM or a card, its reservation gives the port's id, and the VM's name and project.
 """
 
 import re
@@ -12,12 +14,13 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property, lru_cache, partial
 from urllib.parse import unquote
 
-from rollcall.model.ids import subnet_id
+from rollcall.model.ids import mac_for, subnet_id
 from rollcall.model.made_up import (
     CARD,
     ID_COLUMNS,
     MADE_UP,
     UNNAMED_DISKS,
+    as_requested,
     attribute,
     card_id,
     digits,
@@ -30,7 +33,9 @@ from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, gathered, unpack_att
 from rollcall.replica.columns.column import Hashes
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.requests.state import Given
 
 Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
 _UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGNORECASE)
@@ -65,8 +70,8 @@ def _unique(pairs: Iterable[tuple[str, str]]) -> dict[str, str]:
 class Joins:
     """For one backup and one set of the operator's matches. Each index is built when a row first needs it."""
 
-    def __init__(self, backup: Columns, matches: Matches) -> None:
-        self.backup, self._matches = backup, matches
+    def __init__(self, backup: Columns, matches: Matches, given: dict[str, list[Given]]) -> None:
+        self.backup, self._matches, self._given = backup, matches, given
         self._ids: dict[str, set[str]] = {}
         own = weakref.proxy(self)  # The store freezes its objects, so a cycle would keep a replaced backup for good.
         self.vm, self.port = lru_cache(_RECENT)(partial(Joins._vm, own)), lru_cache(_RECENT)(partial(Joins._port, own))
@@ -87,7 +92,20 @@ class Joins:
 
     def _port(self, id: str, card: str = "") -> str:
         vm, _, mac = (card := card or id).rpartition("-")
-        return self._joined("port", id, card) or self._by_card.get(f"{self.vm(vm)}-{mac}") or id
+        listed = self._joined("port", id, card) or self._by_card.get(f"{self.vm(vm)}-{mac}")
+        return listed or self._reserved_port(vm, card) or id
+
+    def _reserved_port(self, vm: str, card: str) -> str:
+        ports = (port for each in self._given.get(vm, ()) for _, _, port in each.ports)
+        return next((port for port in ports if card_id(vm, mac_for(port)) == card), "")
+
+    def _requested(self, vm: Row) -> Row:
+        given, *rivals = self._given[vm[0]]
+        if rivals or not made_up_columns(vm) or self.has("vm", vm[0]):
+            return vm
+        said, lacking = {"name": given.name, "project": given.project}, blanks.lacking("vms", vm)
+        values = {column: value for column, value in said.items() if value and column in lacking}
+        return as_requested(vm, values) if values else vm
 
     def subnet(self, id: str, ip: str) -> str:
         """An address that fits only other networks' ranges is on one that its host cannot name."""
@@ -112,7 +130,9 @@ class Joins:
         if UNNAMED_DISKS in row[-1] and MADE_UP in row[-1] and "attachments" in attribute(row, "unsure").split():
             paths = gathered(unpack_attributes(row[-1]), UNNAMED_DISKS)
             row = sure_of_disks(row) if paths and all(self._by_path.get(unquote(path)) for path in paths) else row
-        return renamed(table, row, ids) if ids else row
+        if ids:
+            return renamed(table, row, ids)
+        return self._requested(row) if table == "vms" and row[0] in self._given else row
 
     def _id(self, column: str, id: str, row: Row) -> str:
         if column == "port":

@@ -14,7 +14,7 @@ from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.deeds import Deed, Subject
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.requests import released, terms
+from rollcall.replica.facts.requests import given, released, terms
 from rollcall.replica.facts.requests.state import Created, Job
 from rollcall.replica.facts.state import State
 
@@ -154,6 +154,8 @@ def save_success(facts: Facts, job: Job, host: str, ips: list[str]) -> None:
     record = Created(terms.digest(job.request), sys.intern(host), *first, True, job.ids[0], job.port, tuple(further))
     for forgotten in remember(facts.state.requests.created, job.request.vm, record, MAX_CREATED):
         terms.spend_vm_id(facts.state, forgotten)
+    if job.request.reserve:
+        given.confirm(facts, job.request, ips)
     _conclude(facts, job, None)
 
 

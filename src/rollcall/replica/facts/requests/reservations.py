@@ -16,19 +16,19 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.requests import outcomes, terms
+from rollcall.replica.facts.requests import given, outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase, Reservation
 
 _NOTE = msgspec.json.Decoder(tuple[Literal[1], Reservation])  # Its format comes first.
 
 
-def make(facts: Facts, job: Job) -> None:
+def make(facts: Facts, job: Job, project: str) -> None:
     state = facts.state
     facts.reserved.remove(job)
     del state.requests.jobs[job.request.vm]
     parts = job.ips, job.proofs, job.addresses, job.volume_ids
     made = Reservation(job.request, job.host, *parts, job.who, job.left, state.at, state.index, state.gaps.era)
-    _begin(facts, made, "Reserved")
+    _begin(facts, replace(made, project=project), "Reserved")
     _send_notes(facts, job.host)
 
 
@@ -36,6 +36,7 @@ def _begin(facts: Facts, held: Reservation, verb: str) -> None:
     known, id = facts.state.requests, held.request.request
     known.reservations[id], known.open_terms[id] = held, terms.digest(held.request)
     facts.reserved.add(held)
+    given.add(facts, held)
     _audit(facts, held, held.who, f"{verb} {outcomes.describe(held.request, held.host, held.ips)}")
 
 
@@ -78,7 +79,7 @@ def _read(id: str, note: str) -> Reservation | None:
     try:
         _, held = _NOTE.decode(note)
         addresses = [make_row("ips", {"subnet": subnet, "ip": ip})[:2] for subnet, ip in held.addresses]
-        for text in (*held.ips, *held.volume_ids, held.who):
+        for text in (*held.ips, *held.volume_ids, held.who, held.project, held.request.name):
             check_text(text)
     except (msgspec.DecodeError, BadInput):
         return None
@@ -116,6 +117,7 @@ def record(facts: Facts, effect: effects.OfReservations) -> None:
     job = replace(outcomes.new_job(facts.state, held.request, who=held.who), ips=held.ips, proofs=held.proofs)
     if isinstance(effect, effects.ReservationCancelled):
         outcomes.save_failure(facts, replace(job, left=held.left), outcomes.CANCELLED)
+        given.drop(facts, held.request)
     elif isinstance(effect, effects.ReservationHandedOver):
         if not held.built:
             outcomes.save_failure(facts, job, outcomes.HANDED_OVER)
@@ -128,6 +130,7 @@ def record(facts: Facts, effect: effects.OfReservations) -> None:
         elif effect.unused and (made := known.created.get(held.request.vm)):
             (ip, proof), *further = outcomes.with_proofs(job, held.ips)
             known.created[held.request.vm] = replace(made, ip=ip, proof=proof, further=tuple(further))
+            given.confirm(facts, held.request, held.ips)
         if effect.unused:
             unused = ", ".join(name[:100] for name in effect.unused)
             _audit(facts, held, held.who, f"Freed what VM {held.request.vm[:100]} did not take: {unused}")

@@ -113,6 +113,7 @@ class Reservation(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True
     is_noted: bool = False  # Its host has had the copy on its disk.
     built: bool = False  # Its VM has been reported, so its outcome is saved and it holds no room.
     cancelled: int = 0  # Where in the log that was asked for.
+    project: str = ""  # Its request's, or else its volumes'.
 
 
 class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -126,6 +127,15 @@ class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):
     further: tuple[tuple[str, str], ...] = ()  # The address and proof of each further port.
 
 
+class Given(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a reservation says of its VM."""
+
+    request: str
+    name: str
+    project: str
+    ports: tuple[tuple[str, str, str], ...]  # Each one's subnet, address and id. The address is empty if given up.
+
+
 class Requests(msgspec.Struct):
     jobs: dict[str, Job] = {}  # By VM.
     due: dict[str, None] = {}  # Jobs whose order has ended, or whose agent asks for leave.
@@ -133,6 +143,7 @@ class Requests(msgspec.Struct):
     noted: dict[int, list[str]] = {}  # By source: the reservations of which it has a copy,
     to_note: dict[int, dict[str, str]] = {}  # and what it should change. See `Keep`.
     created: dict[str, Created] = {}  # By VM.
+    given: dict[str, list[Given]] = {}  # By VM. After a restore, each history may have reserved its id.
     refused: dict[str, Problem] = {}  # By request id.
     # A digest of each request id's first terms: of those under way, of those that made a VM, and of `refused`.
     open_terms: dict[str, bytes] = {}

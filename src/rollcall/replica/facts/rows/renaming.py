@@ -21,6 +21,7 @@ from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 from rollcall.replica.facts.rows.state import Ending
@@ -30,7 +31,7 @@ K = TypeVar("K")
 
 def rows_renamed(facts: Facts, report: Report) -> Report:
     """The same object if it is asked again under the same joins, so that threads can start on its blocks early."""
-    if not report.made_up or not facts.backup.columns.layout:
+    if not report.made_up or not (facts.backup.columns.layout or facts.state.requests.given):
         return report
     if (known := facts.renamed_reports.get(id(report))) and known[1] is facts.joins:
         return known[2]
@@ -79,10 +80,24 @@ def _with_ids(told: Holding, ids: dict[str, str]) -> Holding:
 def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
     """Call when the backup or the operator's matches have changed. Returns the items of a chore for `rename_some`."""
     backup = facts.state.backup
-    facts.joins = Joins(facts.backup.columns, backup.matches)
+    facts.joins = Joins(facts.backup.columns, backup.matches, facts.state.requests.given)
     due = sorted(set(sources) - backup.unrenamed) if backup.meets_made_up_ids else []
     backup.unrenamed.update(due)
     return list(map(str, due))
+
+
+def rejoin_vms(facts: Facts, vms: list[str]) -> None:
+    """Call when what reservations say of these VMs has changed. Their rows mostly come later, so few need renaming."""
+    claims, joins = facts.claims, facts.joins
+    joins.port.cache_clear()
+    facts.renamed_reports.clear()
+    if not facts.state.backup.meets_made_up_ids:
+        return
+    found: list[tuple[str, Claim]] = [("vms", each) for vm in vms for each in claims.find("vms", (vm,))]
+    found += [("ports", each) for vm in vms for each in claims.children_of("ports", joins.vm(vm))]
+    stale = {each.source.id for table, each in found if joins.row(table, as_reported(table, each.row)) != each.row}
+    facts.state.backup.unrenamed.update(stale)
+    rename_some(facts, list(map(str, stale)))
 
 
 def rename_some(facts: Facts, items: list[str]) -> None:

@@ -90,7 +90,13 @@ class Past:
             for address in own + self._leased(port):
                 if counts("ips", address):
                     yield address.row.subnet, address.row.ip, port.row.port, False
-            yield from self._listed(port.row.port) if unseen.hides_addresses(port.row) else ()
+            if unseen.hides_addresses(port.row):
+                yield from self._listed(port.row.port) or self._reserved(port.row)
+
+    def _reserved(self, port: PortRow) -> list[_Address]:
+        given = (each for record in self._world.state.requests.given.get(port.vm, ()) for each in record.ports)
+        found = [(subnet, ip, id, True) for subnet, ip, id in given if ip and id == port.port]
+        return found if found and not self._world.backup.find("ports", port[:1]) else []
 
     def _leased(self, port: Claim[PortRow]) -> list[Claim[IpRow]]:
         world = self._world

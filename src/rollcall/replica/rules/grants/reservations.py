@@ -79,15 +79,28 @@ def mates(world: World, name: str) -> set[str]:
     return {name, *(world.spaces.mates(subnet) if subnet else ())}
 
 
+def unseen_users(world: World, held: Reservation, name: str) -> list[PortRow]:
+    """The ports that may have its address in this subnet, though no report can show that."""
+    ports = [each for each in world.claims.children_of("ports", held.request.vm) if not each.ending]
+    ports += [card for port in port_ids(held.request) for card in _cards(world, port)]
+    networks = list(world.spaces.networks(subnet)) if (subnet := world.topology.subnet(name)) else []
+    near = (each.row for each in ports if may_meet([each.row.network], networks) or _is_unknown(world, each.row))
+    return [row for row in near if unseen.hides_addresses(row)]
+
+
+def port_with(world: World, held: Reservation, name: str, ip: str) -> str:
+    """Of those, the one that it was meant for, or else the first. Empty if there is none."""
+    meant = {port for port, own in zip(port_ids(held.request), held.ips, strict=True) if own == ip}
+    users = sorted(unseen_users(world, held, name))
+    own = [row for row in users if row.port in meant or row.mac.lower() in map(mac_for, meant)]
+    return next((row.port for row in own or users), "")
+
+
 def used_unseen(world: World, held: Reservation) -> dict[str, str]:
     """Its addresses that a guest may have although no report can show them, each with that VM."""
     vm, found = held.request.vm, {}
-    ports = [each for each in world.claims.children_of("ports", vm) if not each.ending]
-    ports += [card for port in port_ids(held.request) for card in _cards(world, port)]
     for name, ip in held.addresses:
-        networks = list(world.spaces.networks(subnet)) if (subnet := world.topology.subnet(name)) else []
-        near = (each.row for each in ports if may_meet([each.row.network], networks) or _is_unknown(world, each.row))
-        if users := [row.vm for row in near if unseen.hides_addresses(row)] + [vm] * (vm in world.state.map.unsure_vms):
+        if users := [row.vm for row in unseen_users(world, held, name)] + [vm] * (vm in world.state.map.unsure_vms):
             found[ip] = users[0]
     return found
 

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from rollcall.model.ids import UUID
-from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, digits, made_up_columns
+from rollcall.model.made_up import CARD, ID_COLUMNS, attribute, digits, made_up_columns, reported_id
 from rollcall.model.rows import TYPED, PortRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, view
@@ -133,7 +133,8 @@ class Lookalikes:
         id = row[ID_COLUMNS[table][column]]
         if self._joins.has(column, id) or column not in made_up_columns(row):
             return False
-        return not self._joins.is_matched(column, (column == "port" and attribute(row, CARD)) or id)
+        key = (column == "port" and attribute(row, CARD)) or reported_id(table, row, column)
+        return not self._joins.is_matched(column, key)
 
     def _known(self) -> _Traits:
         self._traits = self._traits or _Traits(self._joins.backup)
