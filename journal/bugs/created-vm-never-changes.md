@@ -1,6 +1,6 @@
 # A VM that Rollcall built keeps its first address and owner for ever
 
-**Open.** Reads, the feed, exports and customers' reports are wrong.
+**Open** for a card with no address filter. The rest is fixed.
 
 **Found by** an independent tester (a model), with the runbook on real libvirt.
 
@@ -15,4 +15,10 @@
 
 **Cause.** `Describer` reports the order in the domain's `rollcall:rows` metadata as if the machine showed it now.
 
-**Tests.** `tests/ledger/test_created_vm_after_the_hand_back.py` is expected to fail.
+**Fix.** A card whose definition names other addresses is described like any other guest's. The name and project are marked `unseen`, so a backup's outrank them.
+A card that names no address is marked likewise, so one that a backup gives it is never released.
+
+**Still wrong.** If the database renumbers such a card, its first address goes on reading `live`, and is in the feed and the export beside the new one.
+Nothing on the machine has changed. A create is confirmed by that very row, so the agent cannot just leave it out.
+
+**Tests.** `tests/ledger/test_created_vm_after_the_hand_back.py`. Its last test is expected to fail.

@@ -4,15 +4,18 @@ from xml.etree.ElementTree import fromstring
 
 import pytest
 
+from rollcall.agent.core.rows import Rows
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
+from rollcall.model import requests
+from rollcall.model.made_up import any_made_up
+from rollcall.replica.queries import accounts
+from rollcall.replica.rules import customers
 from tests.ledger.billing import listing
 from tests.ledger.desk import rows
-from tests.ledger.plain import SUBNET, cloud, uuid
+from tests.ledger.plain import PLACES, SUBNET, cloud, exported, refusal, states, uuid
 from tests.machines.samples import create_order
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/created-vm-never-changes.md")
 
 VM, FIRST, SECOND = uuid(1), "10.0.0.5", "10.0.0.6"
 TEMPLATE = "<domain><devices><interface><filterref filter='clean-traffic'/></interface></devices></domain>"
@@ -35,3 +38,51 @@ def test_it_has_the_address_that_its_filter_names_now():
 def test_it_has_the_owner_that_a_later_backup_gives_it():
     desk = cloud(rows(vms=[{"vm": VM, "host": "a", "project": "buyer"}]), a=created())
     assert listing(desk.world)[VM].project == "buyer"
+
+
+def test_its_new_address_is_in_the_backups_subnet():
+    places = PLACES | rows(subnets=[{"subnet": "net-7", "network": "front", "cidr": "10.0.0.0/24"}])
+    assert any_made_up(told := created(SECOND))
+    assert cloud({}, places=places, a=told).read("ip", SECOND, "net-7") == "live"
+
+
+def test_its_first_owner_is_told_nothing_more():
+    desk = cloud(rows(vms=[{"vm": VM, "host": "a", "name": "bought", "project": "buyer"}]), a=created())
+    assert [each.project for each in accounts.accounts(desk.world).accounts] == ["buyer"]
+    assert [(each.project, each.name) for each in customers.touched(desk.world, created())] == [("buyer", "bought")]
+    assert [row["project"] for row in exported(desk, "vms")] == ["buyer"]
+    assert (states(desk, "vm", project="buyer"), states(desk, "vm", project="p")) == ({VM: "live"}, {})
+
+
+def test_it_keeps_its_first_owner_until_a_backup_has_it():
+    desk = cloud({}, a=created())
+    assert [each.project for each in accounts.accounts(desk.world).accounts] == ["p"]
+    assert listing(desk.world)[VM].project == "p"
+
+
+def unfiltered():
+    order = create_order("a", VM, FIRST, network="front")
+    xml = domain_xml(order, "qemu", lambda _: Wiring("bridge", "br0"), None).replace('"MiB">64', '"KiB">65536')
+    return order, Describer("a", {"br0": "front"}).describe(parse(xml, "running"), Surroundings()).tables
+
+
+def test_the_agent_still_finds_its_order_done():
+    order, told = unfiltered()
+    (here := Rows()).add(told)
+    assert all(here.has_as_ordered(table, row) for table, found in order.items() for row in found)
+    assert not here.has_as_ordered("vms", (*order["vms"][0][:3], "other", *order["vms"][0][4:]))
+
+
+def renumbered_with_no_filter():
+    order, told = unfiltered()
+    return cloud(order | rows(ips=[{"subnet": SUBNET, "ip": SECOND, "port": order["ports"][0][0]}]), a=told)
+
+
+def test_with_no_filter_the_address_that_a_later_backup_gives_it_is_not_released():
+    (desk := renumbered_with_no_filter()).decide(requests.Release())
+    assert refusal(desk, ip=SECOND) == "ip-taken"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/created-vm-never-changes.md")
+def test_with_no_filter_its_first_address_is_no_longer_live():
+    assert renumbered_with_no_filter().read("ip", FIRST, SUBNET) != "live"

@@ -69,6 +69,15 @@ def create_order(host, vm, ip, volume="", network=NETWORK, mac="02:00:00:00:01:0
     return order | (rows(host, attachments=[{"volume": volume, "vm": vm}]) if volume else {})
 
 
+def as_created(order):
+    """What libvirt reports of it, with no address filter: the order's rows, marked with what it cannot see."""
+    unseen = {"vms": "name project", "ports": "ips"}
+    return {
+        table: [make_row(table, row_fields(table, row) | {"unseen": unseen.get(table, "")}) for row in found]
+        for table, found in order.items()
+    }
+
+
 def find(tables, table, **wanted):
     """The rows with these values, as dictionaries."""
     found = (row_fields(table, row) for row in tables.get(table, ()))

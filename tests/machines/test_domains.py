@@ -12,7 +12,7 @@ from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
 from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.settings import VolumeAccess
 from rollcall.model.machine import Change
-from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, create_order, one, some_uuid
+from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, as_created, create_order, one, some_uuid
 
 A = Guest(11)
 VOLUME = some_uuid("volume")
@@ -109,7 +109,7 @@ def test_a_created_vm_reads_exactly_as_it_was_ordered(mac):
     order = create_order("h1", "]]></rows>\t\x01", "10.1.0.50", volume="v1", mac=mac)
     access = VolumeAccess(protocol="rbd", source="volumes/volume-{volume}", format="raw")
     xml = domain_xml(order, "qemu", lambda _: Wiring("bridge", "br0"), access)
-    assert describe(xml.replace('"MiB">64', '"KiB">65536')) == order
+    assert describe(xml.replace('"MiB">64', '"KiB">65536')) == as_created(order)
 
 
 def test_a_copy_of_a_created_vm_is_a_vm_of_its_own():

@@ -60,8 +60,7 @@ def made_up_columns(row: Row) -> list[str]:
 
 
 def any_made_up(tables: Tables) -> bool:
-    """An address's port is among the ports, so the largest table need not be searched."""
-    return any(MADE_UP in row[-1] for table in ("vms", "ports", "attachments") for row in tables.get(table, ()))
+    return any(MADE_UP in row[-1] for table in ("vms", "ports", "attachments", "ips") for row in tables.get(table, ()))
 
 
 def reported_id(table: str, row: Row, column: str) -> str:

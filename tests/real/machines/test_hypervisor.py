@@ -10,7 +10,18 @@ import pytest
 
 from rollcall.agent.machines.processes import is_stopped
 from rollcall.model.machine import ActionFailed, Blind
-from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, causes, create_order, find, one, some_uuid
+from tests.machines.samples import (
+    NETWORK,
+    SUBNET,
+    Guest,
+    addresses,
+    as_created,
+    causes,
+    create_order,
+    find,
+    one,
+    some_uuid,
+)
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import wait_for
 from tests.real.machines.guests import allow, boot, daemon, migrate, plug, qemu_pids, virsh, wait_until_ended
@@ -298,7 +309,7 @@ def test_create_detach_stop_and_delete(hv1):
     with watch(hv1, volumes={"protocol": "file", "source": "/run/volume-{volume}"}) as machine:
         machine.act("create", order)
         whole = machine.whole()
-        assert all(set(order[table]) <= set(whole[table]) for table in order)
+        assert all(set(as_created(order)[table]) <= set(whole[table]) for table in order)
         assert hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=7").count("tap") == 2
         with pytest.raises(ActionFailed, match="exists"):
             machine.act("create", order)

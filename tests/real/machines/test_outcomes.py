@@ -7,7 +7,7 @@ import pytest
 
 from rollcall.model.machine import AGAIN, ActionFailed
 from rollcall.model.tables import make_row, row_fields
-from tests.machines.samples import NETWORK, Guest, create_order, some_uuid
+from tests.machines.samples import NETWORK, Guest, as_created, create_order, some_uuid
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import wait_for
 from tests.real.machines.guests import boot, daemon, start_daemon, virsh, wait_until_ended
@@ -86,7 +86,7 @@ def test_a_create_that_is_ordered_again_does_not_make_a_vm_that_has_run(hv1):
     with watch(hv1) as machine:
         machine.expect("came and went")
         machine.act("create", again(order, "make"))
-        assert order["vms"][0] in machine.whole()["vms"]
+        assert as_created(order)["vms"][0] in machine.whole()["vms"]
         machine.change("delete", vms=order["vms"])
     with watch(hv1) as machine, pytest.raises(TimeoutError, match="has run"):
         machine.act("create", again(order, "make"))

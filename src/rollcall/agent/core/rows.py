@@ -50,8 +50,12 @@ class Rows:
         return row in self.tables[table]
 
     def has_as_ordered(self, table: str, row: Row) -> bool:
-        """Not every machine can keep a VM's `made_with`."""
-        return self.has(table, row) or self.has(table, make_row(table, row_fields(table, row) | {MADE_WITH: ""}))
+        """Not every machine can keep a VM's `made_with`, and one may add what it cannot see."""
+        forms = row, make_row(table, row_fields(table, row) | {MADE_WITH: ""})
+        if any(self.has(table, each) for each in forms):
+            return True
+        here = self.find(table, 0, row[0]) if table in ("vms", "ports") else ()
+        return any(make_row(table, row_fields(table, each) | {"unseen": ""}) in forms for each in here)
 
     def has_identity(self, wanted: Identity) -> bool:
         table, leading = wanted

@@ -63,9 +63,13 @@ class _Projects:
         self.numbers = {"": 0}
 
     def of(self, table: str, claim: Numbers, listed: Numbers) -> Numbers:
-        """By the agent's row or, if that is missing or has no project, by the backup's."""
+        """By the agent's row or, if that is missing or cannot see a project, by the backup's."""
         owner = self._of_rows(table, self._world.claims.columns, claim)
-        return owner + self._of_rows(table, self._world.backup.columns, np.where(owner == 0, listed, -1))
+        is_blank = owner == 0
+        if table == "vms" and len(at := np.flatnonzero(~is_blank & (listed >= 0))):
+            is_blank[at] = blanks.each_lacking(self._world.claims.columns, table, claim[at])["project"]
+        on_record = self._of_rows(table, self._world.backup.columns, np.where(is_blank, listed, -1))
+        return np.where(on_record, on_record, owner)
 
     def _of_rows(self, table: str, columns: Columns, rows: Numbers) -> Numbers:
         owner, present = np.zeros(len(rows), np.int64), np.flatnonzero(rows >= 0)

@@ -3,12 +3,17 @@
 from collections.abc import Mapping
 
 from rollcall.model.tables import Tables, row_fields
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.deeds import Subject
 from rollcall.replica.facts.facts import Facts
 
 Fields = Mapping[str, str]
 REFERENCES = {"vm": "vms", "port": "ports", "volume": "volumes"}
 _PARENT = {"ports": "vm", "ips": "port", "attachments": "vm", "exports": "volume"}
+
+
+def _seen_project(fields: Fields) -> str:
+    return "" if "project" in fields.get("unseen", "").split() else fields.get("project", "")
 
 
 class Owners:
@@ -21,14 +26,16 @@ class Owners:
     def of_row(self, table: str, fields: Fields) -> str:
         if column := _PARENT.get(table):
             return self.of(column, fields.get(column, ""))
-        return fields.get("project") or self.of(column := table.removesuffix("s"), fields.get(column, ""))
+        return _seen_project(fields) or self.of(column := table.removesuffix("s"), fields.get(column, ""))
 
     def of(self, column: str, id: str) -> str:
         """Of the VM, port or volume with this id."""
         if id and (column, id) not in self._known:
             table, claims = REFERENCES[column], self._facts.claims
             reported = [claim.row for claim in claims.current(table, (id,)) or claims.find(table, (id,))[-1:]]
-            sides = [reported, self._facts.backup.find(table, (id,))][:: -1 if self._listed else 1]
+            listed = self._facts.backup.find(table, (id,))
+            reported = reported if table == "ports" else blanks.naming_owners(reported, listed)
+            sides = [reported, listed][:: -1 if self._listed else 1]
             found = ({self.of("vm", r.vm) if table == "ports" else r.project for r in rows} - {""} for rows in sides)
             projects = next(filter(None, found), set[str]())
             self._known[column, id] = projects.pop() if len(projects) == 1 else ""
@@ -45,7 +52,7 @@ def touched(facts: Facts, rows: Tables) -> list[Subject]:
     project = owners.of_row(table, fields)
     if table == "vms":
         listed = (row.name for row in facts.backup.find("vms", (fields["vm"],)) if row.project == project)
-        name = fields["name"] if fields["project"] else next(listed, fields["name"])
+        name = fields["name"] if _seen_project(fields) else next(listed, fields["name"])
         return [Subject(project, "vm", fields["vm"], name, fields["power"])]
     if table == "attachments" and (other := owners.of("volume", fields["volume"]) or project) != project:
         return [Subject(project, "vm", fields["vm"]), Subject(other, "volume", fields["volume"])]

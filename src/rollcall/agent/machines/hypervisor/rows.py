@@ -13,7 +13,7 @@ from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.ids import as_uuid, subnet_id
-from rollcall.model.made_up import UNNAMED_DISKS, card_id
+from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
@@ -198,7 +198,7 @@ class Describer:
             "qos": " ".join(sorted(plug.qos)) if plug else "",
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
-        ordered = next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
+        ordered = _as_ordered(domain, nic, port)
         link = {LINK_DOWN: flag(nic.is_down)}
         if ordered is None:
             reading.add("ports", fields | link | _add_addresses(reading, domain, nic, port, learned))
@@ -208,7 +208,7 @@ class Describer:
             if not _is_filtered(nic, learned):
                 reading.say("unfiltered", learned.network or ANY_NETWORK)
         else:
-            reading.add("ports", ordered | link)
+            reading.add("ports", ordered | link | {"unseen": "" if nic.pinned or learned.bound is not None else "ips"})
             for address in domain.created["ips"]:
                 if address["port"] == port:
                     reading.add("ips", address)
@@ -243,6 +243,14 @@ class Describer:
         return learned
 
 
+def _as_ordered(domain: Domain, nic: Nic, port: str) -> Fields | None:
+    """The port that Rollcall created, unless its card's definition has since been given other addresses."""
+    promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
+    if nic.pinned and set(nic.pinned) != promised:
+        return None
+    return next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
+
+
 def _is_filtered(nic: Nic, learned: _Learned) -> bool:
     """Whether the guest can use no address of its network but those that are reported."""
     if nic.is_filtered or nic.kind in ("user", "null"):
@@ -263,9 +271,10 @@ def _as_attributes(doubts: Fields) -> Fields:
 
 
 def _add_created_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
-    """With no further attributes: the agent recognises a repeated order by finding exactly its rows."""
+    """With no further attributes: the agent recognises a repeated order by finding exactly its rows.
+    The name and project only stand in, since the cloud's database may have changed them."""
     live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover")}
-    reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power})
+    reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power, "unseen": "name project"})
 
 
 def _add_further_disks(reading: Reading, domain: Domain) -> None:
@@ -368,7 +377,8 @@ def _add_addresses(reading: Reading, domain: Domain, nic: Nic, port: str, learne
     for ip, where in sorted(seen.items()):
         subnet, mac = subnet_id(learned.network, ip) if learned.network else ANY_SUBNET, other_macs.get(ip, nic.mac)
         if learned.network and ip in own:
-            reading.add("ips", {"subnet": subnet, "ip": ip, "port": port, "unseen": unseen})
+            marks = {"unseen": unseen, MADE_UP: "subnet" if domain.created else ""}
+            reading.add("ips", {"subnet": subnet, "ip": ip, "port": port} | marks)
         else:
             reading.hold(subnet, ip, port=port, mac=mac, seen=where)
             unclaimed.append(f"{ip},{mac},{where}")

@@ -1,5 +1,7 @@
 """A blank is no report. What a machine cannot know of a thing comes from the backup's row for it."""
 
+from typing import Any
+
 import numpy as np
 
 from rollcall.model.made_up import attribute
@@ -40,6 +42,11 @@ def supplied(table: str, row: Row, backup: Row | None) -> dict[str, str]:
 def completed(table: str, row: Row, backup: Row | None) -> Row:
     found = supplied(table, row, backup)
     return (*(found.get(name, cell) for name, cell in zip(COLUMNS[table], row, strict=False)), row[-1])
+
+
+def naming_owners(reported: list[Any], listed: list[Any]) -> list[Any]:
+    """Those of a VM's or volume's reported rows whose project does not merely stand in for the backup's."""
+    return [row for row in reported if "project" not in unseen(row) or not any(old.project for old in listed)]
 
 
 def are_empty(side: Columns, table: str, column: str, rows: Rows) -> Flags:

@@ -9,6 +9,7 @@ from rollcall.model.requests import Like
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
@@ -89,7 +90,8 @@ class Troubles:
 
     def _owner(self, claim: Claim) -> str:
         column = next(name for name in ("vm", "port", "volume") if name in claim.row._fields)
-        return getattr(claim.row, "project", "") or self._owners.of(column, getattr(claim.row, column))
+        seen = "" if "project" in blanks.unseen(claim.row) else getattr(claim.row, "project", "")
+        return seen or self._owners.of(column, getattr(claim.row, column))
 
     def _projects(self, cause: Cause) -> list[str]:
         claims = [claim for side in cause.sides.values() for claim in side] or self._rows.find(*cause[:2])[-1:]

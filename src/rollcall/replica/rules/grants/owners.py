@@ -1,6 +1,7 @@
 """Whose a volume is. It holds its owner's data, so it goes to no other project unless the request says so."""
 
 from rollcall.model.requests import Provision
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 
 
@@ -8,6 +9,7 @@ def _project_of(facts: Facts, table: str, id: str) -> set[str]:
     """By its last report. If that names none, every one that the backup gives it."""
     reported = [claim.row for claim in facts.claims.current(table, (id,)) or facts.claims.find(table, (id,))[-1:]]
     listed = facts.backup.find(table, (id,))
+    reported = blanks.naming_owners(reported, listed)
     return {row.project for row in reported} - {""} or {row.project for row in listed} - {""}
 
 
