@@ -231,6 +231,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [ready-though-it-cannot-hold](ready-though-it-cannot-hold.md)
 - [remote-volume-taken-as-raw](remote-volume-taken-as-raw.md)
 - [running-data-file](running-data-file.md)
+- [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)
 - [stopped-overlay](stopped-overlay.md)
 - [stopped-vm-keeps-old-address](stopped-vm-keeps-old-address.md)
 - [suspended-card](suspended-card.md)
@@ -335,6 +336,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [export-destroys-last-good](export-destroys-last-good.md)
 - [export-frees-pending-provision](export-frees-pending-provision.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
+- [left-host-stays-held](left-host-stays-held.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
 - [pool-of-one-address](pool-of-one-address.md)
 - [shared-address-holders](shared-address-holders.md)
@@ -453,6 +455,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## Slips in commands, code or tests, and unknown causes
 
+- [advice-that-is-refused](advice-that-is-refused.md)
 - [api-takes-unchecked-input](api-takes-unchecked-input.md)
 - [apply-calls-rules](apply-calls-rules.md)
 - [call-waited-for-a-rebuild](call-waited-for-a-rebuild.md)

@@ -1,6 +1,6 @@
 # Neither the queue's command nor the manual's releases a host that the hand-back left
 
-**Open.** It costs time, and leads the operator to give up the comparison.
+**Fixed** before any release. It cost time, and led the operator to give up the comparison.
 
 **Found by** an independent tester (a model), on real libvirt.
 
@@ -13,4 +13,10 @@
 
 **Cause.** Only `--backup`, `--repair` and `--no-compare` release. And `compare` excuses only addresses that read `reserved`, while in standby these read `unknown`.
 
-**Tests.** `tests/handback/test_host_left_for_later.py` is expected to fail.
+Every VM that was deleted since the store began was a finding too, even if the database lacked it.
+
+**Fix.** The queue and the command's last line name `--backup`. Outside an incident, `compare` passes what neither a machine nor the database has.
+It also passes an unshown address that the store has for the same port, or whose port is on a host that cannot see its addresses.
+A database that lacks the latter, or gives either to another port, still fails.
+
+**Tests.** `tests/handback/test_host_left_for_later.py`.

@@ -1,15 +1,13 @@
 """A host that was silent during the hand-back answers again."""
 
-import pytest
-
+from rollcall.model import requests
 from rollcall.replica.queries.queue import queue
-from tests.handback.incident import Incident
+from tests.handback.incident import SUBNET, Incident
 from tests.handback.test_compare import findings
+from tests.ledger.desk import host_row, rows, vm
 from tests.ledger.plain import PLACES, guest, listed
 from tests.sim.truth import merged
 from tests.standby.nights import Nights
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/left-host-stays-held.md")
 
 
 def test_the_queue_names_an_option_that_releases_it():
@@ -32,3 +30,31 @@ def test_a_right_database_with_an_unseen_address_matches_in_standby():
     desk.settle()
     desk.run(3)
     assert findings(desk, desk.base, database) == {}
+
+    desk.report("a", guest(2, "a"))  # Newer than the store's backup.
+    desk.run(3)
+    database = merged(database, listed(2))
+    assert findings(desk, desk.base, database) == {}
+    assert findings(desk, desk.base, database | {"ips": listed(2)["ips"]}) == {"ip 10.0.0.1": "unknown"}
+    moved = rows(ips=[{"subnet": "front-v4", "ip": f"10.0.0.{n}", "port": "port-2"} for n in (1, 2)])
+    assert findings(desk, desk.base, database | moved) == {"ip 10.0.0.1": "unknown"}
+
+
+def test_a_later_hand_back_takes_a_reserved_address_only_as_the_store_has_it():
+    desk, deleted = Incident(2), vm("deleted", "hv00", ip="10.0.0.9")
+    desk.tell("hv00", deleted)
+    desk.tell("hv00", removed=deleted)
+    desk.cut("hv01")
+    desk.hand_back()
+    desk.finish()
+    desk.connect("hv01")
+    desk.work(10)
+    desk.decide(requests.Close(generation=desk.next_generation()))
+    desk.work(3)
+    desk.settle()
+    site = rows(hosts=map(host_row, desk.daemons), subnets=[SUBNET])
+    database = merged(site, *(vm(f"on-{host}", host) for host in desk.daemons))
+    assert findings(desk, database, {"ips": deleted["ips"]}) == {}
+    assert findings(desk, database, deleted) == {"vm deleted": "unknown", "port deleted-port": "unknown"}
+    for ip in ("10.0.0.9", "10.0.0.10"):
+        assert findings(desk, database, rows(ips=[{"subnet": "s", "ip": ip, "port": "other"}])).keys() >= {f"ip {ip}"}

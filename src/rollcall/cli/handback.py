@@ -193,6 +193,7 @@ def _conclude(progress: HandBack, *, stderr: bool) -> None:
         lines.append("Provisioning is closed and has drained. No daemon has been released.")
         lines.append("Next: reload your database and back it up, then `rollcall handback --backup BACKUP`.")
     lines += [f"Left for later: {host}, as {why}." for host, why in progress.left.items()]
-    lines += ["Run this again when they are back. `rollcall queue` says when."] * bool(progress.left)
+    if progress.left:
+        lines.append("Once `rollcall queue` says that they answer, `rollcall handback --backup BACKUP` releases them.")
     for line in lines:
         say(line, stderr=stderr)

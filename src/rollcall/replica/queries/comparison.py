@@ -21,6 +21,7 @@ from rollcall.replica.facts.backup.contradictions import allowed
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations
+from rollcall.replica.rules.addresses.unseen import is_still_kept
 from rollcall.replica.rules.world import World
 
 _Record = tuple[str, Key, dict[str, str]]
@@ -41,9 +42,12 @@ class Comparison(msgspec.Struct):
 def compare(copy: World, parts: list[bytes]) -> Comparison:
     """It uses the copy up."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
-    on_record, holders = list(_on_record(copy)), _holders(copy, reserved)
+    unproven = _unproven(copy, "ips")
+    reserved |= _on_live_ports(copy, unproven)
+    on_record, holders = list(_on_record(copy)), _holders(copy, reserved | unproven)
     subnets = _subnets_on_record(copy)
     _replace_backup(copy, parts)
+    excused = _excused(copy, unproven)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
@@ -51,7 +55,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             if not copy.backup.find(table, key):
                 continue
             each.change = "gone"
-        if each.change != "gone" or (table, key) not in reserved:
+        if (table, key) not in {"gone": reserved, "unknown": excused}.get(each.change, ()):
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
@@ -69,6 +73,30 @@ def _reserved(world: World) -> set[tuple[str, Key]]:
     return {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))} | _held(
         world
     ).keys()
+
+
+def _unproven(world: World, table: str) -> set[tuple[str, Key]]:
+    """What no machine shows, outside an incident. Only an incident can prove it absent or reserved."""
+    if world.state.in_incident:
+        return set()
+    found = census.take(world, table, census.UNCONFIRMED)
+    return {(table, found.key(world, entry)) for entry in range(len(found.label))}
+
+
+def _on_live_ports(world: World, addresses: set[tuple[str, Key]]) -> set[tuple[str, Key]]:
+    """Those whose port is still there, on a host that cannot see its addresses."""
+    claims, backup = world.claims, world.backup
+    keys = (key for _, key in addresses)
+    return {("ips", key) for key in keys if is_still_kept(world, claims.find("ips", key), backup.find("ips", key))}
+
+
+def _excused(copy: World, on_record: set[tuple[str, Key]]) -> set[tuple[str, Key]]:
+    """Of the unproven: what the database lacks too, and the addresses that an incident would hold reserved."""
+    unproven = {name for table in JUDGED for name in _unproven(copy, table)}
+    listed = {name for name in unproven if copy.backup.find(*name)}
+    addresses = {name for name in listed if name[0] == "ips"}
+    ended = {name for name in unproven - listed if not copy.claims.current(*name)}
+    return ended | (addresses & on_record) | _on_live_ports(copy, addresses - on_record)
 
 
 def _held(world: World) -> dict[tuple[str, Key], Provision]:

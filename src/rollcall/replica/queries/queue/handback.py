@@ -17,4 +17,6 @@ def handback_items(world: World) -> Iterator[QueueItem]:
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]
         evidence += [f"{host}: {why}." for host, why in list(left.items())[:10]]
         title = f"Hosts that the hand-back left: {len(left):,}"
-        yield make_item("not-handed-back", "", title, evidence, [command("handback")] * bool(back))
+        evidence += ["For BACKUP, give a fresh backup of your database."] * bool(back)
+        commands = [command("handback", "--backup", "BACKUP")] * bool(back)
+        yield make_item("not-handed-back", "", title, evidence, commands)
