@@ -1,6 +1,6 @@
 # A copy that `--reversible` stopped starts again at its host's next boot
 
-**Fixed** before any release. Two copies had one single-attach RBD volume open.
+**Fixed** before any release, and before this was recorded. Two copies had one single-attach RBD volume open.
 
 **Found by** an independent tester (a model), on real libvirt. A restart of libvirtd without its `autostarted` marker stood in for the boot.
 

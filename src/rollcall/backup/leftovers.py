@@ -25,7 +25,8 @@ _UNDER_WAY = (
     r"pending|queued|delet|destroy|terminat|evacuat|migrat|resiz|rebuild|reboot|shelving|progress|powering|^build"
     r"|(creat|attach|detach|stopp|start|spawn|schedul|extend|retyp|remov|purg)ing|^(stop|detach|remove|purge)$"
 )
-_NO_WORK = pa.array(["", "0", "false", "f", "no", "n", "none"], pa.string())
+# In an export, a host's `migrations=overlap` says how it migrates.
+_NO_WORK = pa.array(["", "0", "false", "f", "no", "n", "none", "overlap"], pa.string())
 
 
 def strip_verdicts(piece: Piece) -> None:

@@ -207,7 +207,7 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
             f"No host is fenced, because neutron's server on {', '.join(controllers[:5])} could still change every "
             "network through OVN. Start an agent there and run `rollcall plan hold`, or retire a host that is gone."
         )
-    if world.cover.progress().unfenced:
+    if state.reports_count and world.cover.progress().unfenced:
         unfenced = world.cover.everyone().unfenced
         notices.append(
             f"{len(unfenced)} hosts are not fenced, because old management daemons could still act there "

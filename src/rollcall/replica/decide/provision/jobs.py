@@ -190,7 +190,7 @@ def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
     if order.action == "bind" and not is_named and len(job.taken) < MAX_TAKEN:
         return _requeue(world, job, ip_is_taken=True)
     message = f"{host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
-    problem = Problem(code=f"{order.action}-failed", message=message, next_step="See `rollcall queue`.")
+    problem = Problem(code=f"{order.action}-failed", message=message, next_step="Mend that, and send a new request.")
     return refuse(world, job, problem).effects
 
 

@@ -175,7 +175,7 @@ def fail(facts: Facts, job: Job, problem: Problem) -> None:
 def save_failure(facts: Facts, job: Job, problem: Problem) -> None:
     if job.left:
         evidence = [*problem.evidence, *(f"It leaves {each}." for each in job.left)]
-        next_step = f"{problem.next_step} `rollcall plan leftovers` removes what it leaves.".lstrip()
+        next_step = f"{problem.next_step} `rollcall plan leftovers` removes what does not lapse by itself.".lstrip()
         problem = replace(problem, evidence=evidence, next_step=next_step)
     _conclude(facts, job, problem)
 
