@@ -1,0 +1,26 @@
+"""Mistakes of a reload in what no machine shows."""
+
+import pytest
+
+from tests.handback.incident import SUBNET
+from tests.handback.test_compare import findings
+from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.plain import PLACES, cloud, guest, listed
+from tests.sim.truth import merged
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/compare-misses-the-unseen.md")
+
+
+def test_an_unseen_address_on_another_vm_is_a_finding():
+    desk = cloud(backup := merged(listed(1), listed(2)), a=merged(guest(1, "a"), guest(2, "a")))
+    swapped = [{"subnet": "front-v4", "ip": f"10.0.0.{n}", "port": f"port-{3 - n}"} for n in (1, 2)]
+    assert findings(desk, PLACES, backup | rows(ips=swapped))
+
+
+@pytest.mark.parametrize("mistake", [{"cidr": "10.0.0.0/23"}, {"gateway_ip": ""}, {"allocation_pools": ""}, None])
+def test_a_subnet_that_only_the_backup_describes_must_be_the_same(mistake):
+    hosts, subnet = [host_row("a")], SUBNET | {"gateway_ip": "10.0.0.1", "allocation_pools": "10.0.0.20-10.0.0.99"}
+    desk = Desk(rows(hosts=hosts, subnets=[subnet]))
+    desk.join("a")
+    desk.settle()
+    assert findings(desk, rows(hosts=hosts, subnets=[subnet | mistake] if mistake else []))
