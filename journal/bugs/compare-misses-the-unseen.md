@@ -1,6 +1,6 @@
 # `compare` passes a wrong holder of an unseen address, and any subnet that only the backup describes
 
-**Open.** It says "The database matches what runs", and `handback --backup` then releases the daemons.
+**Fixed** before any release. It said "The database matches what runs", and `handback --backup` then released the daemons.
 
 **Found by** an independent tester (a model), on real libvirt.
 
@@ -11,4 +11,6 @@
 
 **Cause.** `comparison._unvouched` asks only whether a reserved address has a row. `_of_subnets` takes only reported and added subnets.
 
-**Tests.** `tests/handback/test_compare_unseen.py` is expected to fail.
+**Fix.** It compares both with what the store has on record.
+
+**Tests.** `tests/handback/test_compare_unseen.py`.

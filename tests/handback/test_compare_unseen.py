@@ -8,8 +8,6 @@ from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.plain import PLACES, cloud, guest, listed
 from tests.sim.truth import merged
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/compare-misses-the-unseen.md")
-
 
 def test_an_unseen_address_on_another_vm_is_a_finding():
     desk = cloud(backup := merged(listed(1), listed(2)), a=merged(guest(1, "a"), guest(2, "a")))
