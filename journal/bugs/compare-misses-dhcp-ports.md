@@ -1,6 +1,6 @@
 # `compare` says that OpenStack's dump lacks its DHCP ports
 
-**Open.** A wrong answer: no dump of a cloud with DHCP agents can match. `handback --repair` is not affected.
+**Fixed** before any release. No dump of a cloud with DHCP agents could match. `handback --repair` was not affected.
 
 **Found by** an independent tester (a model), on Zed with Open vSwitch.
 
@@ -8,4 +8,9 @@
 
 **Cause.** A dump's table of ports has only those of VMs, while `ovs` also reports DHCP servers'. Routers' ports were not tried.
 
-**Test.** `tests/handback/test_compare_a_dump.py` is expected to fail.
+A volume's second id, and a shared address that the dump has on an unbound port, were false findings too.
+
+**Fix.** `compare` shares the standby's rule for all three, in `queries/shorthand.py`. That alone would pass bad reloads. So a VM's port still needs its row,
+and a shared address's unbound port must be in the store's backup. One that is newer still reads `changed`, since no agent's address vouches for it.
+
+**Tests.** Three of `tests/handback/test_compare_a_dump.py` failed without the fix. It was not run again on a real OpenStack.

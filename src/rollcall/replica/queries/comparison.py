@@ -20,7 +20,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.contradictions import allowed
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import census, diff, readings, reservations
+from rollcall.replica.queries import census, diff, readings, reservations, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
 from rollcall.replica.rules.world import World
 
@@ -45,12 +45,14 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     unproven = _unproven(copy, "ips")
     reserved |= _on_live_ports(copy, unproven)
     on_record, holders = list(_on_record(copy)), _holders(copy, reserved | unproven)
-    subnets = _subnets_on_record(copy)
+    subnets, baseline = _subnets_on_record(copy), copy.backup.columns
     _replace_backup(copy, parts)
     excused = _excused(copy, unproven)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
+        if shorthand.explains(copy, baseline, table, key, each):
+            continue
         if each.change == "lost":
             if not copy.backup.find(table, key):
                 continue

@@ -9,9 +9,7 @@ from typing import get_args
 
 import numpy as np
 
-from rollcall.model.made_up import attribute
 from rollcall.model.requests import Cause
-from rollcall.model.rows import IpRow
 from rollcall.model.standby import Drift, DriftItem, DriftQuery
 from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import view
@@ -19,7 +17,7 @@ from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.standby import Name
-from rollcall.replica.queries import census, conflicts, diff, readings
+from rollcall.replica.queries import census, conflicts, diff, readings, shorthand
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE
 from rollcall.replica.rules.cover import absences
@@ -102,7 +100,7 @@ def _differences(world: World) -> Iterator[DriftItem]:
             key = entries.key(world, at)
             row, old = diff.sides_of(world, table, int(entries.claim[at]), int(entries.backup[at]))
             shown = (row if is_current[at] else old) or ()
-            if is_current[at] and _is_told_otherwise(world, table, shown, old):
+            if is_current[at] and shorthand.is_told_otherwise(world, table, shown, old):
                 continue
             parent = shown[PARENT_COLUMN[table]] if table in PARENT_TABLE else ""
             differing.update([(table, key[0])] if not is_changed[at] or _has_moved(table, row, old) else ())
@@ -116,15 +114,6 @@ def _differences(world: World) -> Iterator[DriftItem]:
                 found = _missing(world, table, key, parent)
             if found:
                 yield _item(world, table, key, shown, found)
-
-
-def _is_told_otherwise(world: World, table: str, row: Row, old: Row | None) -> bool:
-    """A backup may have only a port's addresses, one holder of a shared address, and one of a volume's ids."""
-    if table == "ports":
-        return not old and bool(world.backup.children("ips", row[0]))
-    if table == "ips":
-        return old is not None and IpRow._make(old).shared == "true"
-    return bool(attribute(row, "alias_of"))
 
 
 def _has_moved(table: str, row: Row | None, old: Row | None) -> bool:
