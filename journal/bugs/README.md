@@ -35,9 +35,11 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [requests-outlive-their-era](requests-outlive-their-era.md)
 - [restore-credits-another-request](restore-credits-another-request.md)
 - [restore-forgets-a-hold](restore-forgets-a-hold.md)
+- [restore-forgets-a-start](restore-forgets-a-start.md)
 - [restore-forgets-members](restore-forgets-members.md)
 - [restore-loses-a-departure](restore-loses-a-departure.md)
 - [restore-refuses-made-vm](restore-refuses-made-vm.md)
+- [restored-from-observing](restored-from-observing.md)
 - [restored-from-standby](restored-from-standby.md)
 - [restored-store-makes-a-vm-again](restored-store-makes-a-vm-again.md)
 - [restored-store-went-on](restored-store-went-on.md)
@@ -320,6 +322,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backup-rows-disagree](backup-rows-disagree.md)
 - [blank-host-is-a-change](blank-host-is-a-change.md)
 - [checksum-beside-backup-is-refused](checksum-beside-backup-is-refused.md)
+- [compare-misses-dhcp-ports](compare-misses-dhcp-ports.md)
+- [compare-misses-the-unseen](compare-misses-the-unseen.md)
 - [compare-sees-one-row](compare-sees-one-row.md)
 - [compare-skips-columns](compare-skips-columns.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
