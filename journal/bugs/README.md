@@ -326,6 +326,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [compare-misses-the-unseen](compare-misses-the-unseen.md)
 - [compare-sees-one-row](compare-sees-one-row.md)
 - [compare-skips-columns](compare-skips-columns.md)
+- [created-vm-never-changes](created-vm-never-changes.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
 - [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
 - [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
@@ -343,6 +344,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [left-host-stays-held](left-host-stays-held.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
 - [pool-of-one-address](pool-of-one-address.md)
+- [reserved-address-has-no-port](reserved-address-has-no-port.md)
+- [reserved-vm-loses-its-owner](reserved-vm-loses-its-owner.md)
 - [shared-address-holders](shared-address-holders.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
 
