@@ -70,3 +70,11 @@ Under Open vSwitch, routers and floating IPs change only before the dump, since 
 the two repairs. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
 
 Eight of the first nine seeds found a fault in the repair, so more seeds probably will too. Its file is not called `test_…`, and so is not in CI.
+
+## What it excuses too easily
+
+A second reader (a model) found these. They are not mended.
+
+- Fixed lines of the report excuse any lost security group or idle floating IP, even one that the dump has.
+- Two locks are allowed without a check that the VM was rebuilt or stopped.
+- It leaves out some changes to floated ports, and to config drives on Zed.

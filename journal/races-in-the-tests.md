@@ -37,3 +37,16 @@ under the host names `a` and `b`, for which every other test's new agents then w
 - Two tests must strike while a backup is read or sent. On a busy machine `test_early_order` had 0.62, 0.72 and 1.04 s to do so.
   `test_bulk`'s command ended 1.7 s after its fault.
 - Other clouds' labs may lose their databases while one of neutron's agents is at work. We know of no sign that they are all idle.
+
+## Three failures of one commit
+
+One commit passed a whole run, and then failed two others in three ways that had nothing to do with load.
+
+| Failure | Whose fault | Fix |
+| --- | --- | --- |
+| A child ended while it was listed | The harness | Above |
+| A right `conflict` just after a cut healed | [The checker](harm-and-evidence.md#where-two-answers-are-right) | It expects delayed reports. The saved record failed before, and passes now |
+| `request-reused`, and later a grant for the same terms | [The store](bugs/reused-was-not-final.md) | That error is now final |
+
+A retry of failed tests would have hidden the third. `make test` now also seeds its workers' hashes, so that a seeded test is the same in each run.
+A second reader (a model) preferred a new seed each time, to find bugs of order. The processes that tests start still get random ones, and the simulator compares several.

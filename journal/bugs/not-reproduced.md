@@ -13,8 +13,3 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A lab's three neutron switch agents logged "Switch connection timeout" at set-up | Once, on an overloaded machine |
 | test_bulk.py's churn test ran out of its 600 s, in the middle of its reads | Once, at a load of over 100 on 32 cores |
 | A VM that was stopped just after its create left its request `uncertain` | Once. Twelve tries with an `exec` source were all `created`, four of them with the agent killed. It is `uncertain`, as documented, if the create broke off, or if the machine shows no address for the stopped VM. libvirt was not tried |
-
-## Known since eras and holds, with no test yet
-
-| Kind | What | How it is known |
-| --- | --- | --- |

@@ -6,10 +6,10 @@ from rollcall.drill.check import Promise
 from tests.estate.sample import Sample, fields, vm
 
 
-def visited(lost=(50, "cut"), back=(53, "heal")):
+def visited(lost=(50, "cut"), back=(53, "heal"), more=()):
     """`mover` goes from b2 to b1 and back again, all while b1 cannot be heard."""
     s = Sample()
-    s.events += [{"at": at, "fault": fault, "hosts": ["b1"]} for at, fault in (lost, back)]
+    s.events += [{"at": at, "fault": fault, "hosts": ["b1"]} for at, fault in (lost, back, *more)]
     for at, source, destination in ((51, "b2", "b1"), (52, "b1", "b2")):
         s.events.append({"at": at, "host": source, "remove": {"vms": [fields("vms", vm("mover", source))]}})
         s.events[-1]["why"] = "migrated"
@@ -35,6 +35,7 @@ def test_the_visit_may_show_just_after_the_cut_heals(tmp_path, answer):
         pytest.param(52.5, {}, id="before the cut heals"),
         pytest.param(64, {}, id="once the lag is over"),
         pytest.param(53.5, {"lost": (50, "kill_agent"), "back": (53, "start_agent")}, id="of a dead agent"),
+        pytest.param(53.5, {"more": [(50.2, "kill_agent"), (52.8, "start_agent")]}, id="of one that died in the cut"),
         pytest.param(61, {"back": (60.5, "heal")}, id="after a cut that no connection outlives"),
     ],
 )

@@ -113,7 +113,6 @@ def compare(cloud, replica, expected, projects):
     return export
 
 
-@pytest.mark.timeout(1200)  # It takes three minutes beside the rest of the suite, and once took over ten.
 def test_exports_lists_and_diffs_follow_a_model_through_churn_and_restarts(tmp_path):
     model = Model(int(os.environ.get("ROLLCALL_SEED", "901087")))
     for host, count in SIZES.items():

@@ -111,7 +111,7 @@ def test_replicas_that_are_cut_off_answer_nothing_and_their_agents_go_to_the_oth
                 until(all_are_live, 10)
                 load.goes_on()
                 assert {cloud.get(number, "read", kind="vm", id="h0.0")[0] for number in apart} == {503}
-                assert all(cloud.read(number, "status")["stale"] for number in apart)
+                assert all(cloud.get(number, "status")[1]["stale"] for number in apart)
                 for wire in cut:
                     wire.heal()
                 cloud.ready()

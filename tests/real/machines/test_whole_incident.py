@@ -115,11 +115,13 @@ def test_the_whole_incident_and_the_next(hv1, hv2):
         wait_for("hv2 to be silent", lambda: site.ask("status")["hosts"].get("silent") == 1)
         assert site.ask(*handback, 1, "--no-compare", "--again")["left"] == {"hv2": "its daemons are held"}
         assert site.ask("status")["phase"] == "standby"
-        assert daemon_of(hv1)[0] != held[0] and not daemon_of(hv1)[1] and daemon_of(hv2)[1]
+        restarted = wait_for("hv1's new daemon", lambda: (now := daemon_of(hv1)) and now[0] != held[0] and now)
+        assert not restarted[1] and daemon_of(hv2)[1]
         site.start_agent(hv2)
         site.wait_until_covered()
         assert "not-handed-back" in [item["id"] for item in site.ask("queue")] and daemon_of(hv2)[1]
-        assert site.ask(*handback, 1, "--no-compare")["left"] == {} and not daemon_of(hv2)[1]
+        assert site.ask(*handback, 1, "--no-compare")["left"] == {}
+        assert not wait_for("hv2's daemon", lambda: daemon_of(hv2))[1]
         site.run("standby", "--backup", out / "export")
         assert provision(client).outcome == "refused"
 

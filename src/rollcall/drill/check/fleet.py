@@ -55,6 +55,7 @@ class Host:
     lapses: list[Span] = field(default_factory=list)  # Its agent may have missed what came and went.
     down: list[Span] = field(default_factory=list)  # It surely could not be heard.
     bridged: list[Span] = field(default_factory=list)  # Cuts that its connection may have outlived.
+    dead: list[Span] = field(default_factory=list)  # Its agent surely was not running.
     troubled: list[Span] = field(default_factory=list)  # It was down, or slow, or about to be.
     vouched: list[Span] = field(default_factory=list)  # An operator attested or retired it.
     retired: list[Act] = field(default_factory=list)  # The commands that may have made the store drop its rows.
@@ -81,7 +82,8 @@ class Host:
 
     def may_have_told(self, start: float, end: float, by: float) -> bool:
         """A report written in that span may have arrived `by` then. TCP sends again what a short cut swallowed."""
-        late = start <= end and any(a <= end and start <= b <= by for a, b in self.bridged)
+        written = [(max(start, a), min(end, b)) for a, b in self.bridged if b <= by]
+        late = any(a <= b and not any(c < a and b < d for c, d in self.dead) for a, b in written)
         return late or self.up_during(start, min(end, by))
 
     def vouched_during(self, start: float, end: float) -> bool:
@@ -264,6 +266,8 @@ class Fleet:
                     self.hosts[name].dials = earliest
                 elif fault == "cut" and earliest - start[1] < LAG_S:
                     self.hosts[name].bridged.append((start[1], earliest))
+                elif fault in ("kill_agent", "pause_agent"):
+                    self.hosts[name].dead.append((start[1], earliest))
                 if fault in ("blind", "kill_agent") or (start[0] <= self.settled and fault != "slow"):
                     self.hosts[name].lapses.append((start[0], latest + LAG_S))
                 if fault not in ("slow", "blind"):

@@ -265,7 +265,7 @@ class Provisions:
         taken = any(not life.provisioned for life in self.truth.lives("vms", key)) or self.files.backup["vms"].find(key)
         if taken or not well_formed(wish) or not view.calm or not subnet.surely_has_proof(view):
             return False
-        is_new = _random(wish["vm"]) and not self._may_hide_lost_vms(view)
+        is_new = _random(wish["vm"]) and not (uuid.UUID(wish["vm"]).version == 4 and self._may_hide_lost_vms(view))
         if not is_new and not self._surely_hears_all(view):
             return False
         # The host that the store chose may have failed just after it answered.
