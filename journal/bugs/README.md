@@ -462,6 +462,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## Slips in commands, code or tests, and unknown causes
 
+- [drill-kills-a-stranger](drill-kills-a-stranger.md)
 - [advice-that-is-refused](advice-that-is-refused.md)
 - [api-takes-unchecked-input](api-takes-unchecked-input.md)
 - [apply-calls-rules](apply-calls-rules.md)

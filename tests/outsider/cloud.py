@@ -89,8 +89,9 @@ class Cloud:
         return (self.folder / f"{name}.log").read_text()
 
     def signal(self, name, number):
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.running[name].pid, number)
+        if self.running[name].returncode is None:  # Once it is reaped, its number may be another's.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self.running[name].pid, number)
 
     def kill(self, name):
         live.end(self.running[name], lambda: self.signal(name, signal.SIGKILL))

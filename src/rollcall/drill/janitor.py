@@ -2,6 +2,7 @@
 
 Each child leads a session, and so a process group. A separate watcher is told their ids over a pipe, and when that pipe
 closes it kills every group and removes the working folder. That works after a SIGKILL too, and on paused processes.
+A negative id makes it forget a group, since any new process may be given an ended one's number.
 """
 
 import contextlib
@@ -67,14 +68,14 @@ class Janitor:
         except subprocess.TimeoutExpired:
             self.kill(child)
             out, err = child.communicate()
-        self._children.discard(child)
+        self._forget(child)
         return child.returncode, out.decode(errors="replace"), err.decode(errors="replace")
 
     def kill(self, child: Child) -> None:
         """SIGKILL its whole group, and wait for its leader."""
         if child in self._children:
             signal_group(child.pid, signal.SIGKILL)
-            self._children.discard(child)
+            self._forget(child)
             self._killed_groups.append(child.pid)
             child.wait()
 
@@ -94,6 +95,10 @@ class Janitor:
         except ChildProcessError:
             return True
         return False
+
+    def _forget(self, child: Child) -> None:
+        self._children.discard(child)
+        self._tell(-child.pid)
 
     def _tell(self, group: int) -> None:
         pipe(self._watcher.stdin).write(b"%d\n" % group)
@@ -124,12 +129,12 @@ def _watch(folders: list[str]) -> None:
             if selector.select(0.5):
                 if not (told := os.read(0, 1 << 16)):
                     break
-                groups.update(map(int, told.split()))
+                for group in map(int, told.split()):
+                    groups = groups | {group} if group > 0 else groups - {-group}
             groups = {group for group in groups if signal_group(group, 0)}  # An ended group's id may be reused.
+    groups = {group for group in groups if signal_group(group, signal.SIGKILL)}
     deadline = time.monotonic() + 5  # A killed process stays in its group until something reaps it.
-    while (
-        groups := {group for group in groups if signal_group(group, signal.SIGKILL)}
-    ) and time.monotonic() < deadline:
+    while (groups := {group for group in groups if signal_group(group, 0)}) and time.monotonic() < deadline:
         time.sleep(0.02)
     for folder in folders:
         shutil.rmtree(folder, ignore_errors=True)
