@@ -82,3 +82,14 @@ A copy of the scripts declares `gap_s = 0` for each `exec` source. On it 188 of 
 | `upgrade_from_first_release` | Its old agents did not connect with that setting | Right unchanged |
 | `leftovers_plan_cuts_off_newer_vm` | Its second request counts on the binding that a failed one left. Each request now has its own port, so it gets `ip-taken` | Not adapted. Its case is unchecked |
 | `restore_refuses_request_that_made_vm` | Its set-up wants `created` at the first repeat after a cold start, and gets `uncertain` | Not adapted. Its case is unchecked |
+
+## After the standby and the hand-back
+
+With all the changes above, and these, 194 of 196 were right, over two runs with no controls. The last two of the table above are still unchecked.
+The eleven of real-clouds and the three of outages were right, with their controls.
+
+| Script | The copy's set-up | Why |
+| --- | --- | --- |
+| Those that apply a repair | They first set `@rollcall_verified`, as `verified.sql` does | An unverified repair now stops. So these check the repair, and not `verify` |
+| guards/rig.py | Its stand-in for Python also takes `-c` | With no ceph.conf on the host, the probe is passed as text, for a container |
+| ledger/rig.py | It waits a second after `queue-full` | Sixty tries with no pause ended before the queue had drained |
