@@ -16,6 +16,7 @@ from pathlib import Path
 import psutil
 
 SHOWN = ("connect_s", "backup_read_s", "backup_saved_s", "first_provision_s", "export_s", "rows_resent")
+SHOWN += ("said_settled_s",)
 SHOWN += ("replica_peak_mib", "recoveries", "read_ms", "provision_ms", "agents_s", "agents_dropped", "recipe")
 TABLES = shutil.ignore_patterns("*.csv")
 
@@ -38,14 +39,17 @@ def spent(processes: dict[psutil.Process, str]) -> dict[object, float]:
     return seconds
 
 
-def slowest_reads(history: Path, until: float) -> list[int]:
-    """In milliseconds, of those sent in each quarter second."""
-    slowest = [0] * int(4 * until + 1)
+def show_reads(history: Path, until: float) -> None:
+    """In milliseconds, of those sent before the store had settled."""
+    slowest, waits = [0] * int(4 * until + 1), []
     for line in map(json.loads, history.read_text().splitlines()):
         if "state" in line and 0 <= line["sent"] < until:
-            quarter = int(4 * line["sent"])
-            slowest[quarter] = max(slowest[quarter], round(1000 * (line["done"] - line["sent"])))
-    return slowest
+            quarter, wait = int(4 * line["sent"]), round(1000 * (line["done"] - line["sent"]))
+            slowest[quarter] = max(slowest[quarter], wait)
+            waits.append(wait)
+    print("Slowest read in each quarter second:", *slowest)
+    if waits:
+        print(f"storm_reads={len(waits)} storm_p99_ms={sorted(waits)[len(waits) * 99 // 100]}")
 
 
 def main() -> int:
@@ -54,7 +58,7 @@ def main() -> int:
         drill = psutil.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         processes, before = {}, {}
         for line in drill.stdout:
-            if line.startswith("Agents connected"):
+            if line.startswith(("Agents connected", "Standing by")):
                 processes = servers(drill)
                 before = spent(processes)
             elif line.startswith("Settled after"):
@@ -68,7 +72,7 @@ def main() -> int:
         if drill.wait():
             print("The drill failed. Its logs are in", shutil.copytree(out, f"{out}-failed", ignore=TABLES))
         timings = json.loads(Path(out, "timings.json").read_text())
-        print("Slowest read in each quarter second:", *slowest_reads(Path(out, "history.jsonl"), timings["settled_s"]))
+        show_reads(Path(out, "history.jsonl"), timings["settled_s"])
     print(*(f"{name}={timings.get(name)}" for name in SHOWN))
     print(f"settled_s={timings['settled_s']}")
     return drill.wait()

@@ -139,6 +139,9 @@ def describe(entry: log.Entry) -> tuple[float, str]:
 
 class Clock:
     def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
         self.spent, self.steps, self.longest = Counter[str](), Counter[str](), Counter[str]()
 
     @contextmanager
@@ -210,6 +213,8 @@ def replay(log_entries: list[log.Entry], described: list[tuple[float, str]], clo
                 ready = prefetch.is_ready(world)
             if not ready:
                 time.sleep(0.005)
+        if not world.state.epoch.signed:  # Connecting and standing by are off the clock.
+            clock.reset()
         with clock.step(kind):
             node.on_log(log.Committed([entry]))
         while world.cover.behind:

@@ -77,6 +77,7 @@ class Gateway:
             probed=lambda: self._step(uplink.on_probed),
             knock_answered=uplink.on_knock_answered,
             told=lambda documents: None,
+            certified=lambda certificate: None,
         )
         self._stores = Stores(tls.context(credentials, server=False), Revocations(credentials), events)
         for connection, (host, _) in self._reports.items():

@@ -36,6 +36,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [row-index](row-index.md) | Should rows be indexed beside the rules, or merged in bulk? |
 | [the-rules-thread](the-rules-thread.md) | How is the one thread that runs the rules kept free? |
 | [one-record-for-a-host](one-record-for-a-host.md) | What does a host cost the rules' thread, on a real log? |
+| [the-rebuild-in-0.5.0](the-rebuild-in-0.5.0.md) | What keeps a rebuild from one second, and a replica from one GiB? |
 | [judging-lazily](judging-lazily.md) | When should a key be judged? |
 | [index-throughput](index-throughput.md) | What limits the index threads, and what did each change gain? |
 | [what-a-read-waits-for](what-a-read-waits-for.md) | What does a read wait for in a storm? |
@@ -89,6 +90,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [agent-bundle](agent-bundle.md) | How does an agent get onto thousands of hosts? |
 | [queue-and-operator](queue-and-operator.md) | What should the queue show a person? |
 | [conflicts-in-bulk](conflicts-in-bulk.md) | How are thousands of conflicts shown and ended, and long lists paged? |
+| [conflicts-by-shape](conflicts-by-shape.md) | How are millions of keys in conflict judged? |
 | [reversible-remedies](reversible-remedies.md) | What ends a conflict's harm and removes nothing, and when is a start safe? |
 | [feed](feed.md) | How do billing and DNS follow changes, with no cost to a storm and no false deletion? |
 | [a-queue-for-a-team](a-queue-for-a-team.md) | How do decisions go through a spreadsheet and come back for the same things? |
@@ -106,6 +108,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [unread-is-a-doubt](unread-is-a-doubt.md) | How does a source stay right on input that nobody listed? |
 | [unfiltered-ports](unfiltered-ports.md) | When does a roll call prove an address free? |
 | [reading-ovn](reading-ovn.md) | How are OVN and other large sources read without loading them? |
+| [Rows with their own attributes](rows-with-their-own-attributes.md) | A quicker export, and a quicker first read of OVN |
 | [ids-and-manifests](ids-and-manifests.md) | What does a space around an id mean, and when is a copy of an export whole? |
 | [partial-dumps](partial-dumps.md) | How is a dump that lacks rows told from a database that is merely untidy? |
 | [reading-dumps](reading-dumps.md) | How is a mysqldump read with no server? |
@@ -116,6 +119,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [verifying-the-repair](verifying-the-repair.md) | How is a repair checked before it acts? |
 | [restoring-side-by-side](restoring-side-by-side.md) | How is a dump loaded quickly, and never over a database? |
 | [whole-recovery](whole-recovery.md) | Where does the time go between the loss and the first new VM? |
+| [repair-speed](repair-speed.md) | How is the repair written and applied faster, with the same result? |
 | [containers](containers.md) | How does an agent read a cloud that runs in containers? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
@@ -143,6 +147,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [roofline](roofline.md) | How far is each phase of a rebuild from what the hardware allows? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
 | [the-storm-on-many-machines](the-storm-on-many-machines.md) | Where did a rebuild's time go on 200 machines? |
+| [three-sites](three-sites.md) | How does the finished store do on separate machines, and when a site is lost? |
 | [ten-times-under-faults](ten-times-under-faults.md) | What sets the time at 10x now, and what do faults cost? |
 | [faults-in-namespaces](faults-in-namespaces.md) | How are partitions and power loss made real on one machine? |
 | [ten-times-on-one-machine](ten-times-on-one-machine.md) | What breaks when 42,000 real agents meet the store? |

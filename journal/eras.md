@@ -36,7 +36,7 @@ Retirements are not undone, which would bring back every host ever scrapped. The
 
 **A new store is more trusting.** Until its first restart, a chosen id is granted on a registrar's word, and refused as any other, unless a port or binding shows it.
 The strict rule would stop every program of 0.4.0 in a rebuild with a dark rack, which is the main job. The price: if an earlier *store* served that id,
-its host is dark and no binding is left, it can be refused, or made again beside a registrar.
+no agent in reach [remembers that store](#what-agents-remember) and no binding is left, it can be refused, or made again beside a registrar.
 
 ## Results
 
@@ -76,3 +76,29 @@ The first version did so for chosen ids too, and a second reader (a model) showe
 In `long` 5 the cold start comes before the VM's first report, and no message tells the two stories apart. `uncertain` is right there, so the
 simulator's check of progress now lets such a request wait: after a cold start, if it names a living VM that neither the backup nor any request accounts for,
 and which the store had not seen on its present host before that cold start. Chosen ids [have since been let end too](marked-vms.md#what-the-mark-does-not-show).
+
+## What agents remember
+
+A state with no generation passed for one that had served nothing. But it may be [a copy from before the rebuild](bugs/restored-from-observing.md), or a store that replaces another.
+Each agent syncs a generation before its first report in it, so the evidence was there, and `Hello` now names the store that it was signed for.
+
+| What the store learns | What waits for every hypervisor |
+| --- | --- |
+| An agent has obeyed this store in a generation that this history never signed, or `snapshot restore` was run | Chosen ids and random UUIDs. The copy's attestations and roster lapse |
+| An agent has obeyed another store | Chosen ids |
+| After a cold start, fewer than half of the hosts that had reported have said what they remember | Chosen ids, until half have |
+
+Ids with an era, which the clients make, never wait. A cloud's own controller leaves no signature with agents, so a first rebuild is as before, also after a power cut.
+The cost: with a rack dark, a second Rollcall store holds up chosen ids, as the first would after a restart.
+
+These stay, since each pair of histories gives the store the same disks, hellos, reports and request. In each, host H is silent.
+
+| What is believed | The harmless history | The other one |
+| --- | --- | --- |
+| A chosen id is new in a first rebuild (`test_beyond_evidence.py`) | No store came before. Promise 4 asks for `refused` | An earlier store reached only H, and made the VM there |
+| A random UUID is new after a cold start to which nobody objects | A power cut, and a fresh UUID. Promise 6 asks for `created` | A restore. The lost history made that VM on H, and only H synced a later position |
+| A chosen id with no VM anywhere is new (H may answer) | It was never sent | The lost history refused it, which no agent hears of. Or it made a VM that was deleted since |
+| A VM with neither its first port nor `made_with` is another's (H may answer) | Somebody else defined it | A lost request made it, and its manager has replaced its port and definition |
+
+The second could be decided if half the agents synced a position before each create. That is an fsync on 2,000 hosts for each VM, and a derived id is safe for nothing.
+A list of creates at each agent would show the deleted VM, but not the refusal, and would grow for ever.

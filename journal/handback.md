@@ -80,3 +80,16 @@ shared with other work, at a load average of up to 180, so its times are upper b
 | Release some 4,000 hypervisors with `--watch 2`, through a kill of every replica | 62 s |
 
 With the default watch, Larkspur's 19 batches would take three and a half hours. With a dark rack and no roster, the store's own export had 63,957 findings, all `unknown`.
+
+## Two later finds
+
+`compare` held a VM only to the store's backup. So one made in the incident could be reloaded under another customer, although its request names the project. Now the request counts too.
+
+Scopes went on reading `open` after provisioning had closed. Calling them all `blocked` would have hidden `complete`, which the export and the repair need.
+So `open` becomes `blocked`, and a `complete` scope says that it takes no provisions. In standby they were `blocked` already.
+
+## A fresh seed at Larkspur's size
+
+The same drill with `--seed 21279372` kept 26 of its 27 promises. `compare` called one address of the store's own export "only in database", while the store read it `unknown`.
+Its last VM had been deleted, but the store's backup had it on an earlier port, which a dark rack kept in doubt. Replacing the backup in the copy took that ground away.
+Now nothing that the store has unconfirmed is called gone. The last test of `tests/handback/test_compare.py` failed without that. The drill has not been run again.

@@ -54,27 +54,70 @@ Other failures were the oracle's own.
 | 101, 103 | An edit gave the metadata port an IPv6 address, as it does with no loss. The last check booted into a group whose name no machine knows | Left out after edits. It boots only from what is listed |
 | 106, 108 | A VM lost the name of a group that gave it no further rule. A rebuilt VM was locked for `hw_input_bus` | The report says that hosts show rules and no groups. That lock is allowed up to 2025.1, and so is a stopped VM's for rules that nothing confirms |
 | 108, 109 | Zed copies a config drive by ssh, and takes a new chassis for dead | Such a VM is not moved, and the lab waits. Neither change has been run on Zed |
-| 110 | The lost database had a running, migrated port as `DOWN`, and the repaired one as `ACTIVE` | Unchanged, so such a seed still fails |
-| 113 | A VM was locked for a volume that the dump gives to another project, as the manual says | The same |
+| 110 | The lost database had a running, migrated port as `DOWN`, and the repaired one as `ACTIVE` | A status may differ if it now agrees with the switch before the loss |
+| 113 | A VM was locked for a volume that the dump gives to another project, as the manual says | The oracle checks that it was transferred, follows the report's remedy, and allows no lock. That remedy had left out the volume's snapshots |
 
-Seed 108 would still fail too: until its second repair, a dark member's pairs are admitted by rules of their own, which are other flows with the same effect.
+In seed 108, a dark member's pairs were admitted by rules of their own. That is allowed until the second repair, and only for a rule that passes just what the group's passed.
+
+## With fewer excuses
+
+A second reader (a model) found three things excused too easily.
+
+| Excuse | Now |
+| --- | --- |
+| A fixed line of the report covered any lost group or idle floating IP | Only one that the dump lacks. A VM's groups may differ only by those that it joined or left since |
+| Locks were allowed by a word in their line | Each reason must be true of that VM: stopped, rebuilt, or with that device |
+| Floated ports were not renumbered, nor config drives moved on Zed | neutron refuses the first, which cost us three seeds to learn, so a call dissociates, renumbers and associates. The lab has a stand-in for `scp` |
+
+It had also never compared whom a group's rule admits. It does now, and the lost records judge each change, since hosts' lists are often stale before the loss.
+
+Seeds from 200 on, each on the code of its moment. A multiple of 3 has a dark host. The last column is a second run after the fix. A call was added after seed 214, so earlier seeds drew anew.
+
+| Code | Seed and cloud | Verdict | Again |
+| --- | --- | --- | --- |
+| aadac9f2 | 202 2026.1-ovs, 203 2026.1-ovn, 206 2025.1-ovs, 207 2025.1-ovn, 208 zed-ovs, 214 2025.2-ovs | Clean | |
+| | 200 2026.2-ovs-cells, 211 2026.2-ovn-cells | Repair: a newer hypervisor's cell was unknown, so its VMs were not added. It now joins the hosts that share its message bus | 200 clean |
+| | 204 2025.2-ovs | Repair: refused for a floating IP that it had just dissociated. Next, a deleted member's address got a lasting rule, and a `withheld-…` group was unnamed. The oracle also skipped the report's `discover_hosts` | Clean at the third run |
+| | 212 2026.1-ovs | Repair: [a removed pair came back](bugs/removed-pair-returns.md) | Clean |
+| | 201 2026.2-ovn, 209 zed-ovn-cells | Oracle: a lost port's status lagged | |
+| | 205 2025.2-ovn, 210 2026.2-ovs-cells, 213 2026.1-ovn | Oracle: neutron refused a call, before the loss | |
+| 5e5b980f | 215 2025.2-ovn, 221 2026.2-ovn-cells | Clean | |
+| | 216 2025.1-ovs | Repair: `verify` took a list for a recovered group's. Next, a group with only unseen members was not recognized | Failed, cause not found |
+| | 218 zed-ovs | Repair: nor was one whose only seen member had been renumbered. Oracle: a newer host's provider has a new id on Zed | Clean |
+| | 222 2026.1-ovs-cells | Repair: it ignored a newer port's list, which `verify` then read | **Still fails.** The first report locks a stopped VM, but does not name its port, which has the dump's rules |
+| | 217 2025.1-ovn, 219 zed-ovn, 220 2026.2-ovs-cells | Oracle: lost statuses and nova's floating IPs lagged. A rebuilt VM's lock for `hw_video_model` is now allowed too | |
+| 45107ef2 | 223 2026.1-ovn, 224 2025.2-ovs, 225 2025.2-ovn (these without its last two commits), 227 2025.1-ovn, 229 zed-ovn | Clean | |
+| | 226 2025.1-ovs, 228 zed-ovs | Repair: as 216's second | 226 clean. 228's saved export gives the right groups |
+| a6a13605 | 231 2026.2-ovn-cells, 232 2026.1-ovs-cells, 233 2026.1-ovn-cells | Clean | |
+| | 230 2026.2-ovs | Repair: refused, since a list that lacked a member matched a smaller group | Clean |
+| | 234 2025.2-ovs | Repair: [a rule outlasts a deleted member](bugs/rule-outlasts-a-deleted-member.md) | **Open** |
+| b8241271 | 236 2025.1-ovs, 237 2025.1-ovn | Clean | |
+| | 239 zed-ovn | Clean | |
+| d6e7e4d6 | 240 2026.2-ovs | Not finished | |
+| | 241 2026.2-ovn | Clean | |
+
+We stopped 235 and 238 to make room. Under OVN the only fault was the cell. Under Open vSwitch most were in telling which group a list of addresses is.
+If a list has no member that the dump knows, each address still gets a rule, and the oracle would fail. Guessing the default group could admit strangers.
 
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
 nova's periodic tasks run at their usual pace until the loss. We did not measure what that gains.
 
+On 9 cores of their own, seven labs left half the time idle. From 2025.1 to 2026.1, oslo.messaging looks for each call's reply only twice a second. The lab now makes that 50 times.
+
+| Seed 203 up to the loss, one run each | Time | Processor |
+| --- | --- | --- |
+| As it was | 293 s | 192 s |
+| With prompt replies | 154 s | 174 s |
+| With Python's collector at a threshold of 100,000, alone or with a larger cache of SQL | Both runs failed, the first at an error 500 from keystone | |
+
+Whole clean seeds on those releases took 656 to 928 s before, and 346 to 648 s after. They were different seeds. We had suspected the emulated guests, but of seed 221's 526 s of processor time they took 30.
+neutron's API took 102, nova's services about 150 and Rollcall's replicas 50. A lab takes 3.5 GB under OVN, and up to 6.7 under Open vSwitch.
+
 ## What it does not cover
 
 Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No call makes QoS or trunks, or comes between
 the two repairs. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
 
-Eight of the first nine seeds found a fault in the repair, so more seeds probably will too. Its file is not called `test_…`, and so is not in CI.
-
-## What it excuses too easily
-
-A second reader (a model) found these. They are not mended.
-
-- Fixed lines of the report excuse any lost security group or idle floating IP, even one that the dump has.
-- Two locks are allowed without a check that the VM was rebuilt or stopped.
-- It leaves out some changes to floated ports, and to config drives on Zed.
+Over half of the seeds under Open vSwitch found a fault in the repair, so more probably will too. Its file is not called `test_…`, and so is not in CI.

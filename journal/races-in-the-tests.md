@@ -50,3 +50,16 @@ One commit passed a whole run, and then failed two others in three ways that had
 
 A retry of failed tests would have hidden the third. `make test` now also seeds its workers' hashes, so that a seeded test is the same in each run.
 A second reader (a model) preferred a new seed each time, to find bugs of order. The processes that tests start still get random ones, and the simulator compares several.
+
+## A migration that was refused its connection
+
+Now and then nova's live migration failed in a lab's set-up, with "unable to connect to server at 'hv2:49152': Connection refused".
+We first suspected the VMs that boot on that host at the same time. But libvirt's ports for migrations lie in the range from which Linux numbers outgoing connections.
+libvirt finds 49152 free, and starts QEMU. If one of the host's daemons has connected from that port meanwhile, QEMU silently listens on IPv6 alone.
+
+Holding the port by hand gave the same refusal. We have no record of the failed run's sockets, so that it had this cause is inferred. Each node now reserves those ports.
+
+## A cloud that was lost just after a migration
+
+On 2026.2 under Open vSwitch, a migrated VM's addresses read `unknown` in three runs of six. nova had ended the migration, and the lab lost its databases before neutron's agent had wired the port.
+So no machine showed its network, and `unknown` was right. The scene now waits for that agent.

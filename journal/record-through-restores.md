@@ -100,3 +100,16 @@ Six further scripts held a create for 22 s, through restores, power cuts and res
 
 Old controllers, overrides, conflicts, retired hosts, separate gateways, exports, hung or full disks, upgrades and real machines. The load never changes a VM's ports or volumes,
 which is why only scripts found three of the four. It is light: about 130 requests a second, and 4,850 VMs in all.
+
+## Before 0.5.0
+
+Another independent tester (a model) reviewed a later load, which plays a whole incident from standby to hand-back, and ran seeds 501 to 510 on c9898131.
+They recorded 91,357 requests through 166 faults of single nodes, 19 power cuts and 21 restores, and showed no wrong answer. A power cut still drops no unsynced write.
+In 506 and 510 a store from before an `epoch advance` was left to serve, and no machine acted for it.
+
+| Seeds | Finding | Verdict |
+| --- | --- | --- |
+| 502 | `drift` lacked two duplicates that were 5 s old, though `readiness` counted them `unknown` | The checker's fault: a change has 10 s to show. It now waits that long for a duplicate, which is looser, and nobody else has reviewed that |
+| 502, 506, 510 | 55 provisions had no outcome at the end | The load's fault: with slow machines it gave up after two repeats that got 429 or timed out. Those outcomes are unchecked. It now keeps asking |
+
+501 and 502 then ran again, 502 with the older store added: 17,283 requests and no finding. The checker caught all 29 planted violations.

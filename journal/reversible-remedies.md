@@ -31,4 +31,4 @@ With them, 103 further seeds made 158 starts, and none was wrong.
 On real libvirt, a definition is the same byte for byte after its link has gone down and up.
 
 **What stays open.** A copy that somebody starts by hand between the roll call and the action. No agent can see that.
-And a restore [loses the record of an uncertain start](bugs/restore-forgets-a-start.md), like all else that was saved after its copy.
+A restore [used to lose the record of an uncertain start](bugs/restore-forgets-a-start.md). Its agent now keeps that too.

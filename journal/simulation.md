@@ -530,3 +530,15 @@ worker threads. In the overload scenario capacity is one slot and slow disks; th
 No assertion, timeout or workload changed. Tried by hand on Linux: a connection to a held port is refused, before a listener
 starts and after it closes, so a dead replica still looks dead; and a second listener still fails. The holders are closed
 with the cluster.
+
+## Ten thousand seeds after the redesign
+
+`mix` ran 10,442 fresh seeds from 827404401799 at 0a492a1a, with 5,606 restores, in 31,426 s of CPU. Six failed, and 382 met [a known doubt](bugs/evidence-lost.md).
+The goal of 20,000 clean seeds is not met, and no long run followed the fixes.
+
+| Seeds | Failure | Now |
+| --- | --- | --- |
+| aborts 827404402481 | An `unknown` reading went back to an aborted migration's row, which the agent told with the deletion | The agent leaves out every state that came before a return to the one which the store holds |
+| losses 827404404588 | One went back to a late row, after the VM had returned unseen | A row that has outlasted any other holds a late one back, even if that other was never shown |
+| medium 827404401825 and 827404407910, long 827404410213 | A request that named a stranger's VM stayed `uncertain` after a cold start | The oracle's fault. It called the request undecidable, and still waited for its job |
+| standby 827404402602 | A deleted VM stayed `moving` | [Open](bugs/round-trip-of-a-duplicate.md) |

@@ -39,3 +39,8 @@ The agents report again what runs. Later decisions and audit records are lost. T
 generation stay, as far as any restored replica's folder still knows them. A damaged file, or another store's, is refused.
 A replica that you miss goes back with the others, unless its log is from later elections. If the store then waits, stop all and restore
 each again. One replica that is restored beside a running quorum only rejoins it.
+
+## Snapshots come too late for many small entries
+
+After 12,000 provisions in `benchmarks.gaps`, no replica had a snapshot: the logs held 26 MiB, and the trigger is 32. After a power cut a leader stood at 1.1 s,
+and provisions resumed at 12.7 s. That fits a replay of the whole log, which was not timed by itself. A snapshot after enough work of applying would probably end it. It is not built.

@@ -3,7 +3,8 @@
 The headline of 2.9 s runs from the operator's order until the rebuild has settled. The operator waits from the loss until the first new VM.
 `python -m benchmarks.recovery` times that, by the commands of docs/openstack.md, and compares the restored databases with the estate.
 
-**At Larkspur's size the repaired databases take 25 minutes, against a floor of about 3. Starting neutron comes on top, and is probably the larger part.**
+**At Larkspur's size the repaired databases take 7.5 minutes, against a floor of about 3.** They took 25 before [the phases overlapped](#overlapping-the-phases) and the repair was written in sets.
+Starting neutron and the hand-back's watches come on top, and are the larger part.
 The goals of 10 minutes, and 3 from a standby, are missed. No run at that size has gone on to a new VM.
 
 ## What is real
@@ -13,10 +14,10 @@ The estate's rows are patterned on a real dump's. On the other hosts libvirt, Ce
 
 - The simulated hosts describe their domains off the clock, ask the relay every 30 s, and do not copy or unpack the bundle.
 - ovn-northd and ovn-controller are stopped, and the southbound database has no flows for the estate. So the new VM runs, but its port is not wired.
-- neutron has one API worker. The new VM is sent to a real hypervisor by name, which has `vif_plugging_timeout = 0`.
+- neutron has eight API workers, and had one in the first figures. The hand-back watches no batch. The new VM is sent to a real hypervisor by name, which has `vif_plugging_timeout = 0`.
 - There is one flavor, one image, one cell, IPv4 only, no deleted rows, no conflict and no dark host. The operator needs no time to read or type.
 
-## Figures
+## The first figures
 
 **The machine was shared**, a 32-core virtual AMD EPYC at a load average of 80 to 160. Run A had a share of 20 busy cores. The others had 8 cores, nearly to
 themselves, but B and C ran beside Larkspur's last phases and its check. Its idle fleet takes 3 of those cores. Each column is one run, in seconds.
@@ -50,12 +51,33 @@ If OVN is read once and both servers are loaded while the agents report, the flo
 
 ## neutron's own start
 
-Neither of these depends on Rollcall. They follow any start of all of neutron's workers.
+Each API worker reads both OVN databases before it answers. py-spy found the cause at a tenth, with one worker: 99% of 945 samples of the northbound read,
+and 69% of 1,204 later ones, were in `OvnIdlDistributedLock.notify`. For each row that the hash ring gives to this worker, it does two costly things, about half each:
 
-- Each worker reads both OVN databases before it answers. At a tenth that took over four minutes, and up to 1 GB a process. One look at its stack found it writing to MariaDB,
-  and by its source it may renew its heartbeat once for each row. In proportion Larkspur needs 45 minutes and 18 GB more, which this machine could not spare.
-- It then sets every port's status anew, at 5 to 15 a second here, and a new port's `vif-plugged` waits its turn. With 958 ports the first create took 86 s.
-  For 300,000 that is 5 to 17 hours, divided by the workers. The manual now says to turn nova's wait off meanwhile.
+- It writes its heartbeat to MariaDB, with a new admin context that looks at the policy files. It means to do so every 15 s, but takes the last heartbeat's time from a cache that
+  it renews every 60 s. So for 45 s or more of each minute it writes once for every row. 2026.2's source has the same test.
+- For a row that matches an event, it spells the whole row for a debug message that is not logged, and copies it.
+
+Nothing in the restored data provokes this. The dump's ring rows are too old to count, and that path reads no revision or status. Our lab made it worse: with one worker, every row is that worker's.
+
+| API workers | Start of the control plane, s | neutron's CPU, s | ovsdb-server's CPU, s |
+| --- | --- | --- | --- |
+| 1 | 210 | 365 | 7 |
+| **8** | 97 | 524 | 24 |
+
+Each is one run at a tenth, at a load average of about 60. The benchmark now has eight, which is nearer to a real site. That corrects the measurement, and is no gain of Rollcall's.
+What remains does not divide: every worker parses every row in Python, and ovsdb-server writes each its copy on one thread. In proportion Larkspur needs about 15 minutes, and 8 GB for each worker.
+
+Two ways around it were rejected. Ring rows for workers that do not exist would take most rows away, and lose their events. Starting neutron before the repair is applied is what the hold forbids.
+
+It then sets every port's status anew, at 5 to 15 a second for each worker, and a new port's `vif-plugged` waits its turn. With 958 ports the first create took 86 s.
+For 300,000 that is 5 to 17 hours, divided by the workers. The manual says to turn nova's wait off meanwhile.
+
+## The hand-back
+
+The benchmark used to restart the daemons itself. It now runs the checklist's `handback`, but with `--watch 0`. By default each batch is watched for 660 s,
+and the storage nodes come first. A tenth has three batches of those, so **by default its first hypervisor is released after 33 minutes**, and has passed after 44.
+The watch is a guard, and stays.
 
 ## What was wrong
 
@@ -63,7 +85,7 @@ Neither of these depends on Rollcall. They follow any start of all of neutron's 
 - [`verify` was refused because OVN paused](bugs/ovn-pauses-at-the-export.md).
 - [Each router walked every port](bugs/each-router-walks-every-port.md), for 57 s in all.
 
-## What to remove, in order
+## The first list of what to remove
 
 Gains are estimates for Larkspur, and overlap. By its profile, `verify` spent 72 s on the export, 16 on reading it, 61 on OVN's copy, 168 on loading, 223 on applying,
 63 on dumping and reading back, and 16 on comparing.
@@ -89,8 +111,50 @@ Small changes are not enough. experiments/lean-repair tried each by itself at a 
 | Dump only the wanted tables | | 30.4, 65.2, 33.3 |
 | Read OVN's copy on a thread during the load | | 33.3, 34.9, 34.7 |
 
+## Overlapping the phases
+
+The two loads need only the dump, so nobody need wait for them. No guard changed: the real server gets only a verified script, and has no database under a true name until then.
+
+| Change | Input | Before, s | After, s |
+| --- | --- | --- | --- |
+| `restore --aside` loads under other names from the first minute, and step 7 renames the tables | Larkspur, once | 100 | 1.1 |
+| The scratch server's pool and log follow the dump's size. Timed with 10 GiB and 2 GiB, against 2 GiB and 96 MiB | Larkspur, load and apply, once | 108 + 155 | 85 + 140 |
+| Only the compared tables are dumped, side by side | A tenth | 2.4, 2.6, 2.8 | 0.6, 0.5, 0.7 |
+| `verify` reads the export and OVN's copy while another process loads and applies. This row includes the last two | A tenth | 53.5, 27.0, 36.6 | 31.8, 22.1, 27.9 |
+| `export --verify` loads the scratch server while the repair is written | A tenth, the wait after the writing | 31.8, 22.1, 27.9 | 18.1, 11.5, 13.0 |
+| OVN is copied while the dump is converted. An outdated copy is refused, as before | Larkspur | 28 | No wait |
+
+Runs in threes took turns, on saved inputs, at load averages of 40 to 150. All nine verifications wrote the same `verified.sql` and differences.
+
+One whole run of Larkspur followed, at be1918c1 with seed 504, and its databases agreed with the estate. It also has the repair in sets and the faster export.
+**It had 23 shared cores, where the first had 8.** That favours it: the `ovn` agent's code was the same, and its phase fell from 149 s to 94.
+
+| Phase | First, s | Now, s |
+| --- | --- | --- |
+| Convert | 22 | 19 |
+| Start the store, enrol, `doctor` | 28 | 16 |
+| Rebuild, until every host is read | 149 | 94 |
+| Confirm and hold | 15 | 7 |
+| Copy OVN, write the repair and verify it | 1,044 | 263 |
+| Restore the dump | 100 | 1 |
+| Apply the repair | 167 | 52 |
+| **The databases are repaired** | **1,525** | **451** |
+
+What is left in a row is writing the repair, applying it twice, and reading the result back. Each application is one transaction, so one of MariaDB's threads.
+
+| Not chosen | Why |
+| --- | --- |
+| Export once | The second export finds what changed while the repair was written. It is now taken while the script is tried |
+| Restore early under the true names | A neutron server or conductor that is not yet held would act on the stale rows |
+| Verify on the real server | It would get a script that nobody has verified, and a refusal would cost a new restore |
+
 ## What failed
 
+- Sizing the scratch server was guessed to gain up to 120 s, and gained 38. It already skipped every sync.
+- A file for each dumped table made reading back slower, 5.5 s for 2.3, since the reader starts its workers anew for each. They are joined.
+- A starting MariaDB deletes every `#sql` file in its temporary folder, and the scratch server shared that with other servers. One test's `mariadb-dump` failed, probably for this. It now has its own.
+- The first `--aside` passed on the dump's own `USE`, which names the true database. Its rule that only tables may be defined refused that.
+- One run's `server create` found no host: it came before the restarted nova-compute's first heartbeat. The benchmark now waits for that, on the clock.
 - A scanning thread for each simulated host, at Larkspur's size on the busy cores, took the load average to 790, and the store stopped answering. That run was ended.
 - The guess that neutron's start waited for the disk was wrong: with no sync at each commit it took 265 s instead of 276.
 - Run B's create is void. The shell that had started it in the background ended during the hold, and the held nova-compute woke with a SIGHUP, as in an orphaned process group.

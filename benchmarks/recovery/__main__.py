@@ -33,7 +33,7 @@ def recover(options, folder):
     began = time.monotonic()
     then, now = estate.generate(options.hypervisors, options.seed, options.addresses)
     gc.freeze()
-    cloud = LargeCloud(folder)
+    cloud = LargeCloud(folder, options.api_workers)
     fleet = Fleet(now, lab_folder())
     cloud.lose(then, now)
     fleet.wait()
@@ -46,12 +46,19 @@ def recover(options, folder):
     )
     clock = Clock(fleet)
     checklist = Checklist(cloud, now, fleet, clock, folder)
-    checklist.install()
     if options.standby:
+        checklist.install()
         checklist.stand_by()
         clock.print_total("before the loss")
         clock.restart()
+    checklist.begin_the_copies()
+    if not options.standby:
+        checklist.install()
     checklist.rebuild(from_standby=options.standby)
+    if options.save:
+        checklist.save_inputs(options.save)
+    if options.no_repair:
+        return True
     checklist.repair()
     clock.print_total("up to here")
     is_right = _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
@@ -74,9 +81,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--hypervisors", type=int, default=40, help="Larkspur has 4,000")
     parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
+    parser.add_argument("--api-workers", type=int, default=8, help="neutron's. Each takes 8 GB at Larkspur's size")
     parser.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
     parser.add_argument("--standby", action="store_true", help="have the store and the agents running before the loss")
     parser.add_argument("--no-openstack", action="store_true", help="end once the repair is applied")
+    parser.add_argument("--no-repair", action="store_true", help="end before the repair is written")
+    parser.add_argument("--save", type=Path, metavar="FOLDER", help="copy the repair's inputs there, off the clock")
     parser.add_argument("--keep", action="store_true", help="leave the lab running at the end, until interrupted")
     options = parser.parse_args()
     if not 1 <= options.hypervisors <= 15_000:

@@ -44,7 +44,7 @@ def wrong_answers(database, then, now):
 
 
 def wrong_with_the_new_vm(database, now):
-    ((new, state),) = _rows(database, _NEW_VM)
+    ((new, state),) = _rows(database, _NEW_VM) or {("", "on no host")}
     if state != "active":
         yield f"the new VM is {state}"
     given = _rows(database, f"SELECT a.network_id, ip_address FROM {_ADDRESSES} WHERE device_id = '{new}'")

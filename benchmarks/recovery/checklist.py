@@ -3,14 +3,18 @@
 import csv
 import json
 import os
+import shlex
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import tomli_w
 
 from benchmarks.recovery.cloud import NORTHBOUND, PATIENCE_S
+from rollcall.cli.common import connect
+from rollcall.cli.export import wait_out_ovns_pause
 from tests.real.lab.api import ENDPOINTS
 from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
 from tests.real.lab.openstack import together
@@ -31,7 +35,7 @@ class Checklist:
         (folder / ".my.cnf").write_text(f"[client]\nsocket = {cloud.database.socket}\n")
 
     def install(self):
-        """Steps 1 to 3."""
+        """Steps 2 and 3, up to the order."""
         with self._phase("convert"):
             self._run("rollcall backup convert backup.sql.gz --out backup")
             self._fill_in_racks()
@@ -49,7 +53,7 @@ class Checklist:
             self._wait_for_hosts(lambda host: host["status"] in ("reported", "covered"))
 
     def rebuild(self, from_standby):
-        """Steps 4 to 6."""
+        """The order, and steps 4 and 5."""
         with self._phase("rebuild"):
             self._run("rollcall rebuild" if from_standby else "rollcall rebuild --backup backup")
         with self._phase("every host is read"):
@@ -65,28 +69,43 @@ class Checklist:
         with self._phase("the cloud is complete"):
             wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
 
+    def begin_the_copies(self):
+        """Step 2. They go on beside the next steps."""
+        pool, backup = ThreadPoolExecutor(2), self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND)
+        self._loaded = pool.submit(self._run, "rollcall backup restore backup.sql.gz --aside")
+        self._copied = pool.submit(self._run, f"{' '.join(backup)} > northbound.db")
+
+    def save_inputs(self, folder):
+        folder.mkdir(parents=True, exist_ok=True)
+        self._copied.result()
+        wait_out_ovns_pause(connect(Path(self._env["ROLLCALL_CONFIG"])))
+        self._run(shlex.join(["rollcall", "export", "--out", str(folder.resolve() / "export")]))
+        self._run(shlex.join(["cp", "-r", "backup.sql.gz", "backup", "northbound.db", str(folder.resolve())]))
+
     def repair(self):
-        """Steps 7 and 8."""
+        """Steps 6 and 7."""
         inputs = "--dump backup.sql.gz --northbound northbound.db"
-        with self._phase("copy the northbound"):
-            self._run(" ".join(self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND, "> northbound.db")))
-        with self._phase("write the repair"):
-            self._run(f"rollcall export --format openstack {inputs} --out repair")
-        with self._phase("verify"):
-            self._run(f"rollcall verify repair {inputs}")
+        with self._phase("write and verify"):
+            self._copied.result()
+            self._run(f"rollcall export --format openstack {inputs} --out repair --verify")
         with self._phase("restore the dump"):
+            self._loaded.result()
             self._run("rollcall backup restore backup.sql.gz")
         with self._phase("apply the repair"):
             self._run("mariadb < repair/verified.sql")
 
     def reopen(self):
-        """Step 9, and a new VM in the largest project's network. Only the real hypervisors have a nova-compute."""
+        """Step 8, and a new VM in the largest project's network. Only the real hypervisors have a nova-compute."""
         cloud, network = self._cloud, self._estate.projects[0].networks[0]
         with self._phase("start the control plane"):
             cloud.start_control_plane_anew()
-        with self._phase("restart the daemons"):
-            cloud.start_daemons()
+        with self._phase("hand back"), ThreadPoolExecutor(1) as pool:
+            command = pool.submit(self._run, "rollcall handback --repair repair --watch 0")
+            while wait([command], 0.2).not_done:
+                cloud.start_killed_daemons()
+            command.result()
         with self._phase("server create"):
+            wait_for("hv1's heartbeat", lambda: cloud.is_up("hv1"))
             self._run(
                 f"openstack server create --flavor tiny --image blank --network {network.id} --host hv1 --wait new"
             )

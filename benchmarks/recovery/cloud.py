@@ -7,7 +7,7 @@ from benchmarks.recovery import ovn_rows, sample
 from benchmarks.recovery.dump import write_dump
 from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.lab.openstack import Cloud
-from tests.real.lab.releases import ZED
+from tests.real.lab.releases import APIS, ZED
 
 KIND = "2025.1-ovn"  # That of the sample.
 PATIENCE_S = 7200
@@ -21,10 +21,10 @@ _NOVA = "[DEFAULT]\nvif_plugging_timeout = 0\nvif_plugging_is_fatal = false\n"
 
 
 class LargeCloud(Cloud):
-    def __init__(self, disk):
+    def __init__(self, disk, api_workers):
         """The lab's folder is in memory, so the databases and the dump go to `disk`."""
         super().__init__()
-        self.dump = disk / "backup.sql.gz"
+        self.dump, self._api_workers = disk / "backup.sql.gz", api_workers
         self.database.folder = disk / "mariadb"
         self.database._options = ("--no-defaults", "--user=root", f"--datadir={self.database.folder}")
         self._fast_parser = lab_folder() / "python"
@@ -41,8 +41,9 @@ class LargeCloud(Cloud):
         self.controller.services.pop("mariadb").wait()
         self.database._options += _MARIADB
         self.database._start()
+        APIS["neutron-api"] = (*APIS["neutron-api"][:2], self._api_workers)
         for node, project, settings in (
-            (self.controller, "neutron", _NEUTRON),
+            (self.controller, "neutron", f"{_NEUTRON}[DEFAULT]\napi_workers = {self._api_workers}\n"),
             (self.hypervisors["hv1"], "nova", _NOVA),
         ):
             with self._config(node, project).open("a") as file:
@@ -58,6 +59,11 @@ class LargeCloud(Cloud):
             self.start(node, program)
         for service, path in (("compute", "/flavors"), ("volumev3", "/volumes"), ("network", "/networks?limit=1")):
             wait_for(service, lambda service=service, path=path: self.api.answers(service, path), PATIENCE_S)
+
+    def is_up(self, hypervisor):
+        """The scheduler passes over a host until its first heartbeat."""
+        (service,) = self.api.get("compute", f"/os-services?host={hypervisor}")
+        return service["state"] == "up"
 
     def ports_swept(self):
         """At its start neutron sets every port's status anew, one after another."""

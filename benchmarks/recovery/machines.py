@@ -137,6 +137,8 @@ class _Daemon:
     def unhold(self):
         self._is_held = False
 
+    restart = unhold
+
 
 def _machine(host, described: settings.Machine, source, daemon):
     machine = Machine(host.name, described, [source])

@@ -16,6 +16,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [derived-id-passes-for-random](derived-id-passes-for-random.md)
 - [early-advance-revives-refused](early-advance-revives-refused.md)
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
+- [hand-back-loses-its-signature](hand-back-loses-its-signature.md)
 - [host-named-late-after-a-restore](host-named-late-after-a-restore.md)
 - [leads-about-restores](leads-about-restores.md)
 - [long-roster-leaves-no-secret](long-roster-leaves-no-secret.md)
@@ -92,6 +93,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-departure-taken-for-repeat](second-departure-taken-for-repeat.md)
 - [stale-leftover-note](stale-leftover-note.md)
 - [start-beside-an-unseen-address](start-beside-an-unseen-address.md)
+- [round-trip-of-a-duplicate](round-trip-of-a-duplicate.md)
 - [stopped-arrival-passes-for-a-copy](stopped-arrival-passes-for-a-copy.md)
 - [usurped-flight-never-ends](usurped-flight-never-ends.md)
 - [visit-while-down](visit-while-down.md)
@@ -275,6 +277,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [reattached-volume-is-deleted](reattached-volume-is-deleted.md)
 - [rebuilt-vm-keeps-ide](rebuilt-vm-keeps-ide.md)
 - [recovered-vm-takes-no-snapshot](recovered-vm-takes-no-snapshot.md)
+- [removed-pair-returns](removed-pair-returns.md)
 - [repair-calls-it-gone](repair-calls-it-gone.md)
 - [repair-changes-firewalls](repair-changes-firewalls.md)
 - [repair-disables-router-port](repair-disables-router-port.md)
@@ -301,6 +304,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resized-vm-keeps-numa](resized-vm-keeps-numa.md)
 - [restarted-neutron-agent](restarted-neutron-agent.md)
 - [routed-subnets-lose-dhcp](routed-subnets-lose-dhcp.md)
+- [rule-outlasts-a-deleted-member](rule-outlasts-a-deleted-member.md)
 - [second-loss-skips-safe-values](second-loss-skips-safe-values.md)
 - [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
 - [shelved-vm-keeps-anothers-port](shelved-vm-keeps-anothers-port.md)
@@ -369,6 +373,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lagging-replica-calls-part-saved](lagging-replica-calls-part-saved.md)
 - [last-copy-removed](last-copy-removed.md)
 - [late-attest-of-a-rack](late-attest-of-a-rack.md)
+- [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
 - [part-of-a-plan-was-taken](part-of-a-plan-was-taken.md)

@@ -11,6 +11,7 @@
 A volume's second id, and a shared address that the dump has on an unbound port, were false findings too.
 
 **Fix.** `compare` shares the standby's rule for all three, in `queries/shorthand.py`. That alone would pass bad reloads. So a VM's port still needs its row,
-and a shared address's unbound port must be in the store's backup. One that is newer still reads `changed`, since no agent's address vouches for it.
+and a shared address's unbound port must have no VM. At first it also had to be in the store's backup, so a right database with a newer one read `changed`.
+Now it passes, unless the backup has another unbound port for that address. Then it is `unknown`: no machine can say which is right.
 
 **Tests.** Three of `tests/handback/test_compare_a_dump.py` failed without the fix. It was not run again on a real OpenStack.

@@ -1,6 +1,6 @@
 # A VM that Rollcall built keeps its first address and owner for ever
 
-**Open** for a card with no address filter. The rest is fixed.
+**Fixed** before any release.
 
 **Found by** an independent tester (a model), with the runbook on real libvirt.
 
@@ -18,7 +18,15 @@
 **Fix.** A card whose definition names other addresses is described like any other guest's. The name and project are marked `unseen`, so a backup's outrank them.
 A card that names no address is marked likewise, so one that a backup gives it is never released.
 
-**Still wrong.** If the database renumbers such a card, its first address goes on reading `live`, and is in the feed and the export beside the new one.
+**What that left.** If the database renumbered such a card, its first address went on reading `live`, and was in the feed and the export beside the new one.
 Nothing on the machine has changed. A create is confirmed by that very row, so the agent cannot just leave it out.
 
-**Tests.** `tests/ledger/test_created_vm_after_the_hand_back.py`. Its last test is expected to fail.
+**What ended it.** The agent marks an ordered address that no filter, flow or OVN binding shows, with `unseen=port`. The store takes that for a claim only until a backup has the VM or the port
+(`facts/rows/ordered.py`). From then on it is a hold: it reads `reserved`, the feed gives the backup's address, and no `release` frees it, since the guest may still use it.
+A card that OVN has renumbered had the same fault, and is now described like any other guest's.
+
+**Rejected.** Keeping the claim while the latest backup agrees would leave more addresses `live`. But it is wrong about every renumbering since that backup.
+
+**Cost.** The first address stays `reserved` for as long as the card has no filter, even if the guest has given it up.
+
+**Tests.** `tests/ledger/test_created_vm_after_the_hand_back.py`.

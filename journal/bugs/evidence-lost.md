@@ -27,6 +27,6 @@ silent, and the new hello had no place and generation 0.
 
 **No fix is possible.** A second machine that was given the credentials of a paused host sends that same hello and that same report, and its VMs would read `absent`.
 The agent is released, so it cannot be made to say more. Waiting for the old connection to end was tried, and protects for only 90 s.
-Once a host's agent has reported with a place, this cannot happen to it.
+Such agents are no longer admitted (`test_a_released_agent_is_refused_with_the_upgrade_step`), so this can now happen only once to a host, at its upgrade.
 
 **Tests.** `tests/ledger/test_same_reports.py`, where both are expected to fail.

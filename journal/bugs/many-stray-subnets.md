@@ -1,6 +1,6 @@
 # Listings stall if a network has many subnets, and its ports hold addresses under many others
 
-**Open.** It costs time, and gives no wrong answer.
+**Fixed for witnesses, open for claims.** It costs time, and gives no wrong answer.
 
 **Found by** an independent tester (a model), who read [the fix for stray witnesses](stray-witness-and-a-dark-host.md).
 
@@ -18,7 +18,9 @@ With N = 200 the scopes took 1.3 s. With claims in place of witnesses, it took o
 
 **Cause.** For each subnet, `Spaces._with_witnesses` works out the range of every subnet that strays onto its network. A listing so looks at every pair.
 
-**Why it is not fixed.** No fix was tried. Working out each range once would still compare every pair. It takes an index of ranges for each network,
-and `apply` reads the result, so an index that is stale on one replica would make replicas differ.
+**Fix.** `ranges.Extents` indexes those ranges for each network. It is kept for one entry at most, so replicas cannot differ.
 
-**Test.** `tests/ledger/test_many_stray_subnets.py` is expected to fail. It counts calls of `ranges.extent`.
+**What is still open.** A subnet that strays by a claim counts as a neighbour of every subnet on that network, whatever its range. So there the
+answer itself has every pair, and an index does not help. Narrowing that rule would change proofs, and was not tried.
+
+**Test.** `tests/ledger/test_many_stray_subnets.py` is expected to fail for claims. It counts calls of `ranges.extent`.

@@ -161,7 +161,8 @@ def test_an_old_file_does_not_undo_a_colleagues_assignment(cli, desk):
 def test_a_removal_is_drafted_with_the_offer_of_a_way_back(cli, desk):
     shown = cli("resolve vm 007 --keep a").out
     assert "add --reversible. It would stop VM 007" in shown and "cannot undo: delete" in shown
-    assert "To undo: rollcall plan start 007 --host b" in cli("resolve vm 007 --keep a --reversible").out
+    assert "To undo: rollcall plan start 007 --host b" in (told := cli("resolve vm 007 --keep a --reversible").out)
+    assert "refused while any hypervisor is silent" in told
 
 
 def test_a_long_approval_is_a_summary_by_customer_and_its_signature_covers_that(cli, replicas):

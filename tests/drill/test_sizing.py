@@ -26,7 +26,7 @@ def test_each_process_needs_its_savers_too(monkeypatch, agents, per_process, nee
 def test_agents_share_processes_by_memory_and_cores(monkeypatch, agents, live_mib, per_process):
     monkeypatch.setattr(sizing, "cores", lambda: 32)
     monkeypatch.setattr(sizing, "_free_processes", lambda: 32_000)
-    monkeypatch.setattr(sizing, "_free_bytes", lambda: 120 << 30)
+    monkeypatch.setattr(sizing, "free_bytes", lambda: 120 << 30)
     assert sizing.agents_per_process(agents, live_mib << 20, 3) == per_process
 
 

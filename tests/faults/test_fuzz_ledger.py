@@ -7,7 +7,6 @@ import contextlib
 import io
 import sys
 import tracemalloc
-from copy import deepcopy
 from random import Random
 from unittest.mock import patch
 
@@ -211,7 +210,7 @@ def troubles_of(world):
         world.judge()
         # Doubt of a retired registrar may linger. It can withdraw trust, through the log, but decides no verdict.
         doubts = {name: dict(ips) for name, ips in world.troubles.unbound.items() if world.topology.registrars[name]}
-        return deepcopy(world.troubles.found), doubts
+        return {table: dict(found) for table, found in world.troubles.found.items()}, doubts
 
     before = troubles()
     for table in JUDGED:

@@ -121,3 +121,17 @@ def test_a_subnet_that_no_machine_shows_must_be_as_on_record(wrong):
     desk = running(rows(subnets=[subnet]), {})
     assert findings(desk, SITE, rows(subnets=[subnet])) == {}
     assert findings(desk, SITE, rows(subnets=[subnet | wrong] if wrong else [])) == {"subnet unseen": "unknown"}
+
+
+def test_an_address_is_not_gone_while_its_port_in_the_stores_backup_may_be_on_a_silent_host():
+    site = SITE | rows(subnets=[served := SUBNET | {"registrar": "sw"}])
+    desk, heir = Desk(merged(site, vm("first", "b", ip="10.0.0.7"))), vm("heir", "a", ip="10.0.0.7")
+    binding = rows(ips=[{"subnet": "s", "ip": "10.0.0.7", "port": "heir-port", "host": "sw"}])
+    desk.join("a", heir)
+    desk.join("sw", rows(subnets=[served]), binding)
+    desk.report("a", removed=heir, why="deleted")
+    desk.report("sw", removed=binding)
+    desk.settle()
+    desk.roll_call()
+    assert desk.read("ip", "10.0.0.7", "s").startswith("unknown")
+    assert findings(desk, site, {"ips": heir["ips"]})["ip 10.0.0.7"] == "unknown"

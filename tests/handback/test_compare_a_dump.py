@@ -40,4 +40,23 @@ def test_a_shared_address_may_stay_on_the_unbound_port_that_the_store_has_on_rec
         return findings(running(shared(on_record), shared("web-port", host="a")), SITE, shared(reloaded))
 
     assert found("vip", "vip") == {}
-    assert found("vip", "invented") == found("other-port", "other-port") == {"ip 10.0.0.3": "changed"}
+    assert found("vip", "invented") == {"ip 10.0.0.3": "unknown"}
+    assert found("other-port", "other-port") == {"ip 10.0.0.3": "changed"}
+
+
+def test_a_dhcp_port_may_be_newer_than_the_stores_backup():
+    address = {"subnet": "s", "ip": "10.0.0.2", "port": "dhcp"}
+    desk = running({}, rows(ports=[{"port": "dhcp", "host": "a", "owner": "dhcp"}], ips=[address | {"host": "a"}]))
+    assert findings(desk, SITE, rows(ips=[address])) == {}
+
+
+def test_a_shared_addresses_unbound_port_may_be_newer_than_the_stores_backup():
+    def shared(port, **more):
+        return merged(
+            OLD, vm("web", "a"), rows(ips=[{"subnet": "s", "ip": "10.0.0.3", "port": port, "shared": "true", **more}])
+        )
+
+    for backup in ({}, vm("deleted", "a", ip="10.0.0.3")):
+        desk = running(backup, shared("web-port", host="a"))
+        assert findings(desk, SITE, shared("vip")) == {}
+        assert findings(desk, SITE, shared("old-port")) == {"ip 10.0.0.3": "changed"}

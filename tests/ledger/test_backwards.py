@@ -222,3 +222,15 @@ def test_a_state_that_no_report_had_is_not_shown_when_a_restarted_agent_retells_
     racks.change("a", removed=vm("other", "a"), why="migrated")
     racks.play("tell:a call a! call kill:a start:a")
     assert [claim.row.power for claim in racks.desk.world.claims.find("vms", ("v",))] == ["running"]
+
+
+def test_a_state_that_ended_in_a_return_to_the_reported_one_is_not_told_with_the_deletion():
+    racks = Racks({"a": on("a")}).play("slow:a a=migrating-out a=running a! tell:a")
+    assert [claim.row.power for claim in racks.desk.world.claims.find("vms", ("v",))] == ["running"]
+
+
+def test_a_late_row_does_not_replace_one_that_outlasted_a_row_that_was_never_shown():
+    """The VM may have left a, passed through d and come back, all between two of a's reports."""
+    racks = Racks({"c": on("c")}).play("+b +a c=stopped slow:a slow:c call b! c> tell:c tell:a call call")
+    assert shown(racks)[0] == "a"
+    assert shown(racks.play("+d=migrating-in"))[0] == "a"

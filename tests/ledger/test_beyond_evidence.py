@@ -28,7 +28,7 @@ def test_a_volume_that_moved_to_a_silent_hypervisor_as_its_first_is_not_absent()
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-refuses-made-vm.md")
 def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host():
-    """It is from before the request, which made its VM on `dark`."""
+    """The history that made it reached only `dark`, so nothing tells this from a first rebuild."""
     desk = Desk(rows(hosts=[host_row("hv"), host_row("dark")], subnets=[SUBNET]))
     desk.join("hv")
     desk.settle()

@@ -10,6 +10,7 @@ from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import among, hash_text, hash_texts
+from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.intake import Intake
 from rollcall.replica.columns.tables import Columns, hash_key
 
@@ -107,3 +108,13 @@ def test_a_block_with_bytes_after_its_frame_is_refused_before_the_log():
     (block,) = blocks.encode({"links": [("a", "b", "")]})
     with pytest.raises(BadInput, match="damaged"):
         blocks.check(blocks.unpack(block + b"more"))
+
+
+@pytest.mark.parametrize("count", [0, 1, 3, 500])
+def test_gathering_finds_every_row_of_each_key_in_a_crowd_too(count):
+    random = Random(count)
+    keys = [hash_text(str(int(random.paretovariate(0.5)))) for _ in range(3000)]
+    wanted = [hash_text(str(1 + number % 300)) for number in range(count)]
+    at, rows = Index.of(np.array(keys, np.uint64)).gather(np.array(wanted, np.uint64))
+    expected = [(place, row) for place, key in enumerate(wanted) for row, own in enumerate(keys) if own == key]
+    assert sorted(zip(at.tolist(), rows.tolist(), strict=True)) == expected

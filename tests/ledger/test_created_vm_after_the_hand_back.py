@@ -8,14 +8,18 @@ from rollcall.agent.core.rows import Rows
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
+from rollcall.agent.machines.network.southbound import Binding
 from rollcall.model import requests
 from rollcall.model.made_up import any_made_up
-from rollcall.replica.queries import accounts
+from rollcall.replica.queries import accounts, diff
 from rollcall.replica.rules import customers
+from tests.handback.test_compare import findings
 from tests.ledger.billing import listing
 from tests.ledger.desk import rows
-from tests.ledger.plain import PLACES, SUBNET, cloud, exported, refusal, states, uuid
+from tests.ledger.plain import PLACES, SUBNET, cloud, exported, fields, guest, listed, load, refusal, states, uuid
 from tests.machines.samples import create_order
+from tests.sim.truth import merged
+from tests.standby.nights import Nights
 
 VM, FIRST, SECOND = uuid(1), "10.0.0.5", "10.0.0.6"
 TEMPLATE = "<domain><devices><interface><filterref filter='clean-traffic'/></interface></devices></domain>"
@@ -60,10 +64,10 @@ def test_it_keeps_its_first_owner_until_a_backup_has_it():
     assert listing(desk.world)[VM].project == "p"
 
 
-def unfiltered():
+def unfiltered(around=None):
     order = create_order("a", VM, FIRST, network="front")
     xml = domain_xml(order, "qemu", lambda _: Wiring("bridge", "br0"), None).replace('"MiB">64', '"KiB">65536')
-    return order, Describer("a", {"br0": "front"}).describe(parse(xml, "running"), Surroundings()).tables
+    return order, Describer("a", {"br0": "front"}).describe(parse(xml, "running"), around or Surroundings()).tables
 
 
 def test_the_agent_still_finds_its_order_done():
@@ -83,6 +87,67 @@ def test_with_no_filter_the_address_that_a_later_backup_gives_it_is_not_released
     assert refusal(desk, ip=SECOND) == "ip-taken"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/created-vm-never-changes.md")
 def test_with_no_filter_its_first_address_is_no_longer_live():
     assert renumbered_with_no_filter().read("ip", FIRST, SUBNET) != "live"
+
+
+def database(ip):
+    order, _ = unfiltered()
+    return order | rows(ips=[{"subnet": SUBNET, "ip": ip, "port": order["ports"][0][0]}])
+
+
+def billed(desk):
+    return [(each.ip, each.from_backup) for each in listing(desk.world)[VM].addresses]
+
+
+@pytest.mark.parametrize("ip", [FIRST, SECOND])
+def test_its_order_counts_only_until_a_backup_has_it_and_frees_nothing(ip):
+    desk = cloud({}, a=unfiltered()[1])
+    assert (states(desk, "ip"), billed(desk)) == ({FIRST: "live"}, [(FIRST, False)])
+    desk.restart()
+    load(desk, database(ip), name="later")
+    desk.settle()
+    desk.decide(requests.Release())
+    desk.restart()
+    assert (states(desk, "ip"), billed(desk)) == ({FIRST: "reserved", ip: "reserved"}, [(ip, True)])
+    assert not diff.diff(desk.world, "", 10).differences
+    assert refusal(desk, ip=FIRST) == "ip-taken"
+
+
+@pytest.mark.parametrize(("pinned", "state"), [(True, "live"), (False, "reserved")])
+def test_its_first_address_may_pass_to_another_vm(pinned, state):
+    backup = merged(database(SECOND), listed(5, host="b"))
+    desk = cloud(backup, a=unfiltered()[1], b=guest(5, "b", pinned=pinned))
+    assert fields(desk, "ip", FIRST, SUBNET)["port"] == "port-5"
+    assert [(row["port"], row["state"]) for row in exported(desk, "ips") if row["ip"] == FIRST] == [("port-5", state)]
+    assert findings(desk, PLACES, backup) == {}
+
+
+def standing_by(backup, a):
+    desk = Nights(merged({"subnets": PLACES["subnets"]}, backup))
+    desk.join("a", a)
+    desk.join("b")
+    desk.settle()
+    desk.run(3)
+    return desk
+
+
+@pytest.mark.parametrize("store", [cloud, standing_by])
+@pytest.mark.parametrize(
+    ("on_record", "right", "wrong"), [("", FIRST, SECOND), (FIRST, FIRST, SECOND), (SECOND, SECOND, FIRST)]
+)
+def test_a_reload_must_give_it_the_address_that_the_store_has(store, on_record, right, wrong):
+    desk = store(database(on_record) if on_record else {}, a=unfiltered()[1])
+    site = merged(getattr(desk, "base", {}), PLACES)
+    assert findings(desk, site, database(right)) == {}
+    assert findings(desk, site, database(wrong))[f"ip {right}"] == "unknown"
+    assert f"ip {right}" in findings(
+        desk, site, database(right) | rows(ips=[{"subnet": SUBNET, "ip": right, "port": "x"}])
+    )
+
+
+@pytest.mark.parametrize("ip", [FIRST, SECOND])
+def test_it_has_the_address_that_ovn_binds_now(ip):
+    binding = Binding(network="front", addresses=[ip])
+    desk = cloud(database(ip), a=unfiltered(Surroundings(bindings={database(ip)["ports"][0][0]: binding}))[1])
+    assert states(desk, "ip") == {ip: "live"}

@@ -8,15 +8,17 @@ import pytest
 from rollcall.model.tables import row_key
 from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts import judging
 from rollcall.replica.rules.conflicts.troubles import Troubles
 from rollcall.replica.rules.world import World
 from tests.faults.test_fuzz_ledger import Fuzzer
-from tests.ledger.desk import Desk, rows, vm
+from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_model import play
 from tests.sim.truth import merged
 
 HOSTS = ("hv1", "hv2", "hv3")
+MAC = "02:00:00:00:00:01"
 CAUSES = ("", "deleted", "migrated", "migrated", "detached")
 
 
@@ -70,6 +72,49 @@ def twins(random):
     return desk.log
 
 
+def copies(random):
+    """Many VMs of which few rows ever end, so that most keys are judged by their shape. Some differ in one trait."""
+    desk, names = Desk(), [f"vm{number}" for number in range(16)]
+
+    def rarely(usual, *others):
+        return random.choice(others) if random.random() < 0.15 else usual
+
+    def address(name, at, host):
+        subnet, port = "stu"[at], rarely(f"{name}-port", "", "vm0-port")
+        return {"subnet": subnet, "ip": f"10.{min(at, 1)}.{name[2:]}.{rarely(at, 1)}", "port": port, "host": host}
+
+    def copy(name, host):
+        state = rarely({"power": "running"}, {"power": "migrating-out"}, {"power": "migrating-in", "leftover": "true"})
+        odd = {"shared": "true"}, {"unseen": "shared"}, {"witness": "true"}
+        return rows(
+            vms=[{"vm": name, "host": host} | state] * rarely(1, 0),
+            ports=[{"port": f"{name}-port", "host": host, "vm": rarely(name, "", "vm0"), "mac": rarely(MAC, "")}],
+            ips=[address(name, at, host) | rarely({}, *odd) for at in range(3)],
+            attachments=[{"volume": f"disk-{rarely(name, 'vm0')}", "vm": name, "host": host}]
+            * rarely(host == "hv1", 1),
+        )
+
+    def binding(name):
+        return address(name, 0, "sw") | rarely({}, {"port": "", "mac": MAC}, {"port": "", "mac": "02:00:00:00:00:02"})
+
+    subnets = [
+        {"subnet": "s", "cidr": "10.0.0.0/16", "registrar": "sw"},
+        *({"subnet": name, "network": random.choice(["n", name]), "cidr": "10.1.0.0/16"} for name in "tu"),
+    ]
+    reports = [(host, merged(*(copy(name, host) for name in random.sample(names, 11)))) for host in HOSTS]
+    reports.append(("sw", rows(subnets=subnets, ips=map(binding, random.sample(names, 14)))))
+    reports.append(("st", rows(volumes=[{"volume": f"disk-{name}", "host": "st"} for name in names[2:]])))
+    random.shuffle(reports)
+    for host, told in reports:
+        desk.join(host, told)
+    for host, told in random.sample(reports, 3):
+        left = {table: [row for row in own if random.random() < 0.5] for table, own in told.items()}
+        desk.report(host, removed={table: left[table] for table in left if rarely(True, False)}, why="deleted")
+        desk.roll_call()
+        desk.forget(desk.world.state.index)
+    return desk.log
+
+
 def fuzzed(random):
     fuzzer = Fuzzer(random.randrange(10**6))
     fuzzer.run()
@@ -95,7 +140,7 @@ def of_key(troubles, table, key):
 
 
 @pytest.mark.parametrize("seed", range(25))
-@pytest.mark.parametrize("story", [twins, fuzzed, modelled])
+@pytest.mark.parametrize("story", [twins, copies, fuzzed, modelled])
 def test_no_way_of_judging_finds_anything_else(story, seed, monkeypatch):
     random = Random(seed)
     each, batched, lazy = World(), World(), World()
@@ -156,3 +201,14 @@ def test_what_a_vm_took_along_is_not_judged_once_its_move_is_over(judged):
     desk.roll_call()
     assert not any(desk.world.troubles.found.values())
     assert judged == {"vms": 100}
+
+
+@pytest.mark.parametrize("judged_before", [True, False])
+def test_a_later_witness_of_an_address_in_conflict_holds_up_its_rack(judged_before):
+    desk = Desk(rows(hosts=[host_row("hv1"), host_row("hv2"), host_row("sw", "r2")]))
+    desk.join("hv1", vm("web", "hv1", ip="10.0.0.5"))
+    desk.join("hv2", vm("web", "hv2"))
+    desk.world.judge(10**6 * judged_before)
+    desk.join("sw", rows(ips=[{"subnet": "s", "ip": "10.0.0.5", "host": "sw", "witness": "true"}]), rack="r2")
+    desk.settle()
+    assert Scopes(desk.world).get("rack:r2").state != "complete"

@@ -8,12 +8,12 @@ from tests.ledger.desk import merged, rows
 from tests.ledger.test_addresses import cloud, described, guest
 
 
-def extents_read(count, monkeypatch):
+def extents_read(count, witness, monkeypatch):
     """So many subnets state network n, and its ports hold addresses under as many that state others."""
     ours = [{"subnet": f"s{n}", "network": "n", "cidr": f"10.0.{n}.0/24"} for n in range(count)]
     others = [{"subnet": f"t{n}", "network": f"m{n}", "cidr": f"11.0.{n}.0/24"} for n in range(count)]
     held = [
-        {"subnet": f"t{n}", "ip": f"11.0.{n}.9", "port": f"v{n}-port", "host": "a", "witness": "true"}
+        {"subnet": f"t{n}", "ip": f"11.0.{n}.9", "port": f"v{n}-port", "host": "a", "witness": witness}
         for n in range(count)
     ]
     guests = [guest(f"v{n}", "a", row["subnet"], row["ip"]) | rows(ips=[row]) for n, row in enumerate(held)]
@@ -24,6 +24,9 @@ def extents_read(count, monkeypatch):
     return len(calls)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/many-stray-subnets.md")
-def test_four_times_the_subnets_take_about_four_times_the_work(monkeypatch):
-    assert extents_read(40, monkeypatch) <= 6 * extents_read(10, monkeypatch)
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/many-stray-subnets.md")
+
+
+@pytest.mark.parametrize("witness", ["true", pytest.param("", marks=OPEN)])
+def test_four_times_the_subnets_take_about_four_times_the_work(witness, monkeypatch):
+    assert extents_read(40, witness, monkeypatch) <= 6 * extents_read(10, witness, monkeypatch)

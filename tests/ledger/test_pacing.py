@@ -64,3 +64,28 @@ def test_nobody_waits_for_many_scopes_to_be_counted(monkeypatch):
 
     first, *_, last = asyncio.run(poll())
     assert first == (status.count_states(()), True) and last == (scope_counts(desk.world), False)
+
+
+def test_many_scopes_are_not_counted_until_the_rebuild_settles_or_drags_on(monkeypatch):
+    monkeypatch.setattr(scope_counter, "FEW", 0)
+    monkeypatch.setattr(scope_counter, "PUT_OFF_S", 3600)
+    desk = Desk(rows(hosts=[host_row("a")]))
+    desk.join("a")
+
+    async def poll(counter, times):
+        for _ in range(times):
+            counts, behind = await counter.count(desk.world)
+            if not behind:
+                return counts
+            await asyncio.sleep(0.001)
+        return None
+
+    async def story():
+        assert await poll(counter := scope_counter.ScopeCounter(), 50) is None
+        with monkeypatch.context() as later:
+            later.setattr(scope_counter, "PUT_OFF_S", 0)
+            assert await poll(scope_counter.ScopeCounter(), 60_000) == scope_counts(desk.world)
+        desk.settle()
+        assert await poll(counter, 60_000) == scope_counts(desk.world)
+
+    asyncio.run(story())

@@ -6,11 +6,10 @@ No rule can answer both rightly. Only `gap_s` tells them apart, and a needless a
 import pytest
 
 from rollcall.model import requests
-from rollcall.model.protocol import agent, gateway
 from tests.ledger.desk import rows
 from tests.ledger.racks import GAP_S, GONE, MOVING, SUBNET, Racks, on
 from tests.ledger.test_moves import after, items, retire
-from tests.ledger.test_second_machine import WEB, first_machine
+from tests.ledger.test_second_machine import FIRST, WEB, first_machine, succeed
 
 
 def undecidable(journal):
@@ -67,18 +66,24 @@ def test_a_deleted_vm_whose_evidence_was_lost_is_absent():
 
 
 @undecidable("bugs/evidence-lost")
-def test_an_agent_that_names_no_place_and_has_lost_its_disk_is_not_taken_for_a_second_machine():
-    """Its predecessor died with no close of its connection, and the VM was then deleted. A second machine that was
-    given only the credentials says the same: see `test_lookalikes`."""
-    desk = first_machine("hv1", WEB)
-    desk.cut("hv1")
-    for number, generation in ((1000, 100), (1001, 0)):
-        desk.connections["hv1"] = number
-        hello = agent.Hello("hv1", f"boot-{number}", 1, generation, 0)
-        desk.send(gateway.Opened(number, hello, "serial"))
-        if generation:
-            desk.report("hv1")
-            desk.send(gateway.Quiet(number, True))
-    desk.report("hv1", removed=WEB)
-    desk.roll_call()
+def test_an_upgraded_agent_that_named_no_place_is_not_taken_for_a_second_machine():
+    """The VM was deleted while it was down. A second machine with a copy of its disk says the same."""
+    succeed(desk := first_machine("hv1", WEB, place=""), "hv1", FIRST, removed=WEB)
     assert desk.read("vm", "web") == "absent"
+
+
+def duplicated(story):
+    return Racks({"a": on("a"), "b": on("b")}).play(f"call slow:a slow:b {story} tell:b tell:a call call")
+
+
+ROUND_TRIP = "a! b> +a a> +b b!"
+
+
+def test_a_duplicates_round_trip_leaves_the_rows_of_a_copy_that_left_for_elsewhere():
+    gone, living = (duplicated(story).desk.world.claims.find("vms", ("v",)) for story in (ROUND_TRIP, "a> b!"))
+    assert [(each.row, each.ending) for each in gone] == [(each.row, each.ending) for each in living]
+
+
+@undecidable("bugs/round-trip-of-a-duplicate")
+def test_a_duplicate_that_is_deleted_after_a_round_trip_needs_no_person():
+    assert duplicated(ROUND_TRIP).readings() == GONE

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent
+from rollcall.replica.decide.calls import laggards
 from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries.queue import queue
@@ -32,6 +33,14 @@ def rebuilding():
 
 def named(desk):
     return [item.cause for item in queue(desk.world) if any(line.startswith("st: ") for line in item.evidence)]
+
+
+def test_a_crowd_that_never_answers_counts_as_silent_too(monkeypatch):
+    monkeypatch.setattr(laggards, "STORM_HOSTS", 0)
+    desk = rebuilding()
+    desk.report("st", NODE)
+    without(desk, "st", lambda: desk.run(20))
+    assert is_settled(desk.world) and named(desk) == ["blind"]
 
 
 @pytest.mark.parametrize("sickness", ["no report", "no answer", "always a new baseline"])

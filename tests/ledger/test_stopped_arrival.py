@@ -6,27 +6,32 @@ from rollcall.model import requests
 from rollcall.model.protocol.agent import Hold, Holding
 from tests.ledger.desk import Desk, host_row, rows, vm
 
-MOVE = [Hold("vms", "v", "m1")]
+MOVE, NEXT_MOVE = [Hold("vms", "v", "m1")], [Hold("vms", "v", "m2")]
 
 
-def arrived_and_deleted():
+def arrived_and_deleted(landings=MOVE, holds=MOVE, is_told_late=False):
     desk = Desk(rows(hosts=[host_row("a"), host_row("b")]))
     desk.join("a", vm("v", "a", "migrating-out"))
-    desk.join("b", vm("v", "b", "stopped"), holding=Holding(9, landings=MOVE))
+    desk.join("b", vm("v", "b", "stopped"), holding=Holding(9, landings=[] if is_told_late else landings))
     desk.settle()
-    desk.report("a", removed=vm("v", "a", "migrating-out"), why="migrated", holding=Holding(9, holds=MOVE))
+    desk.report("a", removed=vm("v", "a", "migrating-out"), why="migrated", holding=Holding(9, holds=holds))
+    desk.report("b", holding=Holding(9, landings=landings))
     desk.report("b", removed=vm("v", "b", "stopped"), why="deleted", holding=Holding(9))
     desk.report("a", holding=Holding(9))
+    desk.restart()
     desk.run(3)
     return desk
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stopped-arrival-passes-for-a-copy.md")
-def test_its_deletion_needs_no_person():
-    assert arrived_and_deleted().read("vm", "v") == "absent"
+@pytest.mark.parametrize("is_told_late", [False, True])
+def test_its_deletion_needs_no_person(is_told_late):
+    assert arrived_and_deleted(is_told_late=is_told_late).read("vm", "v") == "absent"
 
 
-def test_it_can_be_abandoned():
-    (desk := arrived_and_deleted()).decide(requests.Abandon(vm="v"))
+@pytest.mark.parametrize(("landings", "holds"), [([], MOVE), (NEXT_MOVE, MOVE), (MOVE, MOVE + NEXT_MOVE)])
+def test_with_no_word_of_its_last_arrival_it_can_be_abandoned(landings, holds):
+    desk = arrived_and_deleted(landings, holds)
+    assert desk.read("vm", "v") == "unknown moving"
+    desk.decide(requests.Abandon(vm="v"))
     desk.run(3)
     assert desk.read("vm", "v") == "absent"

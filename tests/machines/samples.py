@@ -71,7 +71,7 @@ def create_order(host, vm, ip, volume="", network=NETWORK, mac="02:00:00:00:01:0
 
 def as_created(order):
     """What libvirt reports of it, with no address filter: the order's rows, marked with what it cannot see."""
-    unseen = {"vms": "name project", "ports": "ips"}
+    unseen = {"vms": "name project", "ports": "ips", "ips": "port"}
     return {
         table: [make_row(table, row_fields(table, row) | {"unseen": unseen.get(table, "")}) for row in found]
         for table, found in order.items()

@@ -2,7 +2,16 @@ import pytest
 
 from rollcall.backup.openstack import write_repair
 from rollcall.backup.openstack.dump import workers
+from rollcall.backup.openstack.repair import sets
 from tests.openstack.samples import Export, dump_text
+
+
+@pytest.fixture(autouse=True, scope="module")
+def a_line_for_each_change():
+    """These tests read the script. test_sets.py and the tests on a real server show that sets have the same result."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(sets, "MAX_ROWS", 1)
+        yield
 
 
 @pytest.fixture

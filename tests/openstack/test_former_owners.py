@@ -45,6 +45,11 @@ def test_a_volume_that_another_projects_vm_has_since_is_held(complete, repair, i
         complete.change("vms", {"vm": vm}, project="f" * 32)
     report = repair(complete)[1]
     assert (SPARE in held(report)) == (f"a VM of project {'f' * 32} has it" in report) == is_foreign
+    # A transfer takes the snapshots along. Left behind, they would give the former owner the data.
+    complete.change("volumes", {"volume": SPARE}, snapshots=f"newer,{1 << 30}")
+    assert (
+        f"set `project_id` and `user_id` of volume {SPARE} with snapshot newer" in repair(complete)[1]
+    ) == is_foreign
 
 
 def test_so_is_a_detached_one_with_its_snapshots_until_the_operator_releases_it(complete, repair, tmp_path):

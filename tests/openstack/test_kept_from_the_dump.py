@@ -204,12 +204,17 @@ def test_vms_in_a_subnet_that_was_made_anew_with_another_size_are_locked(complet
 
 
 @pytest.mark.parametrize("is_enforced", [True, False])
-def test_a_pair_that_has_gone_locks_its_vm(complete, repair, is_enforced):
+@pytest.mark.parametrize("unpaired", ["", "02:00:00:00:00:01"])
+def test_a_pair_that_has_gone_is_removed_or_else_locks_its_vm(complete, repair, is_enforced, unpaired):
     port = complete.one("ports", vm=complete.vm("steady"))
-    complete.change("ports", {"port": port["port"]}, allowed_ranges=f"10.0.0.0/8,{port['mac']}" * is_enforced)
-    row = f"INSERT INTO `allowedaddresspairs` VALUES\n('{port['port']}','{port['mac']}','10.0.0.0/8');\n"
+    ranges = f"10.0.0.0/8,{port['mac']}" * is_enforced
+    complete.change("ports", {"port": port["port"]}, allowed_ranges=ranges, unpaired=unpaired)
+    row = f"INSERT INTO `allowedaddresspairs` VALUES\n('{port['port']}','{unpaired or port['mac']}','10.0.0.0/8');\n"
     text = edited(r"/\*!40000 ALTER TABLE `allowedaddresspairs` DISABLE KEYS \*/;\n", rf"\g<0>{row}")
-    assert (port["vm"] in locked(repair(complete, text)[1])) != is_enforced
+    script, report = repair(complete, text)
+    is_removed = bool(statements(script, "DELETE FROM `neutron`.`allowedaddresspairs`", port["port"], "10.0.0.0/8"))
+    assert is_removed == (not is_enforced and not unpaired)
+    assert (port["vm"] in locked(report)) == (not is_enforced and bool(unpaired))
 
 
 def test_a_guest_that_has_only_a_stand_in_stays_in_its_group(complete, repair):

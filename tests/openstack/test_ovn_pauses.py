@@ -1,5 +1,7 @@
 """See journal/bugs/ovn-pauses-at-the-export.md."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from rollcall.cli import export, verify
@@ -52,6 +54,8 @@ def test_the_evidence_is_taken_once_ovn_answers_again(command, states, waits_s, 
     monkeypatch.setattr(export, "time", store, raising=False)
     for name in ("rollcall.cli.verify.find_config", "rollcall.cli.verify.load", "rollcall.client.rebuild.operator_key"):
         monkeypatch.setattr(name, lambda *_: None)
+    monkeypatch.setattr("rollcall.backup.openstack.verify.rehearsal.rehearsing", nullcontext)
+    monkeypatch.setattr("rollcall.backup.openstack.verify.steps.verify_on", lambda _, take_export, *more: take_export())
     with pytest.raises(Exported):
         if command is export:
             export.export(export.Format.OPENSTACK, tmp_path, dumps=[tmp_path], northbound=tmp_path)

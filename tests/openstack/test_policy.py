@@ -93,7 +93,9 @@ def test_no_volume_is_destroyed_on_the_dumps_word(complete, repair, tmp_path):
     script, report = repair(complete, text)
     (cleared,) = statements(script, "SET `delete_on_termination` = 0")
     assert volume in cleared and volume in "".join(section(report, "Given a safe value"))
-    assert statements(undo(tmp_path), "UPDATE") == [cleared.replace("` = 0 WHERE", "` = '1' WHERE")]
+    row = f"`instance_uuid` = '{complete.vm('mover')}' AND `volume_id` = '{volume}' AND `device_name` = '/dev/vdb'"
+    back = cleared.partition(" = ")[0] + f" = '1' WHERE {row} AND `deleted` = '0';"
+    assert statements(undo(tmp_path), "UPDATE") == [back]
 
 
 def test_nor_after_a_second_loss_in_the_same_generation(complete, repair, tmp_path):

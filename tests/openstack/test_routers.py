@@ -148,6 +148,12 @@ def test_one_that_ended_with_its_vm_leads_nowhere(routed, state):
     assert "`floatingips` SET `fixed_port_id` = NULL" in routed.repair(routed.export, text)[0]
 
 
+def test_so_no_router_would_take_it_from_a_guest_on_a_silent_host(routed):
+    routed.export.change("ports", {"port": routed.port}, state="unknown", source="backup")
+    routed.export.forget_roster()
+    assert FLOATING not in routed.complaints(routed.dump(associated=True))
+
+
 @pytest.mark.parametrize(("dumped", "running"), [("22,22,2222,2222", "2222,22"), ("60,70,40,50", "40-50,60-70")])
 def test_forwardings_must_be_the_same(routed, dumped, running):
     text = with_row(routed.dump(), "portforwardings", f"'p','f','{routed.port}','tcp',903,'{routed.ip}',{dumped}")

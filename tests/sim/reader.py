@@ -13,6 +13,7 @@ from rollcall.model.views import ReplicaView
 from rollcall.replica.control.node import Node
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests.state import Phase
 from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, reservations, status
 from rollcall.replica.queries.scopes import Scopes
 
@@ -60,6 +61,9 @@ class Reader:
 
     def has_in_hand(self, request):
         return has_in_hand(self._world, request)
+
+    def of_ended_eras(self):
+        return [job.request for job in self._world.state.requests.jobs.values() if job.phase is Phase.ENDED]
 
     def is_exported(self, volume):
         return any(claim.current and claim.role == "export" for claim in self.describe("volume", volume).claims)

@@ -39,7 +39,9 @@ class Recovery:
         sim, status, hosts = self.sim, reader.status(), reader.hosts()
         waiting = [id for id, entry in sim.clients.waiting.items() if not self._is_undecidable(entry.request)]
         waiting += [*self.operator.waiting, *self.plane.moving]
-        waiting += ["a provision"] * status.provisioning + ["the rebuild"] * (not status.settled) + status.waits
+        undecidable = sum(map(self._is_undecidable, reader.of_ended_eras()))
+        waiting += ["a provision"] * (status.provisioning - undecidable)
+        waiting += ["the rebuild"] * (not status.settled) + status.waits
         for agent in sim.survivors():
             view = hosts.get(agent.host)
             if not view or view.status != "covered" or view.attested or _takes_no_commands(view):

@@ -10,10 +10,11 @@ import structlog
 
 from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
 from rollcall.common import disk
+from rollcall.model.pending import Pending
 from rollcall.model.signed import Signed
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
-NOTES_FILE = "reservations-1.json"
+NOTES_FILE, PENDING_FILE = "reservations-1.json", "pending-1.json"
 
 log = structlog.get_logger()
 
@@ -59,12 +60,9 @@ class StateFile:
         return self._notes
 
     def _write_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
-        self._notes, fresh = None, self._notes_path.with_suffix(".new")
+        self._notes = None
         if notes or self._notes_path.exists():
-            fresh.write_bytes(msgspec.json.encode(dict(notes)))
-            disk.sync(fresh)
-            fresh.replace(self._notes_path)
-            disk.sync(fresh.parent)
+            _write_json(self._notes_path, dict(notes))
         self._notes = notes
 
     def write(self, memory: Memory) -> None:
@@ -109,14 +107,50 @@ class GenerationFile:
     def write(self, signed: Signed | None) -> None:
         if signed in (None, self._tried):
             return
-        self._tried, fresh = signed, self._path.with_suffix(".new")
+        self._tried = signed
         try:
-            fresh.write_bytes(msgspec.json.encode(signed))
-            disk.sync(fresh)
-            fresh.replace(self._path)
-            disk.sync(self._path.parent)
+            _write_json(self._path, signed)
         except OSError as error:
             log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
+
+
+class PendingFiles:
+    """The steps that may yet take effect. Like the generation, they have a second copy with the credentials."""
+
+    def __init__(self, state: Path, credentials: Path) -> None:
+        self._first, self._second = state / PENDING_FILE, credentials / PENDING_FILE
+        self._held: tuple[Pending, ...] | None = ()  # None: not known to be the same in both, and synced.
+
+    def read(self) -> list[Pending]:
+        found: list[Pending] = []
+        for path in (self._first, self._second):
+            try:
+                found += msgspec.json.decode(path.read_bytes(), type=list[Pending])
+            except FileNotFoundError:
+                pass
+            except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+                log.warning("cannot read the pending steps", path=str(path), error=str(error))
+        self._held = None if found else ()
+        return found
+
+    def write(self, pending: tuple[Pending, ...]) -> None:
+        if pending == self._held:
+            return
+        self._held = None
+        _write_json(self._first, pending)
+        try:
+            _write_json(self._second, pending)
+        except OSError as error:
+            log.warning("cannot note pending steps beside the credentials", path=str(self._second), error=str(error))
+        self._held = pending
+
+
+def _write_json(path: Path, value: object) -> None:
+    fresh = path.with_suffix(".new")
+    fresh.write_bytes(msgspec.json.encode(value))
+    disk.sync(fresh)
+    fresh.replace(path)
+    disk.sync(path.parent)
 
 
 def write_memory(directory: Path, memory: Memory, *, sync: bool = True) -> None:

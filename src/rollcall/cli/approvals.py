@@ -74,6 +74,8 @@ def ways_back(plan: Plan) -> list[str]:
         lines.append(f"To undo: {command('plan', UNDONE_BY[step.action], *named, '--host', step.host)}")
     if len(lines) > LARGE_PLAN_STEPS:
         lines[3:] = [f"And likewise for {len(lines) - 3:,} more."]
+    if any(step.action == "stop" for step in plan.steps):
+        lines.append("A start is refused while any hypervisor is silent, unless you attest that it is off.")
     final = sorted({step.action for step in plan.steps} - UNDONE_BY.keys())
     return lines + [f"Rollcall cannot undo: {', '.join(final)}."] * bool(final)
 

@@ -65,18 +65,30 @@ def restore(
         ),
     ] = None,
     connections: Annotated[int, typer.Option(min=1, max=64, help="About as many as the server has cores.")] = 8,
+    aside: Annotated[
+        bool, typer.Option("--aside", help="Load under other names. A later restore then only renames the tables.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Load a mysqldump into a server that lacks its databases, many tables at a time."""
     from rollcall.backup.openstack.restore import steps
+    from rollcall.backup.openstack.restore.aside import load_aside, move_into_place
     from rollcall.backup.openstack.restore.client import Server
 
     server = Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
-    restored = steps.restore(files, server, connections, only or ())
+    if aside:
+        restored = load_aside(files, server, connections, only or ())
+    else:
+        restored = move_into_place(files, server, only or ()) or steps.restore(files, server, connections, only or ())
     if as_json:
         print_json(restored)
         return
-    say(f"Restored {', '.join(restored.databases)}.")
+    names = ", ".join(restored.databases)
+    say(
+        f"Loaded {names} aside. Once the repair is verified, run this without --aside."
+        if aside
+        else f"Restored {names}."
+    )
     if restored.left_out:
         accounts = " `mysql` has the old server's accounts: create those anew." * ("mysql" in restored.left_out)
         say(f"Left out {', '.join(restored.left_out)}.{accounts}", color="yellow")

@@ -18,6 +18,7 @@ Scale = Annotated[float, typer.Option(min=0.001, help="Multiply the preset's siz
 Seed = Annotated[int | None, typer.Option(min=0, help="The preset's seed. Default: a random one, which is printed.")]
 Script = Annotated[str, typer.Option(metavar="NAME[:KEY=VALUE,...]", help="The preset's events; see docs/drill.md.")]
 Out = Annotated[Path, typer.Option(metavar="DIR", help="Where to write the results.")]
+Standby = Annotated[bool, typer.Option("--standby", help="Stand by with the backup first, off the clock.")]
 PerProcess = Annotated[int | None, typer.Option(min=1, help="Default: 1 if memory, cores and process limits allow.")]
 
 
@@ -32,6 +33,7 @@ def drill(
     chaos: Annotated[int | None, typer.Option(min=0, metavar="SEED", help="Random faults under load.")] = None,
     agents_per_process: PerProcess = None,
     gateways: Annotated[int | None, typer.Option(min=1, help="Per replica. Default: by cores and agents.")] = None,
+    standby: Standby = False,
     keep: Annotated[bool, typer.Option("--keep", help="Leave everything running afterwards, until Ctrl-C.")] = False,
     json: JsonOption = False,
 ) -> None:
@@ -56,8 +58,9 @@ def drill(
     output.clear(out := out.absolute(), estate)
     recipe = "" if estate else _generate(out / "estate", preset or "small", choose_seed(seed), scale, script, tell)
     estate = estate or out / "estate"
+    options = run.Options(replicas, agents_per_process, gateways, keep, recipe, standby)
     try:
-        with run.drill(estate, out, run.Options(replicas, agents_per_process, gateways, keep, recipe), tell) as done:
+        with run.drill(estate, out, options, tell) as done:
             code = judge(estate, out, done.timings, json)
             if keep:
                 _keep(done.client_config, done.wait, tell)
@@ -222,11 +225,11 @@ def part(
 
 
 @fleet.command()
-def conduct(bundle: BundleArgument, start: Start, out: Out = DEFAULT_OUT) -> None:
+def conduct(bundle: BundleArgument, start: Start, out: Out = DEFAULT_OUT, standby: Standby = False) -> None:
     """Order the rebuild, send the requests, time it all and take the export. Stop the others after it ends."""
     from rollcall.drill import fleet
 
-    timings = fleet.conduct(fleet.Bundle(bundle), start, out.absolute(), say)
+    timings = fleet.conduct(fleet.Bundle(bundle), start, out.absolute(), standby, say)
     print_json(timings)
     raise typer.Exit(Exit.FAILED if timings["unfinished"] else Exit.OK)
 

@@ -2,21 +2,28 @@
 
 import tempfile
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from enum import StrEnum
+from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
+from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
+from rollcall.common.config import ClientConfig, load
 from rollcall.model.errors import BadInput
 from rollcall.model.northbound import SLOW
 
 if TYPE_CHECKING:
+    from rollcall.backup.verdict import Verdict
     from rollcall.client import Client
-    from rollcall.export.archive import Archive
+    from rollcall.export.archive import Archive, Manifest
 
 _LONGEST_PAUSE_S = 120
+_EXPORTED = "Exported generation {generation} at log index {index} to {out} ({format})."
 
 
 class Format(StrEnum):
@@ -70,6 +77,9 @@ def export(
     lock_all: Annotated[
         bool, typer.Option("--lock-all", help="openstack: lock every VM in its owner's name. Newer locks are lost.")
     ] = False,
+    verify: Annotated[
+        bool, typer.Option("--verify", help="openstack: verify it too, on a server that loads the dumps meanwhile.")
+    ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -79,33 +89,52 @@ def export(
 
     _check(form, out, url, dumps or [])
     repairs = {"--delete": delete, "--isolated": isolated, "--lock-all": lock_all, "--northbound": northbound}
-    for option, value in repairs.items():
+    for option, value in (repairs | {"--verify": verify}).items():
         if value and not dumps:
             raise BadInput(f"{option} goes with --format openstack")
-    client = connect(config)
-    if northbound:
-        wait_out_ovns_pause(client)
-    chunks = read_ahead(client.export())
-    archive = Archive(chunks)
-    repair: dict[str, int] = {}
+    if dumps and out:
+        return _repair(config, dumps, out, delete, isolated or [], lock_all, northbound, verify, as_json)
+    chunks = read_ahead(connect(config).export())
     if form is Format.CSV and out:
         manifest = unpack(chunks, out)
     else:
-        if dumps and out:
-            repair = _repair(archive, dumps, out, delete, isolated or [], lock_all, northbound)
-        else:
-            _convert(archive, form, out, url, schema)
+        _convert(archive := Archive(chunks), form, out, url, schema)
         manifest = archive.manifest
     where = str(out) if out else f"schema {schema}"
     if as_json:
-        done = {"format": form.value, "out": where, "index": manifest.index, "generation": manifest.generation}
-        print_json(done | {"repair": repair} if dumps else done)
-        return
-    say(f"Exported generation {manifest.generation} at log index {manifest.index} to {where} ({form.value}).")
-    if dumps and out:
-        for heading, count in repair.items():
-            say(f"  {heading}: {count:,}")
-        say(f"Read {out / 'report.txt'}, then run `rollcall verify` on {out}.")
+        print_json(_done(form, where, manifest))
+    else:
+        say(_EXPORTED.format_map(_done(form, where, manifest)))
+
+
+def _done(form: Format, where: str, manifest: "Manifest") -> dict[str, object]:
+    return {"format": form.value, "out": where, "index": manifest.index, "generation": manifest.generation}
+
+
+@contextmanager
+def exporting(client: "Client", northbound: Path | None) -> Iterator[Callable[[], Path]]:
+    """Gives a function that takes a new export into a scratch folder, in place of the last."""
+    from rollcall.export.archive import Archive
+    from rollcall.export.threads import read_ahead
+
+    def take_export() -> Path:
+        if northbound:
+            wait_out_ovns_pause(client)
+        Archive(read_ahead(client.export())).extract(Path(scratch))
+        return Path(scratch)
+
+    with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
+        yield take_export
+
+
+def say_verdict(verdict: "Verdict", repair: Path) -> None:
+    from rollcall.backup.openstack.verify.steps import DIFFERENCES
+
+    say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
+    for vm in verdict.locked:
+        say(f"  Locked, because it differs: {vm}")
+    for host, lines in sorted(verdict.held.items()):
+        say(f"  {host} stays held, for {len(lines):,} of the lines in {repair / DIFFERENCES}")
 
 
 def wait_out_ovns_pause(client: "Client") -> None:
@@ -136,19 +165,41 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
 
 
 def _repair(
-    source: "Archive",
+    config: Path | None,
     dumps: list[Path],
     out: Path,
     delete: Path | None,
     isolated: list[str],
     lock_all: bool,
     northbound: Path | None,
-) -> dict[str, int]:
+    verify: bool,
+    as_json: bool,
+) -> None:
     from rollcall.backup.openstack import write_repair
+    from rollcall.backup.openstack.repair.steps import REPORT, VERIFIED
+    from rollcall.backup.openstack.verify.rehearsal import rehearsing
+    from rollcall.backup.openstack.verify.steps import verify_on
+    from rollcall.client.rebuild import operator_key
+    from rollcall.export.archive import MANIFEST, Manifest
 
-    with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
-        source.extract(Path(scratch))
-        return write_repair(Path(scratch), dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
+    key = operator_key(load(find_config(config), ClientConfig)) if verify else None
+    server = rehearsing(dumps) if verify else nullcontext()
+    with exporting(connect(config), northbound) as take_export, server as rehearsal:
+        export = cache(take_export)  # The repair calls it, once it has begun to read the dumps.
+        counts = write_repair(export, dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
+        done = _done(Format.OPENSTACK, str(out), msgspec.json.decode((export() / MANIFEST).read_bytes(), type=Manifest))
+        if not as_json:
+            say(_EXPORTED.format_map(done))
+            for heading, count in counts.items():
+                say(f"  {heading}: {count:,}")
+        verdict = verify_on(rehearsal, take_export, out, key, northbound) if rehearsal else None
+    if as_json:
+        print_json(done | {"repair": counts} | ({"verdict": msgspec.structs.asdict(verdict)} if verdict else {}))
+    elif verdict:
+        say_verdict(verdict, out)
+        say(f"Read {out / REPORT}, then apply {out / VERIFIED}.")
+    else:
+        say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

@@ -87,7 +87,7 @@ def handback(
             )
     progress = procedure.wait(client, lambda each: each.stage != "releasing", math.inf, show)
     if progress.stop:
-        progress = procedure.wait(client, lambda each: not each.unheld, HOLDING_S)
+        progress = procedure.wait(client, lambda each: bool(each.to_hold) or not each.unheld, HOLDING_S)
     if json:
         print_json(progress)
     return _conclude(progress, stderr=json)
@@ -179,9 +179,16 @@ class _Lines:
 
 def _conclude(progress: HandBack, *, stderr: bool) -> None:
     if stop := progress.stop:
-        evidence = [*stop.evidence, *(f"{host} is NOT yet held again." for host in progress.unheld[:_MOST_NAMED])]
-        held = f"{len(progress.batch) - len(progress.unheld):,} of its {len(progress.batch):,} hosts are held again"
-        next_step = "Run `rollcall plan hold`. " * bool(progress.unheld) + "Mend the cause, then run this with --again."
+        evidence = [*stop.evidence, *(f"{host} is NOT known to be held." for host in progress.unheld[:_MOST_NAMED])]
+        held = (
+            f"Hosts that may run unwatched: {len(progress.unheld):,}" if progress.unheld else "Its batch is held again"
+        )
+        next_step = "Mend the cause, then run this with --again."
+        if progress.to_hold:
+            commands = ", then ".join(f"`{each}`" for each in progress.to_hold)
+            next_step = f"Only you can hold them. Run {commands}, and approve and apply the plan. {next_step}"
+        elif progress.unheld:
+            next_step = f"The store goes on trying to hold them. {next_step}"
         print_problem("stopped", f"The hand-back has stopped: {stop.why}. {held}.", evidence, next_step)
         raise typer.Exit(Exit.FAILED)
     lines = [f"VM {vm} may or may not have been made. See `rollcall queue`." for vm in progress.unsettled]
@@ -190,7 +197,7 @@ def _conclude(progress: HandBack, *, stderr: bool) -> None:
     elif progress.stage == "released":
         lines.append("The daemons are released. Run this without --stay to return to standby.")
     else:
-        lines.append("Provisioning is closed and has drained. No daemon has been released.")
+        lines.append("Provisioning is closed and has drained. The store has no record of releasing a daemon.")
         lines.append("Next: reload your database and back it up, then `rollcall handback --backup BACKUP`.")
     lines += [f"Left for later: {host}, as {why}." for host, why in progress.left.items()]
     if progress.left:

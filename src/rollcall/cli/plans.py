@@ -118,7 +118,7 @@ def _on_one(goal: Literal["stop", "start", "delete", "link-down", "link-up"], ki
         _draft(Goal(goal=goal, ref=make_ref(kind, id), hosts=hosts or []), out, config, json)
 
 
-def _in_bulk(goal: Literal["leftovers", "hold", "unhold"], help: str) -> None:
+def _in_bulk(goal: Literal["leftovers", "unhold"], help: str) -> None:
     @app.command(goal, help=help)
     def command(
         hosts: Hosts = None,
@@ -139,8 +139,28 @@ _on_one("link-down", "port", "Cut a VM's port off its network. It keeps its addr
 _on_one("link-up", "port", "Connect a port again.")
 _on_one("delete", "vm", "Delete a VM, with its ports, addresses and attachments.")
 _in_bulk("leftovers", "Unbind the addresses and unexport the volumes that nothing holds.")
-_in_bulk("hold", "Hold old management daemons, without touching guests.")
 _in_bulk("unhold", "Let held management daemons run again.")
+
+
+@app.command()
+def hold(
+    hosts: Hosts = None,
+    unwatched: Annotated[
+        bool, typer.Option("--unwatched", help="On the hosts that a stopped hand-back has left running.")
+    ] = False,
+    out: Out = DEFAULT_OUT,
+    config: ConfigOption = None,
+    json: JsonOption = False,
+) -> None:
+    """Hold old management daemons, without touching guests."""
+    if unwatched:
+        from rollcall.client.rebuild import wait_settled
+
+        if (client := connect(config)).status(allow_stale=False).phase == "handing-back":
+            wait_settled(client)  # After `epoch advance`, agents have yet to say what runs.
+        if not (hosts := sorted({*(hosts or ()), *client.handback().unheld})):
+            raise Refused("No stopped hand-back has left a daemon running.", code="nothing-to-do")
+    _draft(Goal(goal="hold", hosts=hosts or []), out, config, json)
 
 
 @app.command()

@@ -1,6 +1,5 @@
 """`rollcall verify`."""
 
-import tempfile
 from pathlib import Path
 from typing import Annotated
 
@@ -8,7 +7,7 @@ import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
-from rollcall.cli.export import NorthboundOption, wait_out_ovns_pause
+from rollcall.cli.export import NorthboundOption, exporting, say_verdict
 from rollcall.common.config import ClientConfig, load
 from rollcall.model.errors import BadInput
 
@@ -35,17 +34,13 @@ def verify(
     """Try OpenStack's repair on a scratch server, and compare the result with what runs."""
     from rollcall.backup.openstack.repair.steps import VERIFIED
     from rollcall.backup.openstack.verify import steps
+    from rollcall.backup.openstack.verify.rehearsal import rehearsing
     from rollcall.client.rebuild import operator_key
-    from rollcall.export.archive import Archive
 
     key = operator_key(load(find_config(config), ClientConfig))
     if dumps:
-        client = connect(config)
-        if northbound:
-            wait_out_ovns_pause(client)
-        with tempfile.TemporaryDirectory(prefix="rollcall-export-") as export:
-            Archive(client.export()).extract(Path(export))
-            verdict = steps.verify(Path(export), dumps, repair, key, northbound, mend, accept)
+        with exporting(connect(config), northbound) as take_export, rehearsing(dumps) as rehearsal:
+            verdict = steps.verify_on(rehearsal, take_export, repair, key, northbound, mend, accept)
     elif accept and not (mend or northbound):
         verdict = steps.sign_for(repair, key, accept)
     else:
@@ -53,10 +48,6 @@ def verify(
     if as_json:
         print_json({"out": str(repair / VERIFIED), **msgspec.structs.asdict(verdict)})
         return
-    say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
-    for vm in verdict.locked:
-        say(f"  Locked, because it differs: {vm}")
-    for host, lines in sorted(verdict.held.items()):
-        say(f"  {host} stays held, for {len(lines):,} of the lines in {repair / steps.DIFFERENCES}")
+    say_verdict(verdict, repair)
     if dumps:
         say(f"Apply {repair / VERIFIED}.")

@@ -1,15 +1,17 @@
 """Orders the rebuild, plays the events that concern the store, waits for the end, and takes the export."""
 
 import asyncio
+import contextlib
 import os
 import sys
 import time
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from rollcall.backup import Backup
-from rollcall.client import Client, rebuild
+from rollcall.backup import Backup, read_backup
+from rollcall.client import Client, rebuild, standby
 from rollcall.client.aio import AsyncClient
 from rollcall.drill.estate import Estate
 from rollcall.drill.events import Operator, ReplicaFault
@@ -31,6 +33,7 @@ SAY_FROM_S, SAY_EVERY_S = 4.0, 2.0  # What settling waits for.
 QUEUED_AFTER_S = 2.5  # A conflict must last 2 s to reach the operator's queue.
 LAG_S = 10  # The most by which the store may lag a change.
 OPERATOR_S, SYNC_S = 180, 20
+MOST_REST_S, HOSTS_PER_REST_S = 20, 350  # A real standby has long since taken its snapshots.
 
 
 @dataclass
@@ -62,6 +65,7 @@ class Conductor:
     say: Say
     site: Site | None = None
     replicas: Replicas | None = None
+    from_standby: bool = False
 
     def __post_init__(self) -> None:
         script = self.estate.script
@@ -99,6 +103,9 @@ class Conductor:
             syncing = asyncio.create_task(in_thread(os.sync))
             await self._connect_agents(self.site)
             await asyncio.wait([syncing], timeout=SYNC_S)
+        if self.from_standby:
+            await self._stand_by()
+            await asyncio.sleep(0 if start else min(len(self.estate.hosts) / HOSTS_PER_REST_S, MOST_REST_S))
         await load.ready()
         if start and time.monotonic() > start:
             raise DrillFailed(f"ready only {time.monotonic() - start:.0f} s after the start time; choose a later one")
@@ -117,8 +124,27 @@ class Conductor:
         self.record.timings["connect_s"] = round(time.monotonic() - began, 3)
         self.say(f"Agents connected in {self.record.timings['connect_s']:.1f} s.")
 
+    async def _stand_by(self) -> None:
+        """What `rollcall standby` does. It returns once every reachable agent has reported."""
+        began, paths = time.monotonic(), self.estate.backup
+        backup = await in_thread(lambda: read_backup(paths, exact_ids=self.estate.exact_ids))
+        has_backup, lack = False, "the standby"
+        while lack:
+            if time.monotonic() > began + 2 * self._patience:
+                raise DrillFailed(f"gave up waiting for {lack}", next_step="See the replicas' logs.")
+            with contextlib.suppress(Unavailable), Client.from_file(self.client_config) as client:
+                if not has_backup:
+                    await in_thread(partial(standby.stand_by, client, backup, time.time()))
+                    has_backup = True
+                if (await self._client.status()).settled:
+                    lack = some(self._monitor.uncovered(await self._client.hosts()), "agents to report to the standby")
+            await asyncio.sleep(0.5 if lack else 0)
+        self.record.timings["standby_s"] = round(time.monotonic() - began, 3)
+        self.say(f"Standing by after {self.record.timings['standby_s']:.1f} s.")
+
     async def _play(self, load: Load, tasks: asyncio.TaskGroup, start: float | None) -> None:
-        script, backup, terms = self.estate.script, self.estate.backup, rebuild.Terms(exact_ids=self.estate.exact_ids)
+        script, terms = self.estate.script, rebuild.Terms(exact_ids=self.estate.exact_ids)
+        backup = [] if self.from_standby else self.estate.backup
         client = Client.from_file(self.client_config)
         await self._play_zero()
         if start:

@@ -225,7 +225,7 @@ def _use_disk(path: Path, disk: Disk) -> None:
     config.save(server, path)
 
 
-def conduct(bundle: Bundle, start: float, out: Path, say: Say) -> dict[str, Any]:
+def conduct(bundle: Bundle, start: float, out: Path, standby: bool, say: Say) -> dict[str, Any]:
     """Returns the timings that the conductor can know."""
     clock, recipe = _clock_at(start), bundle.fleet.recipe
     output.clear(out, None)
@@ -238,7 +238,8 @@ def conduct(bundle: Bundle, start: float, out: Path, say: Say) -> dict[str, Any]
         say(f"Conducting {len(estate.hosts)} agents, {-clock.now():.0f} s before the start.")
 
         async def run() -> dict[str, Any]:
-            record = await Conductor(estate, bundle.cluster.client_config(), out, janitor, say).run(clock.origin)
+            conductor = Conductor(estate, bundle.cluster.client_config(), out, janitor, say, from_standby=standby)
+            record = await conductor.run(clock.origin)
             sizes = {"replicas": len(bundle.cluster.replicas), "agents": len(estate.hosts), "parts": recipe.parts}
             record.timings |= sizes | {"run": bundle.run_id(start), "recipe": recipe.options}
             return output.write_record(out, record)

@@ -70,7 +70,7 @@ class Monitor:
     def uncovered(self, hosts: Iterable[HostView]) -> set[str]:
         """Reachable agents that have not reported and answered a roll call. An operator's word takes one out."""
         done = (view.host for view in hosts if view.status in ("covered", "retired", "clone") or view.attested)
-        return set(self.reach.at(self.clock.now())).difference(done)
+        return set(self.reach.at(self.clock.stamp())).difference(done)
 
     def unsettled(self, status: Status, hosts: list[HostView]) -> str:
         """What still differs between the store's picture of the agents and the drill's."""
@@ -112,9 +112,10 @@ class Monitor:
                     self._serving.add(client.preferred)
                     self.heard_from = sum(status.hosts.get(name, 0) for name in (*_ANSWERING, "clone"))
                     self.awaited = _describe(status)
-                    for watch in waiting if status.settled else ():
+                    is_rebuilt = status.settled and status.phase not in ("standby", "observing")
+                    for watch in waiting if is_rebuilt else ():
                         watch.said = watch.said or self.clock.stamp()
-                    if status.settled and not status.returning:
+                    if is_rebuilt and not status.returning:
                         await self._confirm(client, status, waiting)
 
     def _waiting(self, now: float) -> list[Watch]:

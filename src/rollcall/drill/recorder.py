@@ -76,7 +76,9 @@ class Recorder(Observer):
             append_line(self._files.reports, message)
 
     def _note_first(self, link: int, message: wire.Message) -> None:
-        if (field := PHASES.get(type(message))) and link == STORE_LINK and not self._numbers[field]:
+        """Nothing counts that came before the fence, as in a standby."""
+        is_fenced = message.generation if isinstance(message, wire.Welcome) else self._numbers[Field.WELCOMED]
+        if is_fenced and (field := PHASES.get(type(message))) and link == STORE_LINK and not self._numbers[field]:
             self._numbers[field] = time.monotonic()
 
 

@@ -33,6 +33,7 @@ class Options:
     gateways: int | None = None
     keep: bool = False
     recipe: str = ""  # The options that generated the estate, if any did.
+    standby: bool = False
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,7 @@ def drill(folder: Path, out: Path, options: Options, say: Say) -> Iterator[Finis
         async def conduct() -> tuple[Record, float]:
             script = estate.script
             await replicas.start(partitionable=script.has("cut_replica"), stallable=script.has("stall_replica"))
-            conductor = Conductor(estate, cluster.client_config(), out, janitor, say, site, replicas)
+            conductor = Conductor(estate, cluster.client_config(), out, janitor, say, site, replicas, options.standby)
             return await conductor.run(), conductor.clock.origin
 
         record, origin = runner.run(conduct())

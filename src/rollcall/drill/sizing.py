@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psutil
 
+from rollcall.common.room import free_bytes, in_cgroup, read_number
 from rollcall.drill.events import AgentFault
 from rollcall.drill.waiting import DrillFailed
 from rollcall.drill.workers import cores
@@ -19,13 +20,12 @@ _PROCESSES_PER_CORE = 200  # Each wakes for its heartbeat, and that must leave m
 # Beyond this many agents a core, heartbeats take half of it. A few processes then wake less often, and queue fewer
 # fsyncs ahead of the replicas'.
 _CROWD_PER_CORE, _PROCESSES_PER_CROWDED_CORE = 1000, 8
-_VERSION_1 = {"memory": ("memory.limit_in_bytes", "memory.usage_in_bytes"), "pids": ("pids.max", "pids.current")}
 _PROCESS_FAULTS = ("kill_agent", "start_agent", "pause_agent", "resume_agent")
 
 
 def agents_per_process(agents: int, live_bytes: int, replicas: int) -> int:
     """One, if the cores, the limit on processes and threads, and half of the memory that the rows leave all allow."""
-    spare = _free_bytes() - live_bytes * (_SITE_FACTOR + replicas * _REPLICA_FACTOR)
+    spare = free_bytes() - live_bytes * (_SITE_FACTOR + replicas * _REPLICA_FACTOR)
     affordable = max(spare // 2 // _PROCESS_BYTES, cores())  # Fewer would save next to nothing, and leave cores idle.
     per_core = _PROCESSES_PER_CROWDED_CORE if agents > cores() * _CROWD_PER_CORE else _PROCESSES_PER_CORE
     most = min(affordable, cores() * per_core, _free_processes() // 4)
@@ -77,27 +77,7 @@ def share_processes(hosts: Sequence[str], faults: Iterable[AgentFault], per_proc
     return [agents[first::count] for agents, count in counts for first in range(count)]
 
 
-def _free_bytes() -> int:
-    return min(psutil.virtual_memory().available, _cgroup_room("memory"))
-
-
 def _free_processes() -> int:
     limit, _ = resource.getrlimit(resource.RLIMIT_NPROC)
-    limits = [_number(Path("/proc/sys/kernel/pid_max")), _cgroup_room("pids")]
+    limits = [read_number(Path("/proc/sys/kernel/pid_max")), in_cgroup("pids")]
     return min(*limits, limit if limit != resource.RLIM_INFINITY else limits[0]) - len(psutil.pids())
-
-
-def _cgroup_room(controller: str) -> int:
-    """What a container's limit leaves, under either version of control groups."""
-    root = Path("/sys/fs/cgroup")
-    names = [(root / f"{controller}.max", root / f"{controller}.current")]
-    limit, used = _VERSION_1[controller]
-    names.append((root / controller / limit, root / controller / used))
-    return min(_number(limit) - _number(used, 0) for limit, used in names)
-
-
-def _number(path: Path, unlimited: int = 1 << 62) -> int:
-    try:
-        return int(path.read_text())
-    except (OSError, ValueError):
-        return unlimited

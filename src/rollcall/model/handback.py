@@ -29,7 +29,8 @@ class HandBack(View, kw_only=True):
     waiting: int  # Hosts whose turn is to come.
     left: dict[str, str]  # Hosts that another hand-back must come for, each with the reason.
     stop: Stop | None
-    unheld: list[str]  # Hosts of the stopped batch that are not yet known to be held again.
+    unheld: list[str]  # After a stop: hosts whose daemons may run, and have not passed a watch.
+    to_hold: list[str]  # The commands that hold those, if the store cannot do so by itself.
 
 
 class Change(View, kw_only=True):

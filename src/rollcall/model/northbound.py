@@ -38,13 +38,13 @@ def members(value: Any) -> list[Any]:
 
 
 def plain_row(row: Record) -> Record:
-    return {column: _plain(value) for column, value in row.items()}
+    return {column: _plain(value) if type(value) is list else value for column, value in row.items()}
 
 
 def _plain(value: Any) -> Any:
     match value:
         case ["set", listed]:
-            return [_plain(member) for member in listed]
+            return [_plain(member) for member in listed] if listed else []
         case ["map", pairs]:
             return dict(pairs)  # The maps that we read hold only text and numbers.
         case ["uuid", text]:

@@ -58,6 +58,10 @@ class Approval(msgspec.Struct, frozen=True, omit_defaults=True, tag="approval/1"
     drafted: int = 0  # The plan's log position.
 
 
+def is_leftover(step: Approval) -> bool:
+    return step.action in ("unbind", "unexport") and not step.kept
+
+
 class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
     """Permission for each agent to release its held daemons once, and to hold them again.
 

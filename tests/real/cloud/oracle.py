@@ -13,18 +13,19 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.openstack.samples import locked, section
+from tests.openstack.samples import locked
 from tests.openstack.test_policy import untreated
 from tests.real.cloud.recovery import Operator
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import Cloud, together
-from tests.real.oracle import machines, records
+from tests.real.oracle import locks, machines, records
 from tests.real.oracle.routing import RoutingTenants
 from tests.real.oracle.tenants import HOST
 
 SEED = int(os.environ.get("ROLLCALL_SEED", "0"))
 HAS_DARK_HOST, HAS_NEWER_HOST = SEED % 3 == 0, SEED % 7 in (0, 1, 4)
 CALLS_BEFORE, ROUTING_CALLS_BEFORE, CALLS_AFTER = 10, 6, {"ovs": 25, "ovn": 32}
+PROJECT = "os-vol-tenant-attr:tenant_id"
 WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
 
 
@@ -55,6 +56,8 @@ def tenants(cloud):
     tenants.work(CALLS_BEFORE, None)
     tenants.work(ROUTING_CALLS_BEFORE, "ovn")
     cloud.database.dump(tenants.dump, *cloud.lost_databases)
+    tenants.dumped = records.listing(cloud)
+    tenants.rebuilt.clear()
     print("\nThe dump is taken.")
     if HAS_NEWER_HOST:
         cloud.add_hypervisor("hv4", 14)
@@ -78,7 +81,9 @@ def lost(cloud, tenants, operator):
     (operator.folder / "lost.json").write_text(json.dumps(list(listed.values()), indent=1))
     ports = {port: row for port, row in tenants.ports().items() if row[0] in guests.get(row[1], ())}
     wiring, domains = machines.wiring(cloud, ports), machines.domains(cloud)
-    return SimpleNamespace(dump=dump, records=listed, guests=guests, ports=ports, wiring=wiring, domains=domains)
+    machinery = {"guests": guests, "ports": ports, "wiring": wiring, "domains": domains}
+    machinery["up"] = machines.ports_up(cloud, wiring)
+    return SimpleNamespace(dump=dump, records=listed, dumped=tenants.dumped, rebuilt=tenants.rebuilt, **machinery)
 
 
 @pytest.fixture(scope="module")
@@ -107,13 +112,27 @@ def first(cloud, tenants, operator, lost, dark):
         cloud.wait_for_periodic_tasks(cloud.hypervisors["hv4"])
         if any(server[HOST] == "hv4" for server in tenants.listed().values()):
             cloud.run("nova-manage", "placement", "heal_allocations")
+        if "run `nova-manage cell_v2 discover_hosts`" in (repair / "report.txt").read_text():
+            cloud.run("nova-manage", "cell_v2", "discover_hosts")
         (service,) = cloud.api.get("compute", "/os-services?host=hv4")
         cloud.api.call("PUT", "compute", f"/os-services/{service['id']}", {"status": "enabled"})
     return (repair / "report.txt").read_text()
 
 
+def record_transfers(cloud, lost, report):
+    """As the report asks, for each volume that another project's VM has. Each must have been transferred indeed."""
+    volumes = re.findall(r"Volume (\S+) belongs to project (\S+) in the dump, but a VM of project (\S+) has", report)
+    for volume, former, project in volumes:
+        old, new = lost.dumped["volume", volume], lost.records["volume", volume]
+        assert (old[PROJECT], new[PROJECT]) == (former, project)
+        owner = f"SET project_id = '{project}', user_id = '{new['user_id']}'"
+        cloud.database.execute(f"UPDATE cinder.volumes {owner} WHERE id = '{volume}'")
+        cloud.database.execute(f"UPDATE cinder.snapshots {owner} WHERE volume_id = '{volume}'")
+    return volumes
+
+
 @pytest.fixture(scope="module")
-def second(cloud, operator, first, dark):
+def second(cloud, operator, lost, first, dark):
     """That of a repair of a fresh dump, once every host reports, with all that seems gone approved."""
     cloud.stop_control_plane()
     for node in dark:
@@ -122,6 +141,8 @@ def second(cloud, operator, first, dark):
     operator.hold()
     operator.wait_until_complete()
     repair = operator.export_approved("second", dump := operator.dump_again())
+    if record_transfers(cloud, lost, (repair / "report.txt").read_text()):
+        repair = operator.export_approved("second-mended", dump := operator.dump_again())
     assert operator.verify(repair, dump)["locked"] == []
     operator.apply(repair)
     cloud.start_control_plane()
@@ -150,20 +171,50 @@ def used(cloud, tenants, second):
     return set(map(tenants.vms.get, labels))
 
 
-def assert_wired_as_before(cloud, lost, seen=set):
-    before = seen(lost.wiring)
+def rewiring(cloud, lost, seen):
+    """What the network does differently.
+
+    Hosts' lists of members may have been wrong before the loss, so the lost records judge a change in those.
+    """
+    before, now = seen(lost.wiring), seen(machines.wiring(cloud, lost.ports))
+    taken = {each["ip_address"] for row in lost.records.values() for each in row.get("fixed_ips", ())}
+    gone = (port for port in cloud.api.get("network", "/ports") if ("port", port["id"]) not in lost.records)
+    unused = {each["ip_address"] for port in gone for each in port["fixed_ips"]} - taken  # And nobody can take them.
+
+    def is_right(line):
+        if not (found := machines.member_in(line)):
+            return False
+        is_member = found[1] in records.admitted(lost.records, found[0])
+        if line in now:
+            return is_member or found[1] in unused
+        return not is_member or line.replace(" admits ", " passes ") in now
+
+    return [f"{'gained' if line in now else 'lost'}: {line}" for line in sorted(now ^ before) if not is_right(line)]
+
+
+def assert_wired_as_before(cloud, lost, seen=set, but=lambda change: False):
+    def changes():
+        return [change for change in rewiring(cloud, lost, seen) if not but(change)]
+
     with suppress(TimeoutError):
-        wait_for("the network to be as it was", lambda: seen(machines.wiring(cloud, lost.ports)) == before, 60)
-    now = seen(machines.wiring(cloud, lost.ports))
-    print(*(f"\nWIRING {'gained' if line in now else 'lost'}: {line}" for line in sorted(now ^ before)))
-    assert now == before
+        wait_for("the network to be as it was", lambda: not changes(), 60)
+    assert not (found := changes()), "\n".join(found)
+
+
+def assert_named(cloud, lost, *reports, is_knowable=lambda resource: True):
+    now = records.listing(cloud)
+    truth = {key: row for key, row in lost.records.items() if key in now or is_knowable(key[1])}
+    truth = records.caught_up(truth, now, lost.up)
+    assert not (found := records.unnamed(truth, now, lost.dumped, *reports)), "\n".join(found)
 
 
 def assert_undisturbed(cloud, lost, but=()):
     nodes = [node for node in cloud.hypervisors.values() if node not in but]
     together(*(lambda node=node: cloud.wait_for_periodic_tasks(node) for node in nodes))
     assert machines.guests(cloud) == lost.guests and machines.domains(cloud) == lost.domains
-    assert_wired_as_before(cloud, lost)
+    # A dark member's pairs get rules of their own, until the second repair. Those must pass just what passed before.
+    same = {f"gained: {line.replace(' admits ', ' passes ')}" for line in lost.wiring if but}
+    assert_wired_as_before(cloud, lost, but=same.__contains__)
 
 
 def test_every_column_that_was_used_has_a_treatment(lost):
@@ -176,9 +227,8 @@ def test_the_first_repair_disturbs_nothing(cloud, lost, first, dark):
 
 def test_it_names_each_difference(cloud, tenants, lost, first, dark):
     """While a host is dark, a newer resource may be known there alone."""
-    now, dumped = records.listing(cloud), tenants.dump.read_text()
-    knowable = {key: row for key, row in lost.records.items() if not dark or key in now or key[1] in dumped}
-    assert not records.unnamed(knowable, now, first)
+    dumped = tenants.dump.read_text()
+    assert_named(cloud, lost, first, is_knowable=lambda resource: not dark or resource in dumped)
 
 
 def test_the_second_disturbs_nothing(cloud, lost, second):
@@ -186,18 +236,13 @@ def test_the_second_disturbs_nothing(cloud, lost, second):
 
 
 def test_what_still_differs_has_been_named(cloud, lost, first, second):
-    assert not records.unnamed(lost.records, records.listing(cloud), records.lasting(first), second)
+    assert_named(cloud, lost, records.lasting(first), second)
 
 
 def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost, second):
-    """Up to 2025.1, a domain does not say which property or extra spec gave it a device."""
     servers = {vm: row[HOST] for (kind, vm), row in lost.records.items() if kind == "server"}
     assert {vm: row[HOST] for vm, row in tenants.listed().items()} == servers
-    unusual = "devices/(channel|watchdog)|hw_qemu_guest_agent|hw_watchdog_action|hw_input_bus"
-    is_terse = cloud.release.name in ("zed", "2025.1")
-    dormant = r"\S+ \(port \S+ would admit [^;]* which no running port confirms\)"  # It is stopped, so nothing can.
-    locks = [line for line in section(second, "VMs locked") if not re.fullmatch(dormant, line.strip())]
-    assert not [line for line in locks if not (is_terse and re.search(unusual, line))]
+    assert not locks.unfounded(second, lost, is_terse=cloud.release.name in ("zed", "2025.1"))
 
 
 def test_further_use_builds_the_same_machines(cloud, lost, used):
@@ -209,7 +254,12 @@ def test_further_use_builds_the_same_machines(cloud, lost, used):
 
 
 def test_and_the_same_network(cloud, lost, used):
-    assert_wired_as_before(cloud, lost, machines.after_an_edit)
+    """Since 2025.1, neutron's agent forgets a member that has left its host, also with the true database."""
+
+    def is_forgotten(change):
+        return cloud.release.name != "zed" and re.match(r"lost: \S+ admits ", change)
+
+    assert_wired_as_before(cloud, lost, machines.after_an_edit, is_forgotten)
 
 
 def test_a_new_vm_boots_on_every_host_with_an_address_of_its_own(cloud, tenants, lost, used):

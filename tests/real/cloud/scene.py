@@ -55,6 +55,17 @@ class Scene:
             lambda: self.boot("pioneer", "hv1", network=self.green, flavor=self.create_flavor("later", 96)),
         )
         self.delete("doomed")
+        if self.cloud.driver.name == "ovs":
+            wait_for("neutron's agent to wire the migrated VM", lambda: self._is_wired("mover"))
+
+    def _is_wired(self, label):
+        """nova ends a migration before that. Until then no machine shows the port's network, or its firewall."""
+        ((port, (_, host, mac, _)),) = [each for each in self.ports().items() if each[1][0] == self.vms[label]]
+        node = self.cloud.hypervisors[host]
+        name = node.run("ovs-vsctl", "--bare", "--columns=name", "find", "Interface", f"external_ids:iface-id={port}")
+        guarded = {each for each, _ in allowed_addresses(node)}  # None, if the firewall is not of flows.
+        is_placed = "net_uuid" in node.run("ovs-vsctl", "get", "Port", name.strip(), "other_config")
+        return is_placed and (mac in guarded or not guarded)
 
     def create_image(self):
         file = self.cloud.controller.folder / "blank.qcow2"

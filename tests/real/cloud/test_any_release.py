@@ -143,6 +143,7 @@ def test_the_rebuilt_map_is_what_openstack_knew(scene, truth, dhcp_ports, operat
             return {tuple(row[each] for each in columns) for row in csv.DictReader(file) if row["state"] == "live"}
 
     operator.run("export", "--format", "csv", "--out", operator.folder / "map")
+    print((operator.folder / "map" / "ips.csv").read_text(), truth.ports, scene.vms)  # The lab's files end with it.
     power = {"ACTIVE": "running", "SHUTOFF": "stopped"}
     vms = {(vm, name, host, power[status]) for vm, (name, host, status, *_) in truth.servers.items()}
     assert live("vms", "vm", "name", "host", "power") == vms

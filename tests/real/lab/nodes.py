@@ -12,6 +12,7 @@ from tests import live
 DEADLINE_S = 300  # Far above what anything takes, so that a busy machine makes a test slow and not wrong.
 PRIVATE_FOLDERS = ("/run", "/etc/libvirt", "/var/lib/libvirt", "/var/cache/libvirt", "/var/log/libvirt")
 STATE_FOLDERS = ("/var/lib/nova", "/var/lib/neutron")
+MIGRATION_PORTS = range(49152, 49216)
 
 
 class CommandFailed(Exception):
@@ -61,6 +62,8 @@ class Node:
         self.run("mount", "-t", "sysfs", "lab", "/sys")
         self.run("mkdir", "/run/lock")
         self.run("hostname", self.name)
+        # If a daemon's connection takes the port that libvirt has just chosen, QEMU listens on IPv6 alone.
+        self.run("sysctl", f"net.ipv4.ip_local_reserved_ports={MIGRATION_PORTS[0]}-{MIGRATION_PORTS[-1]}")
         _run(["ip", "link", "add", self.name, "type", "veth", "peer", "name", "eth0", "netns", self._init.pid])
         _run(["ip", "link", "set", self.name, "master", "lab", "up"])
         self.run("ip", "address", "add", f"{self.address}/24", "dev", "eth0")

@@ -48,8 +48,8 @@ class Zed:
         """The arguments and the environment."""
         if program == "placement-api":
             return (program, "--host", node.name, "--port", 8778), {"OS_PLACEMENT_CONFIG_DIR": str(config.parent)}
-        launcher = lab_folder() / "bin" / program
-        return (launcher if launcher.exists() else program, "--config-file", config), {"PATH": SYSTEM_PATH}
+        launcher, env = lab_folder() / "bin" / program, {"PATH": f"{Path(__file__).with_name('bin')}:{SYSTEM_PATH}"}
+        return (launcher if launcher.exists() else program, "--config-file", config), env
 
     def write_launchers(self):
         """Debian keeps these commands in packages that would also start the services."""
@@ -83,7 +83,7 @@ class FromPypi:
         return "neutron-api", "neutron-periodic-workers", driver.worker
 
     def command(self, node, program, config):
-        env = {"PATH": f"{self.home}/bin:{SYSTEM_PATH}"}
+        env = {"PATH": f"{self.home}/bin:{SYSTEM_PATH}", "PYTHONPATH": str(Path(__file__).with_name("startup"))}
         if program not in APIS:
             return (self.home / "bin" / program, "--config-file", config), env
         module, port, processes = APIS[program]

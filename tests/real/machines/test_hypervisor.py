@@ -320,7 +320,7 @@ def test_create_detach_stop_and_delete(hv1):
         machine.change("stop", vms=order["vms"])
         whole = machine.whole()
         assert one(whole, "vms", vm="new vm/1", power="stopped")
-        assert order["ips"][0] in whole["ips"]
+        assert as_created(order)["ips"][0] in whole["ips"]
         assert "attachments" not in whole
 
         machine.change("delete", vms=order["vms"])

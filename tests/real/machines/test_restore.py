@@ -10,7 +10,7 @@ import sys
 import pytest
 
 from rollcall.backup.openstack import write_repair
-from rollcall.backup.openstack.restore import parts, steps
+from rollcall.backup.openstack.restore import aside, parts, steps
 from rollcall.backup.openstack.verify.scratch import scratch_server
 from rollcall.model.errors import BadInput, Refused
 from tests.openstack import samples
@@ -52,7 +52,9 @@ def dumped(server, *options):
 
 
 def command(server, *arguments):
-    (login := server.folder / "my.cnf").write_text(f"[client]\nsocket={server.folder}/socket\n[mysql]\nforce\ntable\n")
+    (login := server.folder / "my.cnf").write_text(
+        f"[client]\nsocket={server.folder}/socket\n[mysql]\nforce\ntable\nskip-column-names\n"
+    )
     words = [sys.executable, "-m", "rollcall", "backup", "restore", "--defaults-file", login, *arguments]
     return subprocess.run(words, capture_output=True, text=True)
 
@@ -152,3 +154,53 @@ def test_a_portion_that_gave_way_to_a_lock_is_loaded_again_once(awkward, server,
     (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept"))
     steps.restore([dump], server, 2)
     assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "7"] and len(failed) == 2
+
+
+def test_what_is_loaded_aside_has_no_true_name_until_it_is_restored_and_then_is_the_same(server):
+    assert not command(server, samples.DUMP, "--aside").returncode
+    assert not re.search(rb"^USE `(?!rollcall_aside_)", dumped(server), re.MULTILINE)
+    assert "already loaded aside" in command(server, samples.DUMP, "--aside").stderr
+    inserts = server.execute(["SHOW GLOBAL STATUS LIKE 'Com_insert'"], "a query")
+    assert not command(server, samples.DUMP).returncode
+    assert server.execute(["SHOW GLOBAL STATUS LIKE 'Com_insert'"], "a query") == inserts
+    with scratch_server() as other:
+        piped(other, gzip.decompress(samples.DUMP.read_bytes()))
+        assert dumped(server) == dumped(other)
+
+
+@pytest.mark.parametrize(
+    ("meanwhile", "later", "refusal"),
+    [
+        ("", b"(8)", "other dumps"),
+        ("DROP TABLE rollcall_aside_kept.t", b"(7)", "tables have changed"),
+        ("CREATE DATABASE kept; CREATE TABLE kept.u (n INT)", b"(7)", "already holds"),
+    ],
+)
+def test_nothing_is_moved_into_place_unless_it_is_the_dump_and_there_is_room(
+    awkward, server, tmp_path, meanwhile, later, refusal
+):
+    (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept"))
+    aside.load_aside([dump], server, 2)
+    server.execute([meanwhile], "a change")
+    dump.write_bytes(dump.read_bytes().replace(b"(7)", later))
+    before = dumped(server)
+    with pytest.raises(Refused, match=refusal):
+        aside.move_into_place([dump], server)
+    assert dumped(server) == before
+
+
+def test_a_load_aside_that_broke_off_is_not_moved_and_says_how_to_begin_again(awkward, server, tmp_path):
+    (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept").replace(b"(7)", b"(7,7)"))
+    with pytest.raises(BadInput, match="fails"):
+        aside.load_aside([dump], server, 2)
+    with pytest.raises(Refused, match="has not finished") as refusal:
+        aside.move_into_place([dump], server)
+    server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
+    assert aside.move_into_place([dump], server) is None
+
+
+def test_a_dump_with_a_view_or_trigger_is_not_loaded_aside(awkward, server, tmp_path):
+    (dump := tmp_path / "all.sql").write_bytes(dumped(awkward))
+    with pytest.raises(BadInput, match="only tables"):
+        aside.load_aside([dump], server, 2)
+    assert b"CREATE" not in dumped(server)

@@ -1,5 +1,8 @@
 """`verify` with a real scratch server, on the samples of both drivers."""
 
+import tempfile
+from contextlib import nullcontext
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -7,6 +10,7 @@ from rollcall.backup.openstack import write_repair
 from rollcall.backup.openstack.verify import steps
 from rollcall.backup.openstack.verify.scratch import scratch_server
 from rollcall.backup.verdict import read_verdict
+from rollcall.cli import export as cli
 from rollcall.model.errors import BadInput, Forbidden, Refused
 from tests.openstack import samples
 from tests.openstack.samples import Export, section
@@ -159,3 +163,25 @@ def test_the_scratch_server_runs_no_command_of_a_dumps_and_names_what_fails(tmp_
                 server.restore(dump)
         assert server.execute(["SELECT COUNT(*) AS n FROM nova.t"], "a query").split() == ["n", "0"]
     assert not (tmp_path / "ran").exists() and not server.folder.exists()
+
+
+def test_the_scratch_server_leaves_another_servers_temporary_tables(tmp_path, monkeypatch):
+    tempfile.gettempdir()  # Python keeps this, so the socket's path stays short.
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    (theirs := tmp_path / "#sql-temptable-1-1-1.MAI").touch()
+    with scratch_server():
+        assert theirs.exists()
+
+
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_repair_that_is_verified_at_once_is_compared_with_a_newer_export(changes, tmp_path, monkeypatch):
+    first, second = (Export("complete", tmp_path / name) for name in ("first", "second"))
+    if changes:
+        second.change("hosts", {"host": "net1"}, port_options="true")
+    monkeypatch.setattr(cli, "exporting", lambda *_: nullcontext([second.folder, first.folder].pop))
+    for name in ("connect", "find_config", "load"):
+        monkeypatch.setattr(cli, name, lambda *_: None)
+    monkeypatch.setattr("rollcall.client.rebuild.operator_key", lambda _: KEY)
+    with pytest.raises(Refused, match="not verified") if changes else nullcontext():
+        cli.export(cli.Format.OPENSTACK, tmp_path / "out", dumps=[samples.DUMP], verify=True)
+    assert (tmp_path / "out/report.txt").exists() and (tmp_path / "out/verified.sql").exists() != changes

@@ -1,6 +1,8 @@
 """What runs, read from libvirt, the switches and DHCP. None of it comes from Rollcall."""
 
 import re
+from collections import defaultdict
+from itertools import product
 from xml.etree import ElementTree
 
 from tests.real.cloud.scene import allowed_addresses, firewall, processes
@@ -79,7 +81,7 @@ def wiring(cloud, ports):
         }
     lines = set()
     for node in cloud.hypervisors.values():
-        running, allowed = processes(node), allowed_addresses(node)
+        running, allowed, admissions = processes(node), allowed_addresses(node), _admissions(node)
         for port, (vm, _, mac, _) in ports.items():
             if vm in running:
                 about = node.run("ovs-vsctl", "get", "Port", f"tap{port[:11]}", "tag", "other_config:segmentation_id")
@@ -88,6 +90,8 @@ def wiring(cloud, ports):
                 lines |= {f"{port} sends from {ip}" for own, ip in allowed if own == mac}
                 # reg5 is the port's number on its switch, which is new at each start.
                 lines |= {re.sub(r",reg5=\w+", "", f"{port} passes {rule}") for rule in firewall(node, port)}
+                number = int(node.run("ovs-vsctl", "get", "Interface", f"tap{port[:11]}", "ofport"))
+                lines |= {f"{port} admits {each}" for each in admissions[number, int(tag)]}
     macs = {mac for _, _, mac, _ in ports.values()}
     for folder in cloud.network.path("/var/lib/neutron/dhcp").iterdir():
         leases = (line.split(",") for line in (folder / "host").read_text().splitlines())
@@ -95,6 +99,37 @@ def wiring(cloud, ports):
         options = (folder / "opts").read_text().splitlines()
         lines |= {f"DHCP says {sorted(re.split(',', option))}" for option in options}
     return lines | set(_routers(cloud.network))
+
+
+def ports_up(cloud, lines):
+    """`lines` are from `wiring`."""
+    if cloud.driver.name == "ovn":
+        return cloud.network.run(
+            "ovn-nbctl", "--bare", "--columns=name", "find", "Logical_Switch_Port", "up=true"
+        ).split()
+    return re.findall(r"(\S+) is on ", "\n".join(lines))
+
+
+def _admissions(node):
+    """By a port's number and VLAN, each member that its rules for groups pass, written as a rule for that address."""
+    halves = {"1": defaultdict(list), "2": defaultdict(list)}  # Members by VLAN, and kinds of traffic by port.
+    flows = node.run("ovs-ofctl", "--no-stats", "dump-flows", "br-int", "table=82")
+    for kind, number, rest, actions in re.findall(
+        r"priority=7\d,(ct_state\S+),reg[56]=(\w+)(\S*) actions=(\S+)", flows
+    ):
+        for conjunction, half in re.findall(r"conjunction\((\d+),(\d)/2\)", actions):
+            halves[half][conjunction].append((int(number, 16), kind, rest))
+    found = defaultdict(set)
+    for conjunction, members in halves["1"].items():
+        for (vlan, _, source), (port, kind, rest) in product(members, halves["2"][conjunction]):
+            found[port, vlan].add(("82", kind + source + rest))
+    return found
+
+
+def member_in(line):
+    """The port and the address, if the line says that a port admits a group's member."""
+    found = re.match(r"(\S+) admits .*(?:nw|ipv6)_src=([\da-f.:/]+)", line)
+    return found and found.groups()
 
 
 def _routers(node):

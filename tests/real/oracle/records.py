@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections import Counter
 
 LISTS = {
     "server": ("compute", "/servers/detail?all_tenants=1"),
@@ -17,6 +18,7 @@ HARMLESS = {
     "history": "OS-EXT-SRV-ATTR:reservation_id volume.user_id snapshot.user_id",
     "for later requests": "volume_image_metadata bootable",
     "owners' locks": "locked locked_reason",
+    "compared by their effect, on rules and flows": "port.member_of",
 }
 # What is under these headings is said to be right.
 RIGHT = ("Added", "Corrected", "No longer withheld", "Marked deleted")
@@ -24,6 +26,8 @@ LASTING = ("Not recovered", "Given a safe value", "Seemingly gone", "Ports whose
 _HARMLESS = {field for fields in HARMLESS.values() for field in fields.split()}
 _RULE = ("direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix")
 _DOOMED = "delete_on_termination"  # Also harmless once it is cleared.
+_MAC, _TYPE = "OS-EXT-IPS-MAC:mac_addr", "OS-EXT-IPS:type"
+_GROUPS = "Security groups as such"
 _PROTOCOLS = {"6": "tcp", "17": "udp"}
 
 
@@ -35,6 +39,9 @@ def listing(cloud):
         for (kind, group), row in found.items()
         if kind == "security-group"
     }
+    # By name, since on Zed a newer hypervisor keeps its id nowhere.
+    providers = {each["uuid"]: each["name"] for each in cloud.api.get("placement", "/resource_providers")}
+    providers = providers if cloud.release.name == "zed" else {}
     ways = _ways_to_an_address(cloud)
     for (kind, resource), row in found.items():
         if kind == "server":
@@ -43,13 +50,18 @@ def listing(cloud):
             for volume in row["os-extended-volumes:volumes_attached"]:
                 found["volume", volume["id"]][_DOOMED] = volume.pop(_DOOMED)
             taken = cloud.api.request("GET", "placement", f"/allocations/{resource}")[1]["allocations"]
-            row["allocations"] = {provider: each["resources"] for provider, each in taken.items()}
+            row["allocations"] = {
+                providers.get(provider, provider): each["resources"] for provider, each in taken.items()
+            }
         elif kind == "volume":
             row["attachments"] = [[each[name] for name in ("server_id", "host_name")] for each in row["attachments"]]
+        elif kind == "floatingip" and row["port_details"]:
+            del row["port_details"]["status"]  # It is compared on the port.
         elif kind == "security-group":
             row["security_group_rules"] = rules[resource]
         elif kind == "port":  # Open vSwitch shows what a port's groups pass, and not which groups those are.
             row["binding:profile"].pop("os_vif_delegation", None)  # Left over from a migration.
+            row["member_of"] = row["security_groups"]
             row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
     return {key: _in_order(row) for key, row in found.items()}
 
@@ -89,11 +101,41 @@ def lasting(report):
     return "\n".join(part for part in re.split(r"\n(?=\S)", report) if part.startswith(LASTING))
 
 
-def _other_names(kind, row, lost):
-    """For a resource that is lost or extra. If no machine has its id, the report can name only its kind."""
+def caught_up(lost, now, up):
+    """The lost records, with each copy that lagged behind its source as in `now`, if that agrees with the source.
+
+    A port's status is a copy of whether it is among those `up` on a switch. nova's floating IPs are neutron's.
+    """
+    found = dict(lost)
+    for key in lost.keys() & now.keys():
+        (kind, resource), row, sourced = key, lost[key], {}
+        if kind == "port" and (resource in up or row["device_owner"].startswith("compute:")):
+            sourced = {"status": "ACTIVE" if resource in up else "DOWN"}
+        elif kind == "server":
+            fixed = [each for each in row["addresses"] if each[_TYPE] == "fixed"]
+            floating = [
+                {_MAC: port["mac_address"], _TYPE: "floating", "addr": each["floating_ip_address"], "version": 4}
+                for each in lost.values()
+                if (port := each.get("port_details")) and port["device_id"] == resource
+            ]
+            sourced = {"addresses": _in_order(fixed + floating)}
+        found[key] = row | {field: value for field, value in sourced.items() if now[key][field] == value}
+    return found
+
+
+def admitted(listed, port):
+    """The addresses that a listing's port admits as members of a group."""
+    groups = {rule.split()[-1] for rule in listed["port", port]["security_groups"]}
+    members = (row for (kind, _), row in listed.items() if kind == "port" and groups.intersection(row["member_of"]))
+    return {each["ip_address"] for row in members for each in row["fixed_ips"] + row["allowed_address_pairs"]}
+
+
+def _other_names(kind, row, lost, dumped):
+    """For a lost or extra resource. If neither the dump nor a machine has its id, only its kind can be named."""
     if row.get("device_owner") == "network:floatingip":  # A part of its floating IP.
-        return [row["device_id"], *_other_names("floatingip", lost.get(("floatingip", row["device_id"]), {}), lost)]
-    if (kind, row.get("id")) not in lost:
+        floating = lost.get(("floatingip", row["device_id"]), {})
+        return [row["device_id"], *_other_names("floatingip", floating, lost, dumped)]
+    if (kind, row.get("id")) not in lost.keys() - dumped.keys():
         return []
     if kind == "port":
         return [
@@ -101,10 +143,18 @@ def _other_names(kind, row, lost):
         ]
     if kind == "floatingip" and not row["port_id"]:
         return ["Floating IPs that lead nowhere"]
-    return ["Security groups as such"] * (kind == "security-group")
+    return [_GROUPS] * (kind == "security-group")
 
 
-def differences(lost, now):
+def _is_only_behind(lost, now, dumped):
+    """Whether a VM lacks only groups that it has joined since the dump, and has only those besides that it has left."""
+    lost, now, dumped = (
+        Counter(each["name"] for each in row.get("security_groups", ())) for row in (lost, now, dumped)
+    )
+    return lost - now <= lost - dumped and now - lost <= dumped - lost
+
+
+def differences(lost, now, dumped):
     """Each with the words by which a report may name it."""
     for kind, resource in sorted(lost.keys() | now.keys()):
         old, new = lost.get((kind, resource)), now.get((kind, resource))
@@ -114,7 +164,7 @@ def differences(lost, now):
             # Of a port that is on no host, only DHCP knows, and by its MAC.
             yield (
                 f"{about} is {'lost' if old else 'extra'}",
-                {resource, row.get("mac_address", resource), *_other_names(kind, row, lost)},
+                {resource, row.get("mac_address", resource), *_other_names(kind, row, lost, dumped)},
             )
             continue
         # neutron's own ports take their owner from their network.
@@ -122,13 +172,15 @@ def differences(lost, now):
         for field in sorted((old.keys() | new.keys()) - ({_DOOMED} if not new.get(_DOOMED) else set())):
             if old.get(field) != new.get(field) and _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
                 # Only their names. What they pass is compared on the VM's ports.
-                unshown = {"Security groups as such"} if (kind, field) == ("server", "security_groups") else set()
+                is_of_groups = (kind, field) == ("server", "security_groups")
+                is_unshown = is_of_groups and _is_only_behind(old, new, dumped.get((kind, resource), {}))
+                unshown = {_GROUPS} if is_unshown else set()
                 yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", names | unshown
 
 
-def unnamed(lost, now, *reports):
+def unnamed(lost, now, dumped, *reports):
     said, silent = "".join(map(warnings, reports)), []
-    for difference, names in differences(lost, now):
+    for difference, names in differences(lost, now, dumped):
         is_named = any(name in said for name in names)
         print("named:" if is_named else "UNNAMED:", difference)
         silent += [difference] * (not is_named)

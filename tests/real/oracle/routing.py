@@ -17,10 +17,6 @@ class RoutingTenants(Tenants):
         path = f"/routers/{self.routers[router]}/{verb}_router_interface"
         self.owner(router).call("PUT", "network", path, {"subnet_id": self.subnet(network)["id"]})
 
-    def floated_cards(self):
-        ports = {each["port_id"] for each in self.api.get("network", "/floatingips")}
-        return {card for card, port in self.cards.items() if port in ports}
-
     def reachable_port(self, project=None):
         cards = (card for card in self.cards.keys() - self.floated_cards() if self.homes[card] in self.uplinks)
         card = self.draw(card for card in cards if project in (None, self.owners[card]))
@@ -73,6 +69,14 @@ class RoutingTenants(Tenants):
     def move_floating_ip(self):
         label = self.draw(self.floating)
         self.edit("floatingip", self.floating[label], port_id=self.reachable_port(self.owners[label])[1])
+
+    @call(2, "ovn")
+    def renumber_floated_card(self):
+        card = self.draw(self.floated_cards().intersection(self.running_cards()))
+        (floating,) = self.api.get("network", f"/floatingips?port_id={self.cards[card]}")
+        self.edit("floatingip", floating["id"], port_id=None)
+        self.renumber_card(card)
+        self.edit("floatingip", floating["id"], port_id=self.cards[card])
 
     @call(1, "ovn")
     def dissociate_floating_ip(self):

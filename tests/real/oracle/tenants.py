@@ -50,6 +50,7 @@ class Tenants(Scene):
         self.homes = {}  # The network of each card.
         self.holders = {}  # The VM of each card and attached volume.
         self.roots, self.images = {}, {}
+        self.rebuilt = set()  # VMs' ids.
 
     def begin(self):
         self.images = {name: self.filled_image(name, "11", **properties) for name, properties in IMAGES.items()}
@@ -112,6 +113,10 @@ class Tenants(Scene):
         running = self.vms_in("ACTIVE")
         return [card for card in self.cards if self.holders[card] in running]
 
+    def floated_cards(self):
+        ports = {each["port_id"] for each in self.api.get("network", "/floatingips")}
+        return {card for card, port in self.cards.items() if port in ports}
+
     def subnet(self, network):
         return self.api.get("network", f"/subnets?network_id={self.networks[network]}&ip_version=4")[0]
 
@@ -120,11 +125,16 @@ class Tenants(Scene):
         return self.subnet(network)["cidr"].replace("0/24", str(100 + next(self.numbers)))
 
     def other_hosts(self, label):
-        """No VM migrates between cells. Zed would copy a config drive by ssh, which the lab lacks."""
-        if self.cloud.release.name == "zed" and self.server(label)["config_drive"]:
-            return []
+        """No VM migrates between cells."""
         host, apart = self.server(label)[HOST], {node.name for node in self.cloud.second_cell}
         return [] if host in apart else sorted(self.cloud.hypervisors.keys() - apart - {host})
+
+    def migrate(self, label, host):
+        """Zed fetches a config drive with scp. The lab's takes it from the source's `outbox`."""
+        if self.cloud.release.name == "zed" and (server := self.server(label))["config_drive"]:
+            source, drive = self.cloud.hypervisors[server[HOST]], f"/var/lib/nova/instances/{server['id']}/disk.config"
+            source.run("install", "-D", drive, f"{source.folder}/outbox{drive}")
+        super().migrate(label, host)
 
     def forget_what_is_lost(self):
         """No machine knows a newer flavor or a newer group's name, nor whose an unused network is."""
@@ -203,6 +213,7 @@ class Tenants(Scene):
     def rebuild_vm(self):
         label = self.draw(set(self.vms_in("ACTIVE")) - {vm for vm, root in self.roots.items() if self.is_snapped(root)})
         self.act(label, "rebuild", {"imageRef": self.images[self.draw(self.images)]})
+        self.rebuilt.add(self.vms[label])
 
     @call(2)
     def resize_vm(self):
@@ -394,10 +405,9 @@ class Tenants(Scene):
         self.api.call("DELETE", "network", f"/ports/{self.reserved.pop(self.draw(self.reserved))}")
 
     @call(2)
-    def renumber_card(self):
-        """neutron would go on leading a floating IP to the former address."""
-        floated = {each["port_id"] for each in self.api.get("network", "/floatingips")}
-        card = self.draw(each for each in self.running_cards() if self.cards[each] not in floated)
+    def renumber_card(self, card=None):
+        """neutron refuses this while a floating IP leads to the card. See `renumber_floated_card`."""
+        card = card or self.draw(set(self.running_cards()) - self.floated_cards())
         held = self.api.get("network", f"/ports/{self.cards[card]}")["fixed_ips"]
         six = [each for each in held if ":" in each["ip_address"]]
         self.edit("port", self.cards[card], fixed_ips=[{"ip_address": self.new_address(self.homes[card])}, *six])

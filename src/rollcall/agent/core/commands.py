@@ -2,6 +2,7 @@
 
 A create's intent is on disk before it runs, and its outcome follows. So a later process can say what became of it.
 The store must save the intent too. It then checks the grant again, and knows of the create whatever befalls this disk.
+A plan's step is on disk before it runs too. See `pending`.
 """
 
 from dataclasses import dataclass
@@ -14,11 +15,13 @@ from rollcall.agent.core.fence import Fence, Trust
 from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
 from rollcall.agent.core.orders import Approvals, check_creating, for_actuator, is_creating
 from rollcall.agent.core.outcomes import Attempt
+from rollcall.agent.core.pending import PendingSteps
 from rollcall.agent.core.permits import Permits
 from rollcall.agent.core.rows import Rows
 from rollcall.agent.core.session import TOO_SLOW, Session
 from rollcall.model.errors import RollcallError
 from rollcall.model.machine import UNCERTAIN, Scan
+from rollcall.model.pending import of_create
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
 from rollcall.model.signed import ON_DAEMONS, is_permit
 
@@ -53,6 +56,7 @@ class Commands:
     def __init__(self, host: str, fence: Fence, approvals: Approvals, audit: Audit, effects: list[Effect]) -> None:
         self._host, self._fence, self._approvals, self._audit, self._effects = host, fence, approvals, audit, effects
         self._permits = Permits(host, fence.operator)
+        self.pending = PendingSteps(fence)
         self._session: Session | None = None  # The one that it obeys.
         self._store = ""
         self._waiting: dict[str, _Job] = {}
@@ -64,8 +68,8 @@ class Commands:
 
     @property
     def needs_save(self) -> bool:
-        synced = self._fence.synced
-        return self._outcome_revision > synced or any(job.revision > synced for job in self._waiting.values())
+        synced, due = self._fence.synced, max(self._outcome_revision, self.pending.revision)
+        return due > synced or any(job.revision > synced for job in self._waiting.values())
 
     @property
     def needs_scan(self) -> bool:
@@ -159,6 +163,7 @@ class Commands:
         elif len(self._waiting) >= MAX_WAITING:
             self._reject(link, sender, command, "busy", now)
         else:
+            self.pending.take(order.id, self._approvals.foresee(order))
             self._waiting[order.id] = _Job(command, sender, session, self._fence.revision)
         return None
 
@@ -219,7 +224,9 @@ class Commands:
         """Give the last action its outcome, now that a scan shows its result."""
         job, self._running = self._running, None
         if job and job.attempt:
-            self._conclude(job, job.attempt.outcome(rows))
+            self._conclude(job, outcome := job.attempt.outcome(rows))
+            if job.attempt.may_yet_create(outcome):
+                self.pending.add(of_create(job.attempt.rows))
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:
         memory = self._fence.memory
@@ -271,9 +278,10 @@ class Commands:
         (self._session.outcomes if self._session else self._untold)[outcome.command] = outcome
 
     def _record(self, job: _Job, outcome: Outcome | None) -> None:
-        """Replace a create's intent by what is known now. None: it never ran."""
-        id = job.command.order.id
-        if not job.noted or id not in self._fence.creates or (outcome and outcome.reason.startswith(UNCERTAIN)):
+        """Replace its intent by what is known now. None: it never ran."""
+        id, is_uncertain = job.command.order.id, bool(outcome and outcome.reason.startswith(UNCERTAIN))
+        self.pending.end(id, is_done=bool(outcome and outcome.done), is_uncertain=is_uncertain)
+        if not job.noted or id not in self._fence.creates or is_uncertain:
             return
         self._fence.note_create(id, made=True if outcome and outcome.done else None)
         self._outcome_revision = self._fence.revision

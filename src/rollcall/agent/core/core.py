@@ -4,6 +4,7 @@ from math import inf
 from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.structs import replace
 
 from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.commands import Commands
@@ -50,6 +51,7 @@ class AgentCore:
         self._effects: list[Effect] = []
         self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
         self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
+        self.pending = self._commands.pending
         self._links = self._attempts = 0
         self._ticked_at = self._tidied_at = now.steady
         self._scan_at = now.steady
@@ -335,6 +337,7 @@ class AgentCore:
     def _saw(self, scan: Scan, now: Now) -> None:
         was_blind, self.blind = self.blind, ""
         self._commands.settle(self.inventory.rows)
+        self.pending.review(self.inventory.rows)
         for line in self.lines.values():
             session = line.session
             if was_blind and line.is_up:
@@ -363,7 +366,8 @@ class AgentCore:
         memory = self.fence.memory
         line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
         index = memory.position.index if memory else 0
-        self._send(line, wire.Hello(self.host, self.boot, line.attempt, self.fence.generation, index, self.place))
+        generation, store = self.fence.generation, self.fence.signed_for
+        self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.
             line.attempt = 0
@@ -414,6 +418,7 @@ class AgentCore:
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes
+                line.session.pending = self.pending.uncertain
             if line.dial_at <= now.steady:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:
@@ -441,7 +446,7 @@ class AgentCore:
             # A new generation's save gives no report until it ends, and the store has a deadline for that.
             self._save_hung_at = now.steady + SAVE_DEADLINE_S if fence.generation_synced else inf
             self._saving_notes = dict(fence.memory.notes)
-            self._effects.append(Save(fence.memory, self._commands.creating))
+            self._effects.append(Save(replace(fence.memory, pending=self.pending.to_save), self._commands.creating))
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:
         self._busy, self._busy_since, self._hung_at = True, now.steady, now.steady + deadline_s

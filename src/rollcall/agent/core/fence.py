@@ -59,6 +59,19 @@ class Fence:
         return max(self._floor.number, self.memory.generation if self.memory else 0)
 
     @property
+    def _store(self) -> str:
+        return self.memory.store if self.memory and self.memory.generation == self.generation else self._floor.store
+
+    @property
+    def _signed(self) -> Signed | None:
+        return self.memory.signed if self.memory and self.memory.generation == self.generation else self._signed_floor
+
+    @property
+    def signed_for(self) -> str:
+        """The store that last showed it a generation to obey."""
+        return self._store if self._signed else ""
+
+    @property
     def generation_synced(self) -> bool:
         return self.synced >= self._generation_revision
 
@@ -72,7 +85,7 @@ class Fence:
             offered = verify(welcome.generation, Generation, self.operator)
         except Forbidden:
             return Decline("continuity" if _has_lost_history(welcome, asked) else "bad-signature")
-        store = memory.store if memory and memory.generation == self.generation else self._floor.store
+        store = self._store
         if offered.number < self.generation:
             return Decline("continuity" if offered.store == store else "older-generation")
         if store and offered.number == self.generation and offered.store != store:
@@ -86,9 +99,7 @@ class Fence:
         return Admit(Trust.OBEY, offered.number, offered.store)
 
     def declining(self, welcome: Welcome, code: str, asked: Memory | None) -> Declined:
-        position, memory = asked.position if asked else Position(), self.memory
-        signed = memory.signed if memory and memory.generation == self.generation else self._signed_floor
-        return Declined(welcome.session, code, self.generation, position, signed)
+        return Declined(welcome.session, code, self.generation, asked.position if asked else Position(), self._signed)
 
     def adopt(self, admit: Admit, welcome: Welcome) -> None:
         memory = self.memory

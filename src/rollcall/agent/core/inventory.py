@@ -228,15 +228,15 @@ class Inventory:
         return departures
 
     def _before_the_base(self, version: int, base: set[Row]) -> set[Row]:
-        """The states of these VMs that only the machine remembers, and that came before the one which the store holds.
-        It may have dropped them, and would then take them for later ones."""
+        """The states of these VMs that came before the one which the store holds, or before a return to it.
+        The store would take them for later ones."""
         states: dict[str, set[Row]] = {}
         outdated: set[Row] = set()
         for step in self._since(version) if base else ():
             for row in step.told.removed.get("vms", ()):
                 states.setdefault(row[0], set()).add(row)
                 outdated.discard(row)
-            for row in base.intersection(step.told.added.get("vms", ()) if step.first_told == 0 else ()):
+            for row in base.intersection(step.told.added.get("vms", ())):
                 outdated |= states.get(row[0], set()) - {row}
         return outdated
 

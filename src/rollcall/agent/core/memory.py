@@ -13,6 +13,7 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from rollcall.model.errors import BadInput
+from rollcall.model.pending import Pending
 from rollcall.model.protocol.agent import Position
 from rollcall.model.signed import Signed
 
@@ -33,6 +34,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     creates_from: int = 0  # The first session for which that list is whole. 0: none.
     signed: Signed | None = None  # The generation, to show to a store that has been replaced.
     notes: tuple[tuple[str, str], ...] = ()  # See `Keep`. They have a file of their own, since no page could hold them.
+    pending: tuple[Pending, ...] = ()  # So have these.
 
 
 class Page(NamedTuple):
@@ -46,7 +48,8 @@ def offset(save: int) -> int:
 
 def encode(save: int, memory: Memory) -> bytes:
     """One slot."""
-    body = b"rollcall-agent/2 %d\n%b" % (save, msgspec.json.encode(msgspec.structs.replace(memory, notes=())))
+    text = msgspec.json.encode(msgspec.structs.replace(memory, notes=(), pending=()))
+    body = b"rollcall-agent/2 %d\n%b" % (save, text)
     body = body.ljust(PAGE_BYTES - _CHECKSUM_BYTES)
     if len(body) + _CHECKSUM_BYTES > PAGE_BYTES:
         raise BadInput("the store's id or nonce is too long to remember")

@@ -1,5 +1,6 @@
 """What an order may do to the machine as just scanned: the third guard (approval), and "creating never replaces"."""
 
+from contextlib import suppress
 from typing import get_args
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
@@ -7,9 +8,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from rollcall.agent.core.rows import Rows
 from rollcall.model import builds
 from rollcall.model.actions import subject
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.made_up import all_as_reported
+from rollcall.model.pending import Pending, of_step
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, Creating, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
@@ -28,6 +30,13 @@ class Approvals:
         # Never pruned: a clock that is set back would revive an expired one. They die with the boot nonce.
         self._used: set[tuple[str, int, str, str]] = set()
 
+    def foresee(self, order: Order) -> list[Pending]:
+        """What the order could set going, if its approval is for this process and unused."""
+        with suppress(RollcallError):  # `spend` will say why.
+            if order.approval and (step := verify(order.approval, Approval, self._operator)).boot == self._boot:
+                return [] if _key(step) in self._used else of_step(step)
+        return []
+
     def spend(self, order: Order, generation: int, rows: Rows, unix: float) -> Tables:
         """Use up the order's approval and return the rows to act on, or raise the reason why not."""
         if order.approval is None:
@@ -44,16 +53,19 @@ class Approvals:
                 raise Refused(f"the approval is for {field} {signed}, not {actual}", code=f"wrong-{field}")
         if unix >= approval.expires_at:
             raise Refused("the approval has expired", code="approval-expired")
-        key = (approval.plan, approval.step, approval.action, approval.resource)
-        if key in self._used:
+        if _key(approval) in self._used:
             raise Refused("the approval was used before", code="approval-used")
         _check_shape(approval.rows)
         # The target comes from the signed rows, so nothing unsigned can steer the action.
         seen = {table: sorted(found) for table, found in all_as_reported(approval.rows).items() if found}
         if subject(approval.action, seen, rows.find) != seen:
             raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
-        self._used.add(key)
+        self._used.add(_key(approval))
         return seen
+
+
+def _key(step: Approval) -> tuple[str, int, str, str]:
+    return step.plan, step.step, step.action, step.resource
 
 
 def check_creating(order: Order, host: str, rows: Rows) -> Tables:

@@ -46,6 +46,11 @@ class Attempt:
             return Outcome(id, False, self.error)
         return Outcome(id, False, f"{UNCERTAIN}it broke off, perhaps half done ({self.error})")
 
+    def may_yet_create(self, outcome: Outcome) -> bool:
+        """The machine has taken the order, and its VM has not come and gone."""
+        is_taken = (self.certain or self.error.startswith(UNCERTAIN)) and outcome.reason.startswith(UNCERTAIN)
+        return self.order.action == "create" and is_taken and self.left is None
+
     def _vms(self) -> set[str]:
         named = ((table, COLUMNS[table].index("vm")) for table in ("vms", "ports", "attachments"))
         return {row[column] for table, column in named for row in self.rows.get(table, ())} - {""}

@@ -54,7 +54,8 @@ class Rows:
         forms = row, make_row(table, row_fields(table, row) | {MADE_WITH: ""})
         if any(self.has(table, each) for each in forms):
             return True
-        here = self.find(table, 0, row[0]) if table in ("vms", "ports") else ()
+        column = _IDENTITY.get(table, (1, 0))[1]
+        here = self.find(table, column, row[column]) if table in ("vms", "ports", "ips") else ()
         return any(make_row(table, row_fields(table, each) | {"unseen": ""}) in forms for each in here)
 
     def has_identity(self, wanted: Identity) -> bool:

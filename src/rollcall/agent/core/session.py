@@ -8,6 +8,8 @@ import msgspec
 from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.fence import Admit, Trust
 from rollcall.agent.core.inventory import Difference, Inventory
+from rollcall.agent.core.pending import for_report
+from rollcall.model.pending import Pending
 from rollcall.model.protocol.agent import (
     EMPTY_DIGEST,
     SLOT_BYTES,
@@ -55,6 +57,7 @@ class Session:
         self.creates_from = welcome.session
         self.notes: dict[str, str] = {}  # Those on its disk.
         self._told_notes: dict[str, str] = {}
+        self.pending = self._told_pending = frozenset[Pending]()
         self._base = welcome.digest
         self._heard = self.version if welcome.heard is None else welcome.heard
         self._in_doubt = in_doubt
@@ -142,7 +145,7 @@ class Session:
         if self._scanned_round is None or self.awaits_held:
             return None
         changed = inventory.legacy != self._legacy or inventory.holds.told != self._holding or self.owes_fitness
-        changed |= self.notes != self._told_notes
+        changed |= self.notes != self._told_notes or self.pending != self._told_pending
         news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
@@ -196,8 +199,9 @@ class Session:
             self.intent,
             inventory.made_up,
             notes=changes_of_notes(self._told_notes, self.notes),
+            pending=for_report(self.pending - self._told_pending),
         )
-        self._told_notes = self.notes
+        self._told_notes, self._told_pending = self.notes, self.pending
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""
         size = len(msgspec.msgpack.encode(report))
         self._awaits_slot = size > SLOT_BYTES

@@ -6,6 +6,7 @@ from rollcall.common import screen
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import MAX_GAP_S
+from rollcall.model.pending import CHANGED
 from rollcall.model.protocol.agent import (
     MAX_HOLDS,
     MAX_NOTE_BYTES,
@@ -32,7 +33,8 @@ _BLOCK_COST_BYTES = 4096
 def check_message(message: Hello | Blinded | Declined | Proof) -> None:
     match message:
         case Hello():
-            numbers, text = [message.attempt, message.generation, message.index], message.boot + message.place
+            numbers = [message.attempt, message.generation, message.index]
+            text = message.boot + message.place + message.store
         case Declined():
             numbers, text = [message.session, message.generation], message.code
         case Blinded():
@@ -57,6 +59,9 @@ def _check_holding(holding: Holding) -> None:
 def check_report(report: Report, host: str) -> Iterator[int]:
     """Raises `BadInput`. It yields the cost of each block in bytes, so that the caller can turn to other work."""
     parts = [*report.added, *report.removed, *(block for left in report.departures for block in left.blocks)]
+    parts += (block for told in report.pending.values() for block in told)
+    if not report.pending.keys() <= CHANGED.keys():
+        raise BadInput(f"only these actions can be pending: {', '.join(CHANGED)}")
     if max(len(parts), len(report.departures)) > MAX_BLOCKS:
         raise BadInput(f"a report may have {MAX_BLOCKS} blocks at most")
     if max(len(report.outcomes), len(report.rejections), len(report.legacy)) > MAX_LISTED:

@@ -42,6 +42,7 @@ class Hello(Message, frozen=True):
     generation: int  # The highest that it remembers; 0 with no memory.
     index: int  # Of the position that it remembers. The store must answer with the nonce.
     place: str = ""  # Where it runs. A restart has the same, and a copy on another machine does not.
+    store: str = ""  # That `generation` was signed for, if it has kept the signature.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):
@@ -117,6 +118,8 @@ class Report(Message, frozen=True):
     intent: str = ""
     made_up: bool = False  # Its process has seen rows with ids that are made up. See `rollcall.model.made_up`.
     notes: dict[str, str] = {}  # As in `Keep`: what has changed on its disk since the session's last report.
+    # By action: the rows of steps that may yet take effect, if this session has not told of them.
+    pending: dict[str, list[bytes]] = {}
 
 
 class Answer(Message, frozen=True):

@@ -32,10 +32,10 @@ def hash_texts(texts: Key) -> int:
 
 def hash_keys(keys: Sequence[Key]) -> Hashes:
     """`hash_texts` of each. They must be of one length."""
-    pool = np.frombuffer("\0".join([*chain.from_iterable(keys), ""]).encode(errors="replace"), np.uint8)
-    offsets, width = np.append(0, np.flatnonzero(pool == 0) + 1), len(keys[0]) if keys else 0
-    if len(keys) < _WORTH_A_KERNEL or len(offsets) != width * len(keys) + 1:  # Or a text holds NUL.
+    text, width = "\0".join([*chain.from_iterable(keys), ""]).encode(errors="replace"), len(keys[0]) if keys else 0
+    if len(keys) < _WORTH_A_KERNEL or text.count(0) != width * len(keys):  # Or a text holds NUL.
         return np.fromiter(map(hash_texts, keys), np.uint64, len(keys))
+    offsets = np.append(0, np.flatnonzero((pool := np.frombuffer(text, np.uint8)) == 0) + 1)
     codes, hashes, errand = np.arange(len(offsets), dtype=np.uint32), np.empty(len(keys), np.uint64), Errand()
     for place in range(width):
         errand.add("mix_hashes", len(keys), pool, offsets, codes[place:], width, hashes, not place)

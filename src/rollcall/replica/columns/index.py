@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from rollcall.replica import native
 from rollcall.replica.columns.column import Column, Hashes, Numbers, view
 
-_FEW = 16  # Python follows this many chains as soon as the kernel does.
+_LIKELY_ROWS, _SPARE_ROWS = 32, 1 << 20  # Of one key, and in all. With more, a search is made twice.
 _KEEP_ALL = 1  # No text is known to have this hash.
 
 
@@ -68,12 +68,19 @@ class Index:
 
     def find_all(self, wanted: Hashes) -> Numbers:
         """The rows with any of these keys, in no order, and some perhaps twice."""
-        found, rows = [], self.newest(wanted) if len(wanted) > _FEW else None
-        while rows is not None and len(rows := rows[rows >= 0]) > _FEW:
-            found.append(rows)
-            rows = self.before(rows)
-        rest = wanted if rows is None else view(self.keys)[rows]
-        return np.concatenate([*found, np.array([row for key in rest.tolist() for row in self.find(key)], np.int64)])
+        return self.gather(wanted)[1]
+
+    def gather(self, wanted: Hashes) -> tuple[Numbers, Numbers]:
+        """Pairs of a place in `wanted` and a row with that key, in no order."""
+        wanted, count = np.ascontiguousarray(wanted, np.uint64), len(wanted)
+        room = min(_LIKELY_ROWS * count, 2 * count + _SPARE_ROWS)
+        while count:
+            found = np.empty(2 * room + 1, np.int64)
+            native.run("gather_rows", len(wanted), *self._chains(), wanted, 0, room, found, grain=len(wanted))
+            if (count := int(found[-1])) <= room:
+                return found[:count], found[room : room + count]
+            room = count
+        return np.zeros(0, np.int64), np.zeros(0, np.int64)
 
     def newest(self, wanted: Hashes) -> Numbers:
         """For each key its last row, or -1."""

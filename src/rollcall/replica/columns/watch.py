@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.replica.columns.column import Column, Hashes
+from rollcall.replica.columns.column import Column, Hashes, view
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.shelves import NUMBERS
@@ -31,6 +31,13 @@ class Watch:
             self.add(table, hash_text(name))
         elif self._hashes[table]:
             self._hashes[table].discard(hash_text(name))
+
+    def switch_all(self, table: str, hashes: Hashes, watched: NDArray[np.bool_]) -> None:
+        for hashed in hashes[~watched].tolist():
+            self._hashes[table].discard(hashed)
+        self._hashes[table].update((added := hashes[watched]).tolist())
+        for first, bits in ((0, _COARSE), (1 << _COARSE, _FINE)):
+            view(self.sieve)[first:][added >> np.uint64(64 - bits)] |= 1 << NUMBERS[table]
 
     def holds(self, table: str, hashed: int) -> bool:
         return hashed in self._hashes[table]

@@ -6,7 +6,6 @@ have run for the whole watch, and each of its hosts has then answered a roll cal
 
 from collections.abc import Iterable
 
-from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
@@ -35,10 +34,10 @@ def in_order(world: World, hosts: Iterable[str]) -> list[str]:
 
 
 def advance(world: World, watch: Watch) -> Ruling | None:
-    state, release = world.state, world.state.handback.release
+    release = world.state.handback.release
     if not release or release.is_over:
         return None
-    is_signed = state.reports_count and contents(release.permit, Permit).generation == state.epoch.generation
+    is_signed = handing_back.is_signed(world, release)
     if release.stop:
         return _hold_again(world, release.batch) if release.batch and is_signed else None
     if not is_signed:

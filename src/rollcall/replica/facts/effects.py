@@ -230,6 +230,12 @@ class Abandoned(Message, frozen=True):
     index: int
 
 
+class CreateAbandoned(Message, frozen=True):
+    """One that only its agent knows of."""
+
+    vm: str
+
+
 class MachinesAbandoned(Message, frozen=True):
     """Those that reported under this name before."""
 
@@ -436,7 +442,14 @@ OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
 OfHosts = Attested | Readmitted | Retired | RacksRetired | Listed | RosterEnded | MachinesAbandoned
 OfResources = (
-    Sealed | SubnetAdded | AddressesReleased | SubnetsReleased | AttachmentsReleased | KindDeclared | Abandoned
+    Sealed
+    | SubnetAdded
+    | AddressesReleased
+    | SubnetsReleased
+    | AttachmentsReleased
+    | KindDeclared
+    | Abandoned
+    | CreateAbandoned
 )
 OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
 OfJobs = (

@@ -4,6 +4,7 @@ from rollcall.model.request_ids import era_name
 from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.gaps import Inquiry
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State
 
@@ -14,13 +15,21 @@ def begin(facts: Facts, nonce: bytes) -> None:
     may_have_served = state.epoch.signed is not None or state.stands_by  # A lost history may have had the rebuild.
     if may_have_served:
         gaps.ended[gaps.era] = state.index
-        gaps.ended.setdefault("", 0 if gaps.may_hide_grants else state.index)
-    gaps.era, gaps.cold, gaps.may_hide_grants = era_name(nonce), state.index, may_have_served
+        gaps.ended.setdefault("", state.index if gaps.is_first_to_serve else 0)
+    gaps.may_hide_grants |= may_have_served
+    gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else None
+    gaps.era, gaps.cold = era_name(nonce), state.index
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     _end_jobs(state)
     suspension.begin(facts)
     for name in list(state.fleet.gateways):
         sessions.expire(facts, name)
+
+
+def _inquiry(state: State) -> Inquiry:
+    """Half must speak, as in `suspension`. Those that spoke before the last cold start must speak again."""
+    hosts = {source.host for source in state.fleet.sources.values() if source.last_report and not source.retired}
+    return Inquiry([state.epoch.last_generation], hosts, len(hosts) // 2, suspension.has_words(state))
 
 
 def _end_jobs(state: State) -> None:

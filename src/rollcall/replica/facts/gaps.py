@@ -19,10 +19,20 @@ class Suspension(msgspec.Struct):
     of_the_list: bool = False
 
 
+class Inquiry(msgspec.Struct):
+    """The era began with no generation. Only agents can tell whether a lost history had one. See `ledger.gaps`."""
+
+    generations: list[int]  # This history's: its last before the era, and each since.
+    unheard: set[str]  # Hosts that had reported before the era, and have not said since what they remember.
+    spared: int  # So many of them need not.
+    has_old_words: bool = True  # The operator had said something of a host that a lost history may have undone.
+
+
 class Gaps(msgspec.Struct):
     era: str = ""
     cold: int = 0  # Where it began.
-    may_hide_grants: bool = False  # The rebuild was ordered before that, so a lost history may have made VMs.
+    may_hide_grants: bool = False  # A lost history, or another store, may have had a generation and made VMs.
+    inquiry: Inquiry | None = None  # Until a loss is known.
     rolled_back: str = ""  # The host that remembers a later history, until the epoch is advanced.
     unvouched: set[int] = set()  # Sources that were reachable before the era, and for which provisions still wait.
     suspension: Suspension | None = None
@@ -32,3 +42,8 @@ class Gaps(msgspec.Struct):
     last_return: int = 0
     # Where each era since the rebuild ended, and under "" the rebuild's own. Only there can a lost history branch off.
     ended: dict[str, int] = {}
+
+    @property
+    def is_first_to_serve(self) -> bool:
+        """No request was served before this era, as far as the state and the agents' memories can show."""
+        return not (self.may_hide_grants or (self.inquiry and len(self.inquiry.unheard) > self.inquiry.spared))

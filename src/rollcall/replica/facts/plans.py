@@ -16,9 +16,7 @@ class Run(msgspec.Struct):
     under_way: dict[int, str] = {}  # With its host.
     carried_out: list[int] = []
     unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
-    uncertain: list[Signed] = []  # Steps that may take effect after the plan has ended.
     began: int = 0  # The index at which it was applied.
-    uncertain_since: int = 0
     subjects: dict[int, list[Subject]] = {}  # Of each step that was sent and is not done.
 
     def step(self, place: int) -> Approval:

@@ -44,6 +44,16 @@ def _suspend(facts: Facts) -> set[str]:
     return set(hosts)
 
 
+def has_words(state: State) -> bool:
+    return bool(state.operator.attested or state.operator.roster or state.map.retired or state.map.retired_racks)
+
+
+def make_final(facts: Facts) -> None:
+    """A history is known to be lost, so the operator must speak again."""
+    _suspend(facts)
+    facts.state.gaps.suspension = None
+
+
 def note_advance(facts: Facts) -> None:
     """Agents accept a new generation whatever they remember, so none can vouch any more."""
     state = facts.state

@@ -41,6 +41,7 @@ class Header(msgspec.Struct):
     parts: dict[int, bytes]  # Of a backup that is not yet whole.
     proofs: Proofs
     missing: Missing = msgspec.field(default_factory=Missing)
+    troubled_rows: dict[str, bytes] = {}  # Their numbers, of four bytes each.
 
 
 def _from_origins(origins: Origins) -> dict[int, Provenance]:
@@ -65,8 +66,10 @@ def _pieces(columns: Columns) -> Iterator[np.ndarray]:
 def write(world: World, file: BinaryIO) -> None:
     sides = world.claims.columns, world.backup.columns
     counts = _encoder.encode([columns.seen.tolist() for columns in sides])
+    keys = world.troubles.keys()
+    rows = {table: own.astype("<u4").tobytes() for table, own in world.troubles.rows().items()}
     header = _encoder.encode(
-        Header(world.state, world.claims.notes, world.troubles.keys(), world.backup.parts, world.proofs, world.missing)
+        Header(world.state, world.claims.notes, keys, world.backup.parts, world.proofs, world.missing, rows)
     )
     pieces = memoryview(counts), memoryview(header), *(piece.data for side in sides for piece in _pieces(side))
     file.write(MAGIC)
@@ -123,4 +126,6 @@ def _load(file: BinaryIO) -> World:
     world.backup_changed()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)
+    for table, numbers in header.troubled_rows.items():
+        world.claims.note_rows(table, np.frombuffer(numbers, "<u4"))
     return world

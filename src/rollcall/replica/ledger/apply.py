@@ -8,7 +8,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, reservations
-from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, standby, trimming
+from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, standby, trimming
 
 
 def apply(facts: Facts, entry: log.Entry) -> None:
@@ -107,6 +107,8 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
     if isinstance(item, gateway.Opened):
         if item.connection not in connections:
             sessions.open_connection(facts, name, item)
+            if item.serial not in state.epoch.revoked:
+                gaps.note_hello(facts, item.hello)
     elif isinstance(item, gateway.Answered):
         answering = [
             state.fleet.sources[each.source] for each in map(connections.get, item.connections) if each and each.source

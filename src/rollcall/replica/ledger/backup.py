@@ -9,7 +9,7 @@ from rollcall.replica.facts.backup.held import held_rows
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.operator import Chore
-from rollcall.replica.facts.rows import renaming
+from rollcall.replica.facts.rows import ordered, renaming
 from rollcall.replica.facts.standby import MAX_ARRIVALS, Arrival
 
 
@@ -97,6 +97,7 @@ def _finish(facts: Facts) -> None:
     facts.backup.finish()
     facts.state.raise_barrier()
     _rename(facts)
+    ordered.yield_to_the_backup(facts)
     for row in held_rows(facts.backup.columns) if operator.listed_since else ():
         if row[:2] not in operator.released:
             operator.listed_since.pop(row[:3], None)

@@ -1,10 +1,15 @@
-"""What an advance of the epoch after a cold start puts in doubt. See `facts.gaps`."""
+"""What the store learns after a cold start of a history that is lost. See `facts.gaps`.
 
+Only a history with a generation serves requests. A state that has none may be an earlier copy of one that did.
+Each agent that such a history reached remembers a generation which this one never signed.
+"""
+
+from rollcall.model.protocol.agent import Hello
 from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
 
 
-def note_advance(facts: Facts) -> None:
+def note_advance(facts: Facts, generation: int) -> None:
     """In a new generation no agent can object to the last cold start, so any doubt of it becomes final."""
     suspension.note_advance(facts)
     gaps = facts.state.gaps
@@ -13,3 +18,26 @@ def note_advance(facts: Facts) -> None:
         for source in facts.state.fleet.sources.values():
             source.windows = []
     gaps.rolled_back = ""
+    if gaps.inquiry:
+        gaps.inquiry.generations.append(generation)
+
+
+def note_hello(facts: Facts, hello: Hello) -> None:
+    state, gaps, inquiry = facts.state, facts.state.gaps, facts.state.gaps.inquiry
+    if inquiry:
+        inquiry.unheard.discard(hello.host)
+        is_own = hello.generation < inquiry.generations[0] or hello.generation in inquiry.generations
+        if hello.store == state.store and not is_own:
+            note_loss(facts, inquiry.has_old_words)
+    if hello.store not in ("", state.store) and not gaps.may_hide_grants:
+        gaps.may_hide_grants = True
+        state.raise_barrier()
+
+
+def note_loss(facts: Facts, has_old_words: bool = True) -> None:
+    """Of a history that went on from a state with no generation. No proof is older than the era, so they all stay."""
+    state, gaps = facts.state, facts.state.gaps
+    if has_old_words:
+        suspension.make_final(facts)
+    gaps.may_hide_grants, gaps.inquiry, state.evidence.lost = True, None, gaps.cold
+    state.raise_barrier()

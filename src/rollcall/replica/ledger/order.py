@@ -49,7 +49,7 @@ def _ask_the_blind(facts: Facts) -> None:
 
 def _advance(facts: Facts, effect: effects.Advanced) -> None:
     state, epoch = facts.state, facts.state.epoch
-    gaps.note_advance(facts)
+    gaps.note_advance(facts, effect.generation)
     standby.end(facts)
     epoch.ordered, epoch.signed, epoch.has_settled = True, effect.signed, False
     epoch.generation, epoch.highest_generation = effect.generation, max(epoch.highest_generation, effect.generation)
@@ -65,6 +65,7 @@ def _advance(facts: Facts, effect: effects.Advanced) -> None:
 def give_up_the_generation(facts: Facts) -> None:
     """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
     state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
+    epoch.last_generation = epoch.generation
     epoch.signed, epoch.generation, epoch.has_settled = None, 0, False
     operator.sealed = {}
     state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}

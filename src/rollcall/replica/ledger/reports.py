@@ -6,7 +6,7 @@ from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import displaced, sessions
+from rollcall.replica.facts.fleet import displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.requests import reservations
@@ -80,6 +80,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     reservations.take_notes(facts, source, report)
     if source.tasks:
         tasks.settle(facts, source, report, restarted)
+    pending.take(facts, source, report)
     if state.map.stand_ins and (alters or is_baseline):
         for other in [state.fleet.sources[id] for id in state.map.stand_ins]:
             if other.retired or facts.topology.sources[other.host][0] is other:

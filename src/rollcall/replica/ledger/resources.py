@@ -3,6 +3,7 @@
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.moves import holds
+from rollcall.replica.facts.requests import terms
 
 
 def record(facts: Facts, effect: effects.OfResources) -> None:
@@ -30,6 +31,8 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
         case effects.KindDeclared(volumes, kind):
             operator.volume_kinds |= dict.fromkeys(volumes, kind)
             facts.claims.touched["volumes"].update(zip(volumes))
+        case effects.CreateAbandoned(vm):
+            terms.spend_vm_id(state, vm)
         case effects.Abandoned(table, name, index):
             abandoned = operator.abandoned if table == "vms" else operator.abandoned_ports
             abandoned[name], state.fleet.changed_index = max(index, abandoned.get(name, 0)), state.index

@@ -4,7 +4,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.gaps import BY_AN_OPERATOR
-from rollcall.replica.ledger import order
+from rollcall.replica.ledger import gaps, order
 
 
 def carry_over(facts: Facts, entry: entries.Restored) -> None:
@@ -13,6 +13,9 @@ def carry_over(facts: Facts, entry: entries.Restored) -> None:
     order.revoke(facts, entry.revoked, entry.revocations)
     epoch.highest_generation = max(epoch.highest_generation, entry.highest_generation)
     if state.index == entry.snapshot + 1:
-        state.gaps.rolled_back = BY_AN_OPERATOR if epoch.signed else state.gaps.rolled_back
+        if epoch.signed:
+            state.gaps.rolled_back = BY_AN_OPERATOR
+        else:
+            gaps.note_loss(facts)
         what = f"Restored the snapshot of log position {entry.snapshot}"
         facts.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=entry.who, what=what))

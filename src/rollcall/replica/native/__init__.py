@@ -51,7 +51,7 @@ def _kernel(name: str) -> int:
 
 @cache
 def use_huge_arenas() -> None:
-    """For all the small objects that this process makes from now on. It keeps up to 96 MiB ready."""
+    """For all the small objects that this process makes from now on. It keeps up to 48 MiB ready."""
     hooks = (ctypes.c_void_p * 3)(None, _kernel("take_arena"), _kernel("give_arena"))
     ctypes.pythonapi.PyObject_SetArenaAllocator(hooks)
 

@@ -4,7 +4,7 @@
  */
 
 #define ARENA ((size_t)1 << 20) /* Any other size is a thread's stack of frames. */
-#define CHUNK (32 * ARENA)
+#define CHUNK (8 * ARENA)
 #define ARENAS_KEPT 32 /* Further ones that are freed give their memory back. */
 
 /* The interpreter's lock guards these. */

@@ -104,6 +104,10 @@ int64_t reveal(Desk *desk, size_t number, uint32_t source, uint32_t report, int 
                 layout->kin[row] = subnet->last, subnet->last = row + 1;
                 layout->role[row] = hint.marked ? WITNESS : binds && binds[hint.subnet] ? BINDING : UNBOUND;
                 if (other && !crowded) judge = !agrees(layout, row, other - 1, same_port);
+                /* A record's source shares in the claim's trouble, whichever port the record names. */
+                if (other && !judge && !same_port && layout->role[row] >= BINDING &&
+                    sifted(desk->sieves[1], table->children.keys[other - 1], t))
+                    *noted++ = (uint64_t)(other - 1) << 8 | WATCHED_PARENT << 4 | t;
                 if (layout->role[row] == UNBOUND && subnet->registered) layout->role[row] = CLAIM, judge = 1;
                 if (layout->role[row] < BINDING && hint.place != NO_PORT && hint.place != subnet->place) {
                     *noted++ = row << 8 | TO_PLACE << 4 | t;

@@ -122,3 +122,31 @@ void match_rows(const void *argument, size_t from, size_t to) {
         }
     }
 }
+
+typedef struct {
+    Search search;
+    uint64_t room;
+    int64_t *found; /* Out: `room` items, then as many rows, then the count of those pairs, which may exceed the room. */
+} Gather;
+
+/* Every row of each key. Its items are not independent. */
+void gather_rows(const void *argument, size_t from, size_t to) {
+    const Gather job = *(const Gather *)argument;
+    const Chains *chains = &job.search.chains;
+    size_t count = 0;
+    for (Batch batch; from < to;) {
+        from = seek_batch(&job.search, &batch, from, to, NULL, 0);
+        while (batch.count) {
+            size_t left = 0;
+            for (size_t each = 0; each < batch.count; each++) {
+                if (!batch.links[each]) continue;
+                const size_t row = batch.links[each] - 1, at = batch.items[each];
+                if (count < job.room) job.found[count] = at, job.found[job.room + count] = row;
+                batch.items[left] = at, batch.keys[left] = batch.keys[each], batch.links[left] = chains->links[row];
+                count++, left++;
+            }
+            seek_all(chains, chains->seen, batch.keys, batch.links, batch.count = left);
+        }
+    }
+    job.found[2 * job.room] = count;
+}

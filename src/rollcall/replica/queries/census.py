@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from rollcall.model.tables import Key, row_key
 from rollcall.model.views import State
 from rollcall.replica.columns.column import Hashes, Numbers, view
-from rollcall.replica.columns.hashing import hash_keys, hash_texts
+from rollcall.replica.columns.hashing import hash_texts
 from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.rows.chains import Flags, Layer, layers, within
@@ -165,8 +165,10 @@ def _troubles(world: World, table: str) -> tuple[Hashes, Numbers]:
     def number(item: tuple[Key, Trouble]) -> int:
         return counted.get(item[1].reason) or 4 + bool(verdicts.trouble(world, table, item[0]))
 
-    order = np.argsort(keys := hash_keys(list(found)))
-    return keys[order], np.fromiter(map(number, found.items()), np.int64)[order]
+    keys, numbers = found.hashes(), np.fromiter(map(number, found.named.items()), np.int64)
+    ordered, counts = np.sort(keys), np.full(len(keys), counted["conflict"])
+    counts[ordered.searchsorted(keys[: len(numbers)])] = numbers
+    return ordered, counts
 
 
 def _by_resource(columns: Columns, table: str) -> Index:

@@ -7,9 +7,10 @@ from collections.abc import Iterable, Iterator
 import msgspec
 import numpy as np
 
+from rollcall.model.made_up import FROM_REQUEST, attribute
 from rollcall.model.protocol import log
 from rollcall.model.requests import Kind, Provision, Ref
-from rollcall.model.rows import SubnetRow
+from rollcall.model.rows import SubnetRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row, row_fields, row_key
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
@@ -19,6 +20,7 @@ from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.contradictions import allowed
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
@@ -43,20 +45,27 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     """It uses the copy up."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
     unproven = _unproven(copy, "ips")
-    reserved |= _on_live_ports(copy, unproven)
+    ordered_for, renumbered = _ordered(copy)
+    reserved = (reserved | _on_live_ports(copy, unproven) | ordered_for) - renumbered
     on_record, holders = list(_on_record(copy)), _holders(copy, reserved | unproven)
     subnets, baseline = _subnets_on_record(copy), copy.backup.columns
+    in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     _replace_backup(copy, parts)
-    excused = _excused(copy, unproven)
+    excused = _excused(copy, unproven) | (renumbered & unproven)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
-        if shorthand.explains(copy, baseline, table, key, each):
+        if shorthand.explains(copy, table, key, each):
+            ports = shorthand.unbound_holders(baseline, key) if table == "ips" else []
+            if ports and each.before["port"] not in ports:
+                found.append(_doubt(table, key, f"the store's backup has port {ports[0]}, which no machine shows"))
             continue
         if each.change == "lost":
             if not copy.backup.find(table, key):
                 continue
             each.change = "gone"
+        elif each.change == "gone" and (table, key) in in_doubt:  # The ground for that went with the store's backup.
+            each.change = "unknown"
         if (table, key) not in {"gone": reserved, "unknown": excused}.get(each.change, ()):
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
@@ -79,8 +88,10 @@ def _reserved(world: World) -> set[tuple[str, Key]]:
 
 def _unproven(world: World, table: str) -> set[tuple[str, Key]]:
     """What no machine shows, outside an incident. Only an incident can prove it absent or reserved."""
-    if world.state.in_incident:
-        return set()
+    return set() if world.state.in_incident else _unconfirmed(world, table)
+
+
+def _unconfirmed(world: World, table: str) -> set[tuple[str, Key]]:
     found = census.take(world, table, census.UNCONFIRMED)
     return {(table, found.key(world, entry)) for entry in range(len(found.label))}
 
@@ -90,6 +101,16 @@ def _on_live_ports(world: World, addresses: set[tuple[str, Key]]) -> set[tuple[s
     claims, backup = world.claims, world.backup
     keys = (key for _, key in addresses)
     return {("ips", key) for key in keys if is_still_kept(world, claims.find("ips", key), backup.find("ips", key))}
+
+
+def _ordered(world: World) -> tuple[set[tuple[str, Key]], set[tuple[str, Key]]]:
+    """Addresses that only a VM's order tells of: those that a database needs, and those that the backup has dropped."""
+    needed, dropped = set[tuple[str, Key]](), set[tuple[str, Key]]()
+    for each in ordered.addresses(world):
+        key = each.row[:2]
+        if all(ordered.is_ordered(claim.row) for claim in world.claims.current("ips", key)):
+            (needed if each.role == "claim" or world.backup.find("ips", key) else dropped).add(("ips", key))
+    return needed, dropped
 
 
 def _excused(copy: World, on_record: set[tuple[str, Key]]) -> set[tuple[str, Key]]:
@@ -123,10 +144,14 @@ def _of_reservations(world: World) -> list[Difference]:
 
 
 def _on_record(world: World) -> Iterator[_Record]:
-    """Of what runs, the values that only the store's own backup gives."""
+    """Of what runs, the values that only the store's own backup gives, or a new VM's request."""
     claims = world.claims
     for table in ("vms", "ports", "volumes"):
         found = census.take(world, table, census.LIVE)
+        if table == "vms":
+            for vm in map(VmRow._make, claims.columns.rows(table, found.claim[found.backup < 0])):
+                if vm.project and "project" in (*blanks.unseen(vm), *attribute(vm, FROM_REQUEST).split()):
+                    yield table, vm[:1], {"project": vm.project}
         is_blank = np.any(list(blanks.each_lacking(claims.columns, table, found.claim).values()), axis=0)
         found = found.only(is_blank & (found.backup >= 0))
         sides = claims.columns.rows(table, found.claim), world.backup.columns.rows(table, found.backup)
@@ -147,7 +172,7 @@ def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Rec
     for table, key, values in on_record:
         for fields in (row_fields(table, row) for row in copy.backup.find(table, key)[:1]):
             if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
-                yield _doubt(table, key, f"the store's backup has {', '.join(other)}, which no machine shows")
+                yield _doubt(table, key, f"the store has {', '.join(other)}, which no machine shows")
 
 
 def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]]:

@@ -134,8 +134,7 @@ def _like(rows: Lookups, table: str, key: Key, found: Sides) -> Like:
 def lasting(rows: Lookups, only: Callable[[str, Key], bool] = lambda *_: True) -> list[Cause]:
     world, found = rows.world, []
     for table in JUDGED:
-        troubles = world.troubles.found[table].items()
-        keys = sorted(key for key, trouble in troubles if trouble.root == (table, key) and only(table, key))
+        keys = sorted(key for key in world.troubles.found[table].own_roots() if only(table, key))
         for each in (table, "attachments") if table == "volumes" else (table,):
             rows.fetch(each, keys)
         for key in keys:

@@ -168,6 +168,8 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
     if table == "ips":  # So may an address that its port's host cannot see.
         kept = np.flatnonzero((label == census.RESERVED) & (claim < 0) & (listed >= 0))
         changes[kept[unseen.are_still_kept(world, view(world.backup.columns.keys[table])[listed[kept]])]] = -1
+        held = np.flatnonzero((changes == CHANGES.index("created")) & (label != census.LIVE))
+        changes[held[blanks.each_lacking(columns, table, claim[held])["port"]]] = -1  # Ordered before the backup.
     return changes
 
 

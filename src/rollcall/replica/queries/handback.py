@@ -1,8 +1,9 @@
 """How far a hand-back has come."""
 
+from rollcall.model.commands import command
 from rollcall.model.handback import HandBack, Stage
 from rollcall.replica.facts import clock
-from rollcall.replica.facts.handback import Batch
+from rollcall.replica.facts.handback import Release
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.world import World
 
@@ -20,9 +21,32 @@ def left_behind(world: World) -> dict[str, str]:
     return {host: why for host, why in left.items() if host in world.topology.hosts}
 
 
-def _is_held(world: World, batch: Batch, host: str) -> bool:
-    source = handing_back.obedient(world, host)
-    return bool(source and host in batch.held_at and not (source.legacy or source.tasks))
+def _is_held(world: World, release: Release, host: str, is_signed: bool) -> bool:
+    """On the store's order. Once that can give none, by the agent's word in the new generation."""
+    state, source = world.state, handing_back.obedient(world, host)
+    if not source or source.legacy or source.tasks or state.gaps.rolled_back:
+        return False
+    if not source.last_report or source.last_report.generation != state.epoch.generation:
+        return False
+    if release.batch and host in release.batch.held_at:
+        return True
+    return not is_signed and handing_back.held(world, host).issuperset(state.handback.owed.get(host, ()))
+
+
+def unheld(world: World) -> list[str]:
+    """A lost history may have released any host whose turn was to come."""
+    if not ((release := world.state.handback.release) and release.stop):
+        return []
+    is_signed = handing_back.is_signed(world, release)
+    hosts = [*(release.batch.hosts if release.batch else ()), *(() if is_signed else release.waiting)]
+    return [host for host in hosts if not _is_held(world, release, host, is_signed)]
+
+
+def to_hold(world: World) -> list[str]:
+    release = world.state.handback.release
+    if not release or handing_back.is_signed(world, release) or not unheld(world):
+        return []
+    return [command("epoch", "advance")] * bool(world.state.gaps.rolled_back) + [command("plan", "hold", "--unwatched")]
 
 
 def progress(world: World) -> HandBack:
@@ -42,7 +66,8 @@ def progress(world: World) -> HandBack:
         waiting=len(release.waiting) if release else 0,
         left=handing_back.left(world) if release and release.is_over else left_behind(world),
         stop=stop,
-        unheld=[host for host in batch.hosts if not _is_held(world, batch, host)] if batch and stop else [],
+        unheld=unheld(world),
+        to_hold=to_hold(world),
     )
 
 

@@ -67,7 +67,7 @@ def _to_absent_ports(world: World, bindings: Numbers) -> Numbers:
     found, ports = census.take(world, "ports"), view(world.claims.parent["ips"])[bindings]
     keys = found.hashes(world, 0)
     absent = within(ports, keys[found.label == census.ABSENT])
-    troubled = hash_keys(list(world.troubles.found["ports"]))
+    troubled = world.troubles.found["ports"].hashes()
     if len(unnamed := np.flatnonzero(~within(ports, np.append(keys, troubled)))):
         port = world.claims.columns.row("ips", int(bindings[unnamed[0]]))[2]
         absent[unnamed] = verdicts.judge(world, "ports", (port,)).state == "absent"

@@ -106,12 +106,13 @@ def filled(table: str, row: Row, backup: Row | None) -> tuple[dict[str, str], li
     fields = row_fields(table, row)
     if not backup or backup is row:
         return fields, []
-    old, said = row_fields(table, backup), {*map(header, fields), *_MARKS}
-    names = [
-        name for name in unpack_attributes(backup[-1]) if header(name) not in said and first_part(name) not in _MARKS
-    ]
-    names += blanks.supplied(table, row, backup)
-    return fields | {name: old[name] for name in names}, sorted(names)
+    taken = blanks.supplied(table, row, backup)
+    if backup[-1] not in ("", row[-1]):
+        said = set(map(header, fields))
+        for name, value in unpack_attributes(backup[-1]).items():
+            if header(name) not in said and name not in _MARKS and first_part(name) not in _MARKS:
+                taken[name] = value
+    return fields | taken, sorted(taken)
 
 
 def judge_host(world: World, name: str) -> Judgement:

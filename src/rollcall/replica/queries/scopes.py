@@ -26,7 +26,7 @@ BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 def troubles(world: World) -> Iterator[tuple[Name, Trouble]]:
     halves = verdicts.halves_count(world)
     for table, found in world.troubles.found.items():
-        for key, trouble in found.items():
+        for key, trouble in found.each():
             if halves or trouble.reason != "half-moving":
                 yield (table, key), trouble
 
@@ -136,7 +136,10 @@ class Scopes:
             doubt = "something in it is in conflict, moving, or shared with a silent host"
         elif not doubt and self._is_traced(scope):
             doubt = UNFOLLOWED if self.gave_up else "a VM is on no host, but may still have a binding or an export"
-        blocked = why_blocked() if doubt or not self._terse else ""
+        if self._world.state.handback.closed:
+            blocked = proofs.HANDING_BACK + f", and {doubt}" * bool(doubt)
+        else:
+            blocked = why_blocked() if doubt or not self._terse else ""
         if not doubt:
             return ScopeView(scope=scope, state="complete", because=blocked and f"no provisioning: {blocked}")
         return ScopeView(

@@ -1,9 +1,10 @@
 """Where a hand-back stands: what it must wait for, whom it owes a release, and whom it watches."""
 
 from rollcall.model.machine import NEUTRON_SERVERS, SCRIPT_HOLDS
+from rollcall.model.signed import Permit, contents
 from rollcall.model.tables import unpack_attributes
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.handback import Batch
+from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.rules.world import World
 
@@ -27,19 +28,34 @@ def draining(world: World) -> list[str]:
     return [*(f"plan {plan}" for plan in plans), *(f"VM {vm}" for vm in vms)]
 
 
+def is_signed(world: World, release: Release) -> bool:
+    """Whether agents still take its permit, which a restore or a new generation ends."""
+    return world.state.reports_count and contents(release.permit, Permit).generation == world.state.epoch.generation
+
+
+def _said(world: World, host: str) -> list[dict[str, str]]:
+    rows = (world.state.map.reported_hosts.get(source.id) for source in world.topology.sources.get(host, ()))
+    return [unpack_attributes(row.attributes) for row in rows if row]
+
+
+def held(world: World, host: str) -> set[str]:
+    return {name for each in _said(world, host) for name in each.get("held", "").split()}
+
+
 def owed(world: World) -> dict[str, list[str]]:
     """By host: the daemons that must run again, as far as their names are known.
 
     A script need not report what it holds, and a restored store may not remember. So any that can hold is owed too.
+    So is one that runs before its turn, as when a lost history released it.
     """
-    state, back, found = world.state, world.state.handback, dict[str, list[str]]()
+    back, found = world.state.handback, dict[str, list[str]]()
+    waiting = set(back.release.waiting if back.release else ())
     for host, sources in world.topology.sources.items():
-        rows = filter(None, (state.map.reported_hosts.get(source.id) for source in sources))
-        said = [unpack_attributes(row.attributes) for row in rows]
-        held = {name for each in said for name in each.get("held", "").split()}
+        said, names = _said(world, host), held(world, host)
+        names.update(name for source in sources if host in waiting for name in source.legacy)
         is_due = host not in back.released and (host in back.left or not back.is_late)
-        if sources and (held or host in back.owed or (is_due and any(SCRIPT_HOLDS in each for each in said))):
-            found[host] = sorted(held.union(back.owed.get(host, ())))
+        if sources and (names or host in back.owed or (is_due and any(SCRIPT_HOLDS in each for each in said))):
+            found[host] = sorted(names.union(back.owed.get(host, ())))
     return found
 
 

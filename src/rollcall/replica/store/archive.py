@@ -6,6 +6,7 @@ through twice, a slice at a time: once to measure it, and once to write it. Only
 
 import hashlib
 import tarfile
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -21,7 +22,7 @@ from numpy.typing import NDArray
 
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
-from rollcall.model.tables import COLUMNS, pack_attributes, row_fields, unpack_attributes
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, pack_attributes, row_fields, unpack_attributes
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup import blanks, contradictions
@@ -37,6 +38,7 @@ from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 from rollcall.replica.store import cells, child, pending
+from rollcall.replica.store.attributes import Attributes
 from rollcall.replica.store.unshown import unshown
 
 FORMAT = 1
@@ -100,30 +102,47 @@ def _prefer_unshared(world: World, found: census.Survey) -> None:
 
 
 def _extras(world: World, part: census.Census) -> _Extras:
-    table, claim, backup = part.table, part.claim, part.backup
+    table, sides = part.table, ((world.claims.columns, part.claim), (world.backup.columns, part.backup))
     # No attributes hash to 0, and that must differ from no row in the backup.
-    last, pair = len(COLUMNS[table]), (backup >= 0).astype(np.uint64)
-    for columns, rows in ((world.claims.columns, claim), (world.backup.columns, backup)):
-        pair *= np.uint64(1_000_003)
-        pair[rows >= 0] += columns.hashes(table, last, rows[rows >= 0])
-        for name in COLUMNS[table] if table in blanks.NEVER_EMPTY else ():
-            pair *= np.uint64(3)
-            pair[rows >= 0] += blanks.are_empty(columns, table, name, rows[rows >= 0])
-    _, first, places = np.unique(pair, return_index=True, return_inverse=True)
-    extras: list[dict[str, str]] = []
+    said, blank = np.zeros(len(part.claim), np.uint64), (part.backup >= 0).astype(np.uint16)
+    may_lack = (part.claim >= 0) & (part.backup >= 0)
+    for columns, rows in sides:
+        said *= np.uint64(1_000_003)
+        said[rows >= 0] += columns.hashes(table, len(COLUMNS[table]), rows[rows >= 0])
+        may_lack &= (said != 0) | (table in blanks.NEVER_EMPTY)  # Any table's row may call a column unseen.
+        for name in COLUMNS[table][KEY_WIDTH[table] :]:
+            blank *= np.uint16(2)
+            blank[may_lack] += blanks.are_empty(columns, table, name, rows[may_lack])
+    _, first, places = np.unique(said * np.uint64(1_000_003) + blank, return_index=True, return_inverse=True)
+    ours, listed = (Attributes(columns, table, rows[first]) for columns, rows in sides)
+
+    # Of the values, only `unseen` bears on what the backup fills in. So one example stands for all of its shape.
+    present = (np.sign(at) for side in (ours, listed) for at in side.places.values())
+    marks = np.stack([blank[first], ours.numbered("unseen"), *present], axis=1).astype(np.uint16, order="C")
+    shapes = marks.view(f"V{marks[0].nbytes}").ravel()
+    _, examples, shape, counts = np.unique(shapes, return_index=True, return_inverse=True, return_counts=True)
+    taken: dict[str, Numbers] = defaultdict(lambda: np.zeros(len(first), np.int64))
     unseen: dict[str, list[int]] = {}
-    for kind, entry in enumerate(first.tolist()):
-        old = world.backup.columns.row(table, int(backup[entry])) if backup[entry] >= 0 else None
-        if old and claim[entry] < 0:
-            fields, names = row_fields(table, old), sorted(unpack_attributes(old[-1]))
-        else:
-            fields, names = readings.filled(table, world.claims.columns.row(table, int(claim[entry])), old)
+    from_backup = []
+    for entry, kinds in zip(first[examples].tolist(), np.split(np.argsort(shape), counts.cumsum()[:-1]), strict=True):
+        fields, names = _filled(world, table, int(part.claim[entry]), int(part.backup[entry]))
         for name in set(names) & set(COLUMNS[table]):
-            unseen.setdefault(name, []).append(kind)
-        extra = {header(name): value for name, value in fields.items() if name not in COLUMNS[table]}
-        extras.append(extra | {"from_backup": " ".join(map(header, names))})
-    by_column = {name: cells.from_rows([[extra.get(name, "") for extra in extras]], 1) for name in set().union(*extras)}
+            unseen.setdefault(name, []).extend(kinds.tolist())
+        for name in (name for name in fields if name not in COLUMNS[table]):
+            side, before = (listed, len(ours.values)) if name in names else (ours, 0)
+            taken[header(name)][kinds] = before + side.places[name][kinds]
+        from_backup.append(" ".join(map(header, names)))
+    values = pa.concat_arrays([ours.values, listed.values])
+    by_column = {name: cells.from_texts(values.take(at)) for name, at in taken.items()}
+    by_column["from_backup"] = cells.from_rows([from_backup], 1).take(shape)
     return _Extras(places.astype(np.uint16), by_column, unseen)
+
+
+def _filled(world: World, table: str, claim: int, backup: int) -> tuple[dict[str, str], list[str]]:
+    old = world.backup.columns.row(table, backup) if backup >= 0 else None
+    if old and claim < 0:
+        return row_fields(table, old), sorted(unpack_attributes(old[-1]))
+    return readings.filled(table, world.claims.columns.row(table, claim), old)
 
 
 def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from rollcall.replica.columns.tables import Columns
 
 _TYPE = pa.large_binary()
-_NOTHING, _QUOTE, _QUOTE_AND_END = (pa.scalar(text, _TYPE) for text in (b"", b'"', b'"\0'))
+_NOTHING, _END, _QUOTE, _QUOTE_AND_END = (pa.scalar(text, _TYPE) for text in (b"", b"\0", b'"', b'"\0'))
 _NEED_QUOTES = b',"\r\n'
 
 
@@ -40,6 +40,10 @@ def fields(cells: pa.Array, width: int) -> pa.Array:
 
 def from_rows(rows: Iterable[Sequence[str]], width: int) -> pa.Array:
     return fields(pa.array([f"{text}\0" for row in rows for text in row], _TYPE), width)
+
+
+def from_texts(texts: pa.Array) -> pa.Array:
+    return fields(side_by_side([texts, _END]), 1)
 
 
 def size(joined: pa.Array, places: NDArray[np.integer] | slice = slice(None)) -> int:

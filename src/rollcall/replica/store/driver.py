@@ -38,6 +38,7 @@ from rollcall.replica.log.admin import socket_address
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
+from rollcall.replica.store.first_touch import FirstTouch
 from rollcall.replica.store.going_back import Kept
 from rollcall.replica.store.inlet import Inlet
 from rollcall.replica.store.log_watch import LogWatch
@@ -93,7 +94,7 @@ class Driver:
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring, self._kept = Restoring(config.data), Kept(config.data)
-        self._pages = HugePages()
+        self._pages, self._first_touch = HugePages(), FirstTouch()
         self._upgrade, self._converted = Upgrade(), False
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
@@ -332,6 +333,7 @@ class Driver:
             node.compacting = Compaction(claims)
         size = len(claims.columns.pool)
         provide_for(node.world)
+        self._first_touch.keep_up(node.world.state, now)
         if now > self._busy_at + PAGES_CALM_S:
             claims.rest()
             self._inlet.rest()

@@ -11,6 +11,7 @@ from typing import cast
 
 import msgspec
 
+from rollcall.common import heap
 from rollcall.common.net.link import HEADER, Link
 from rollcall.model.protocol import log
 from rollcall.model.protocol.agent import Message
@@ -66,8 +67,11 @@ class Inlet(asyncio.BufferedProtocol):
 
     def rest(self) -> None:
         """Give the spare memory back."""
+        had_bulk = len(self._arenas) > 2
         del self._arenas[:-2]
         self._heap.rest()
+        if had_bulk:  # The backup's parts and the reports' blocks have been freed too.
+            heap.trim()
 
     def _frame_size(self) -> int:
         """Of a bad header, only that is passed on, for the link to refuse."""

@@ -16,11 +16,16 @@ SHARE = 1 / 20  # Of the store's time, at most.
 STEP_S = 0.003
 KEYS_PER_STEP = 100
 FEW = 100  # Racks and subnets. A caller waits for these to be counted.
+PUT_OFF_S = 10.0  # Most rebuilds have settled by then, and would only be delayed by a count that is out of date.
 FOLLOW_S = 3.0  # If news of traces keeps coming for this long, no more is waited for.
 
 
 def _are_few(world: World) -> bool:
     return len(world.topology.racks) + len(world.topology.subnet_names()) <= FEW
+
+
+def _phase(world: World) -> tuple[bool, bool, int]:
+    return world.state.reports_count, is_settled(world), world.state.handback.closed
 
 
 def _work(world: World, counts: Counter[str]) -> Iterator[bool]:
@@ -39,7 +44,7 @@ def _work(world: World, counts: Counter[str]) -> Iterator[bool]:
 
 class ScopeCounter:
     def __init__(self) -> None:
-        self._phase: tuple[bool, bool] | None = None
+        self._phase: tuple[bool, bool, int] | None = None
         self._counts = status.count_states(())
         self._behind = True
         self._fresh_until = 0.0
@@ -47,8 +52,7 @@ class ScopeCounter:
 
     async def count(self, world: World) -> tuple[dict[str, int], bool]:
         """The last count that was finished, and whether that was in an earlier phase."""
-        phase = world.state.reports_count, is_settled(world)
-        if phase != self._phase:
+        if (phase := _phase(world)) != self._phase:
             self._phase, self._recount, self._fresh_until, self._behind = phase, None, 0.0, True
         if not self._recount and time.monotonic() > self._fresh_until:
             self._recount = asyncio.create_task(self._count_in_steps(world))
@@ -60,6 +64,10 @@ class ScopeCounter:
         """Entries are applied between the steps, so each scope is counted as it stood at some time during the call."""
         task, spent_s, counts = asyncio.current_task(), 0.0, Counter[str]()
         try:
+            if world.state.reports_count and is_gathering(world) and not _are_few(world):
+                await asyncio.sleep(PUT_OFF_S)
+                if task is not self._recount or world.cover.behind or _phase(world) != self._phase:
+                    return
             start = began = time.monotonic()
             behind = False
             for gave_up in _work(world, counts):

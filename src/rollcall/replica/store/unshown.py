@@ -1,10 +1,13 @@
 """The reports that an export's tables, with one row for each resource, have no room for. A repair needs them."""
 
 import re
+from collections.abc import Callable
+from functools import cache
 
 import numpy as np
 
-from rollcall.model.tables import COLUMNS, Key, gathered, row_fields
+from rollcall.model import made_up
+from rollcall.model.tables import COLUMNS, VALUE_SEPARATOR, Key, gathered, row_fields
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, WITNESS
@@ -13,26 +16,59 @@ from rollcall.replica.rules.world import World
 
 Rows = list[dict[str, str]]
 _ROUTER_DEVICES = ("qr-", "qg-", "sg-", "fg-")  # As neutron names them.
+_ON_ROUTER = re.compile(f"device{VALUE_SEPARATOR}(?:{'|'.join(_ROUTER_DEVICES)})")
 _SHOWN = ("flows", "ovn")  # What shows a port's addresses while its VM runs.
 
 
+class _Current:
+    """A table's current rows. Of addresses, witnesses' and registrars'.
+
+    OVN witnesses every address, and few are wanted. So each distinct text is tested before any row is spelled out."""
+
+    def __init__(self, world: World, table: str) -> None:
+        claims, self._table, self._columns = world.claims, table, world.claims.columns
+        wanted = view(claims.status[table]) == CURRENT
+        if table == "ips":
+            wanted &= np.isin(view(claims.role), (BINDING, WITNESS))
+        self._rows = rows = np.flatnonzero(wanted)
+        names = (*COLUMNS[table], "attributes")
+        self._values = cache(lambda column: claims.columns.values(table, names.index(column), rows))
+
+    def distinct(self, column: str) -> set[str]:
+        return set(self._values(column)[0])
+
+    def where(self, **tests: Callable[[str], object]) -> Rows:
+        """Each test is for a column, or for the packed `attributes`."""
+        kept = np.arange(len(self._rows))
+        for column, test in tests.items():
+            texts, places = self._values(column)
+            kept = kept[np.fromiter(map(bool, map(test, texts)), np.bool_)[places[kept]]]
+            if not len(kept):
+                break
+        return [row_fields(self._table, row) for row in self._columns.rows(self._table, self._rows[kept])]
+
+    def mentioning(self, word: str) -> Rows:
+        return self.where(attributes=lambda text: word in text)
+
+
 def unshown(world: World) -> dict[str, Rows]:
+    ips, ports = _Current(world, "ips"), _Current(world, "ports")
     return {
         "ips": _other_words(world),
         "exports": _exports_to_no_vm(world),
-        "pairs": _pairs(world),
-        "leases": _leases(world),
-        "unseen_leases": _unseen_leases(world),
-        "routers": _on_routers(world),
-        "dhcp": _held_as(world, "role", "dhcp"),
-        "metadata": _held_as(world, "owner", "network:distributed"),
+        "pairs": _pairs(ips),
+        "leases": _leases(world, ips, ports),
+        "unseen_leases": _unseen_leases(ips, ports),
+        "routers": _on_routers(ips),
+        "dhcp": _held_as(ips, "role", "dhcp"),
+        "metadata": _held_as(ips, "owner", "network:distributed"),
     }
 
 
 def _other_words(world: World) -> Rows:
     """On an address in conflict, and on one that a port may use but is not known to own."""
     claims, rows = world.claims, []
-    doubtful: set[Key] = {key for key, found in world.troubles.found["ips"].items() if found.reason == "conflict"}
+    doubtful: set[Key] = {key for key, found in world.troubles.found["ips"].each() if found.reason == "conflict"}
     held = np.flatnonzero((view(claims.role) == WITNESS) & (view(claims.status["ips"]) == CURRENT))
     texts, places = claims.columns.values("ips", 3, held)
     hosts = world.topology.hosts
@@ -49,30 +85,24 @@ def _other_words(world: World) -> Rows:
     return rows
 
 
-def _current(world: World, table: str, *words: str) -> Rows:
-    """The rows that have one of these words in their attributes, or all. Of addresses, witnesses' and registrars'."""
-    claims = world.claims
-    wanted = view(claims.status[table]) == CURRENT
-    said = np.flatnonzero(wanted & np.isin(view(claims.role), (BINDING, WITNESS)) if table == "ips" else wanted)
-    texts, places = claims.columns.values(table, len(COLUMNS[table]), said)
-    has_word = re.compile("|".join(map(re.escape, words))).search
-    rows = claims.columns.rows(table, said[np.array([bool(has_word(text)) for text in texts], bool)[places]])
-    return [row_fields(table, row) for row in rows]
+def _leased(ips: _Current, is_wanted: Callable[[str], bool]) -> Rows:
+    """What DHCP gives to such MACs."""
+    rows = ips.where(attributes=lambda text: (mac := made_up.attribute((text,), "mac")) and is_wanted(mac))
+    return [each for each in rows if "seen" not in each]
 
 
-def _leases(world: World) -> Rows:
+def _leases(world: World, ips: _Current, reported: _Current) -> Rows:
     """All that DHCP now gives to a port whose addresses only nova's metadata tells, if that lacks any of them.
 
     And all that it gives to a stopped VM's port whose addresses its agent only remembers.
     """
-    listed = (each for each in _current(world, "ports", "metadata") if each.get("owned_by") == "metadata")
+    listed = (each for each in reported.mentioning("metadata") if each.get("owned_by") == "metadata")
     ports = {each.get("mac"): each["port"] for each in listed}
-    stopped = {each["vm"] for each in _current(world, "vms") if each.get("power") == "stopped"}
-    shown = (each for each in (_current(world, "ports", *_SHOWN) if stopped else ()) if each.get("owned_by") in _SHOWN)
-    remembered = {each.get("mac"): each["port"] for each in shown if each["vm"] in stopped}
+    stopped = cache(lambda: {each["vm"] for each in _Current(world, "vms").where(power=lambda text: text == "stopped")})
+    shown = reported.where(attributes=lambda text: "owned_by" in text, vm=lambda vm: vm in stopped())
+    remembered = {each.get("mac"): each["port"] for each in shown if each.get("owned_by") in _SHOWN}
     ports |= remembered
-    leases = _current(world, "ips", "mac") if ports else []
-    leases = [each for each in leases if each.get("mac", "?") in ports and "seen" not in each]
+    leases = _leased(ips, lambda mac: mac in ports) if ports else []
 
     def is_listed(lease: dict[str, str]) -> bool:
         claims = world.claims.current("ips", (lease["subnet"], lease["ip"]))
@@ -83,18 +113,18 @@ def _leases(world: World) -> Rows:
     return [{"mac": mac, "subnet": subnet, "ip": ip} for mac, subnet, ip in sorted(found)]
 
 
-def _unseen_leases(world: World) -> Rows:
+def _unseen_leases(ips: _Current, ports: _Current) -> Rows:
     """All that DHCP now gives to a MAC that no reported port has. The tables also show what it used to give."""
-    leases = [each for each in _current(world, "ips", "mac") if "mac" in each and "seen" not in each]
-    macs = {each.get("mac") for each in _current(world, "ports")} if leases else set()
+    macs = cache(lambda: ports.distinct("mac"))
+    leases = _leased(ips, lambda mac: mac not in macs())
     names = "host", "mac", "subnet", "ip"
-    found = {tuple(each.get(name, "") for name in names) for each in leases if each["mac"] not in macs}
+    found = {tuple(each.get(name, "") for name in names) for each in leases}
     return [dict(zip(names, each, strict=True)) for each in sorted(found)]
 
 
-def _on_routers(world: World) -> Rows:
+def _on_routers(ips: _Current) -> Rows:
     """The tables show an address that a router has given up just like one that it has."""
-    rows = (each for each in _current(world, "ips", *_ROUTER_DEVICES) if "device" in each)
+    rows = (each for each in ips.where(attributes=_ON_ROUTER.search) if "device" in each)
     names = "host", "device", "port", "ip", "dynamic", "router_read", "nat", "routes"
     found = {
         tuple(" ".join(gathered(each, name)) for name in names)
@@ -104,16 +134,16 @@ def _on_routers(world: World) -> Rows:
     return [{name: value for name, value in zip(names, each, strict=True) if value} for each in sorted(found)]
 
 
-def _held_as(world: World, attribute: str, value: str) -> Rows:
+def _held_as(ips: _Current, attribute: str, value: str) -> Rows:
     """The addresses that such servers have now. They have one in each subnet with DHCP, and then give it up."""
-    rows = (each for each in _current(world, "ips", value.rpartition(":")[2]) if each.get(attribute) == value)
+    rows = (each for each in ips.mentioning(value.rpartition(":")[2]) if each.get(attribute) == value)
     found = {(each["host"], each["subnet"], each["ip"]) for each in rows}
     return [{"host": host, "subnet": subnet, "ip": ip} for host, subnet, ip in sorted(found)]
 
 
-def _pairs(world: World) -> Rows:
+def _pairs(ips: _Current) -> Rows:
     """The allowed address pairs that a witness or registrar gives each port."""
-    ports = _current(world, "ips", "pairs")
+    ports = ips.mentioning("pairs")
     found = {(each["port"], " ".join(gathered(each, "pairs"))) for each in ports if "pairs" in each}
     return [{"port": port, "pairs": pairs} for port, pairs in sorted(found)]
 

@@ -22,6 +22,7 @@ class View:
     pid: str = "self"
     instances: Path | None = INSTANCES  # None if its configuration cannot be read.
     homes: tuple[str, ...] = ()  # The folders in which it looks for its id.
+    message_bus: str = ""  # Hosts that share one are in the same cell.
 
     def path(self, path: Path | str) -> Path:
         return oslo.seen_by(self.pid, path)
@@ -51,4 +52,13 @@ def view_of(process: processes.Process) -> View:
     except oslo.UNREADABLE:
         return View(str(process.pid), None)
     homes = (*map(os.path.dirname, named or _USUAL[:1]), values["state_path"])
-    return View(str(process.pid), oslo.folder(values, "instances_path"), homes)
+    return View(str(process.pid), oslo.folder(values, "instances_path"), homes, _bus(values.get("transport_url", "")))
+
+
+def _bus(url: str) -> str:
+    """Its servers and virtual host, without users or passwords. Empty if those could be mistaken for each other."""
+    server = r"(?:[^@/?]*@)?(?:[\w.-]+|\[[\da-f:]+\])(?::\d+)?"
+    if not (found := re.fullmatch(rf"\w+://({server}(?:,{server})*+)(?:/([\w%./-]*))?(?:\?[^@]*)?", url)):
+        return ""
+    servers = (each.rpartition("@")[2] for each in re.findall(rf"({server})(?:,|$)", found[1]))
+    return f"{','.join(sorted(servers))}/{found[2] or ''}"

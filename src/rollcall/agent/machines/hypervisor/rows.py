@@ -198,7 +198,7 @@ class Describer:
             "qos": " ".join(sorted(plug.qos)) if plug else "",
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
-        ordered = _as_ordered(domain, nic, port)
+        ordered = _as_ordered(domain, nic, port, learned)
         link = {LINK_DOWN: flag(nic.is_down)}
         if ordered is None:
             reading.add("ports", fields | link | _add_addresses(reading, domain, nic, port, learned))
@@ -209,9 +209,10 @@ class Describer:
                 reading.say("unfiltered", learned.network or ANY_NETWORK)
         else:
             reading.add("ports", ordered | link | {"unseen": "" if nic.pinned or learned.bound is not None else "ips"})
+            shown = {*nic.pinned, *(learned.bound or ()), *(ip for mac, ip in learned.allowed if mac == nic.mac)}
             for address in domain.created["ips"]:
                 if address["port"] == port:
-                    reading.add("ips", address)
+                    reading.add("ips", address | {"unseen": "" if address["ip"] in shown else "port"})
             promised = {address["ip"] for address in domain.created["ips"]}
             for ip in sorted({*learned.heard, *(ip for _, ip in learned.allowed)} - promised):
                 subnet = subnet_id(learned.network, ip) if learned.network else ANY_SUBNET
@@ -243,10 +244,10 @@ class Describer:
         return learned
 
 
-def _as_ordered(domain: Domain, nic: Nic, port: str) -> Fields | None:
-    """The port that Rollcall created, unless its card's definition has since been given other addresses."""
+def _as_ordered(domain: Domain, nic: Nic, port: str, learned: _Learned) -> Fields | None:
+    """The port that Rollcall created, unless its card's definition or OVN has since given it other addresses."""
     promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
-    if nic.pinned and set(nic.pinned) != promised:
+    if (nic.pinned and set(nic.pinned) != promised) or (learned.bound and not promised.issubset(learned.bound)):
         return None
     return next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
 

@@ -121,7 +121,7 @@ class Hypervisor(Source):
         if nova.DAEMON in free and not held:
             return
         views = nova.views()
-        reading.about_host["compute_id"] = views[0].compute_id()
+        reading.about_host |= {"compute_id": views[0].compute_id(), "message_bus": views[0].message_bus}
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
                 f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "

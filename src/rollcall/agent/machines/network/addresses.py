@@ -2,8 +2,9 @@
 
 import ipaddress
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from socket import AF_INET, AF_INET6, inet_pton
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.source import Reading
@@ -53,6 +54,20 @@ class Range:
 
 def canonical_cidr(text: str) -> str:
     return str(ipaddress.ip_network(text, strict=False))
+
+
+def networks_of(masks: Iterable[str]) -> set[str]:
+    """Each is `ADDRESS/LENGTH`. A switch has thousands in one range, so only one of each range is parsed in full."""
+
+    def prefix(mask: str) -> Hashable:
+        address, _, length = mask.partition("/")
+        try:
+            packed = inet_pton(AF_INET6 if ":" in address else AF_INET, address)
+            return len(packed), length, int.from_bytes(packed) >> 8 * len(packed) - int(length)
+        except (OSError, ValueError):
+            return mask
+
+    return set(map(canonical_cidr, {prefix(mask): mask for mask in masks}.values()))
 
 
 def add_subnets(

@@ -70,9 +70,9 @@ class Session:
         self.ask("transact", ["_Server", ovsdb.select("Database", "connected", name=self.schema)], check)
         self.wait(deadline)
 
-    def wait(self, deadline: float) -> None:
-        """Until every request is answered. After a timeout, a later call goes on where this one stopped."""
-        while self._handlers:
+    def wait(self, deadline: float, but: int = 0) -> None:
+        """Until all `but` so many requests are answered. After a timeout, a later call goes on from there."""
+        while len(self._handlers) > but:
             try:
                 message = self._inbox.get(timeout=max(deadline - time.monotonic(), 0))
             except Empty:

@@ -11,6 +11,7 @@ from rollcall.agent.machines.network.addresses import (
     addresses_in,
     canonical_cidr,
     mentioned_in,
+    networks_of,
     own_addresses_in,
 )
 from rollcall.agent.machines.network.monitor import Session
@@ -69,7 +70,9 @@ class Mirror:
             portion = [self._wanted.pop() for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
             queries = [select(_PORTS, *_COLUMNS[_PORTS], _uuid=["uuid", port]) for port in portion]
             self.session.select(queries, self._fetched)
-            self.session.wait(deadline + 1)
+            self.session.wait(deadline + 1, but=1)  # The server writes this portion while we take in the last.
+            if not self._wanted:
+                self.session.wait(deadline + 1)
 
     @property
     def digest(self) -> str:
@@ -115,13 +118,13 @@ class Mirror:
         """A switch does not list its subnets. They show in its ports' DHCP options, or failing that in their masks."""
         ports = self.ports(switch)
         served = set()
-        for port in ports:
-            for dhcp in self._follow("DHCP_Options", members(port["dhcpv4_options"]) + members(port["dhcpv6_options"])):
-                served.add(cidr := canonical_cidr(dhcp["cidr"]))
-                gateway = next(addresses_in([dhcp["options"].get("router", "")]), "")
-                yield Range(cidr, dhcp["external_ids"].get("subnet_id", ""), gateway)
+        options = {uuid for port in ports for uuid in members(port["dhcpv4_options"]) + members(port["dhcpv6_options"])}
+        for dhcp in self._follow("DHCP_Options", list(options)):
+            served.add(cidr := canonical_cidr(dhcp["cidr"]))
+            gateway = next(addresses_in([dhcp["options"].get("router", "")]), "")
+            yield Range(cidr, dhcp["external_ids"].get("subnet_id", ""), gateway)
         masks = [switch["other_config"].get("subnet", ""), *(p["external_ids"].get("neutron:cidrs", "") for p in ports)]
-        yield from map(Range, set(map(canonical_cidr, " ".join(masks).split())) - served)
+        yield from map(Range, networks_of(" ".join(masks).split()) - served)
 
     def kept_back(self, switch: Record) -> Iterator[str]:
         """Whatever its settings, its ports' and its routers' routes name. OVN keeps a subnet's first for a router."""

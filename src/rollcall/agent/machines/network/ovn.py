@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Hashable
 from dataclasses import dataclass
+from itertools import groupby
 
 from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.network import witnesses
@@ -99,8 +100,12 @@ class Northbound(Source):
         kept = set(mirror.kept_back(switch)).difference(ip for ip, _ in held)
         add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""), kept)
         bare_gateways = {each.gateway for each in ranges if each.gateway} - {ip for ip, _ in held}
-        for ip, about in held + [(ip, {"role": "gateway"}) for ip in bare_gateways]:
-            add_witnessed(reading, self._described, subnet_id(network, ip), ip, **about)
+        held += [(ip, {"role": "gateway"}) for ip in bare_gateways]
+        for (subnet, about), alike in groupby(held, lambda each: (subnet_id(network, each[0]), each[1])):
+            first, *others = (ip for ip, _ in alike)  # A port's rows differ only in the address, which is canonical.
+            add_witnessed(reading, self._described, subnet, first, **about)
+            rest = reading.tables["ips"][-1][2:]
+            reading.tables["ips"] += [(subnet, ip, *rest) for ip in others]
         wanted = (port["options"].get("requested-chassis", "").split(",") for port in mirror.ports(switch))
         described = _Described(reading, mirror.consulted, {name for names in wanted for name in names})
         mirror.consulted = set()

@@ -336,4 +336,10 @@ def _split(text: str) -> list[str]:
 
 
 def _unescape(text: str) -> str:
-    return _ESCAPE.sub(lambda escape: _ESCAPES.get(escape[1], escape[1]), text)
+    """JSON has an escaped quote every few characters, which is too many for the pattern."""
+    parts = (part.replace('\\"', '"') for part in text.split("\\\\"))
+    return "\\".join([_ESCAPE.sub(_unescaped, part) if "\\" in part or "'" in part else part for part in parts])
+
+
+def _unescaped(escape: re.Match[str]) -> str:
+    return _ESCAPES.get(escape[1], escape[1])

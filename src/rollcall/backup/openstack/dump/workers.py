@@ -32,8 +32,8 @@ def map_in_processes(function: Callable[[A], T], items: Iterable[A]) -> Iterator
     if not (following := list(islice(items, 1))):
         return
     with ExitStack() as stack:
-        idle = [stack.enter_context(closing(_Worker())) for _ in range(min(MAX_PROCESSES, os.cpu_count() or 1))]
-        busy: deque[_Worker] = deque()
+        idle = [stack.enter_context(closing(Worker())) for _ in range(min(MAX_PROCESSES, os.cpu_count() or 1))]
+        busy: deque[Worker] = deque()
         for item in chain(following, items):
             if not idle:
                 idle.append(busy.popleft())
@@ -44,7 +44,7 @@ def map_in_processes(function: Callable[[A], T], items: Iterable[A]) -> Iterator
             yield worker.result()
 
 
-class _Worker:
+class Worker:
     def __init__(self) -> None:
         # In its own process group, so that Ctrl-C reaches only the parent. It ends when its input does.
         command, pipe = [sys.executable, "-c", _START, *sys.path], subprocess.PIPE

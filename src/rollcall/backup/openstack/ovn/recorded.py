@@ -44,6 +44,7 @@ class Recorded(wiring.Wiring):
         self._read_ports()
         self._read_routers()
         self._read_floating_ips()
+        del self._neutron, self._allocations  # They are larger than the rest, which may pass to another process.
 
     def _policies(self) -> dict[str, wiring.Limits]:
         limits: dict[str, set[tuple[str, str, int]]] = {row.id: set() for row in self._neutron.rows(records.QosPolicy)}

@@ -4,7 +4,9 @@ import ipaddress
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
+from socket import AF_INET, AF_INET6, inet_pton
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,6 +25,7 @@ _MATCH = re.compile(
     r"(?: && \w+\.(?:dst >=|type ==) (?P<first>\d+))?"
     r"(?: && \w+\.(?:dst <=|code ==) (?P<last>\d+))?"
 )
+_LENGTHS = {str(length): length for length in range(129)}
 _PORT_TYPES = ("", "router", "localport", "virtual", "external")
 _PORT_LIMITS = {"qos_max_rate": "rate", "qos_burst": "burst", "qos_min_rate": "minimum"}
 # Read, or else only about where a gateway runs, which neutron changes at will, and about logging and liveness.
@@ -280,7 +283,19 @@ class _Reader:
 
 
 def range_of(address: str) -> str:
-    return str(ipaddress.ip_network(address, strict=False))
+    """Millions of addresses lie in a few thousand ranges, and `ipaddress` is slow."""
+    ip, _, length = address.partition("/")
+    try:
+        packed = inet_pton(AF_INET6 if ":" in ip else AF_INET, ip)
+        free = len(packed) * 8 - _LENGTHS[length]
+        return _range(len(packed), int.from_bytes(packed) >> free << free, length)
+    except (OSError, ValueError, KeyError):  # It has no prefix length, or is no address.
+        return str(ipaddress.ip_network(address, strict=False))
+
+
+@lru_cache(maxsize=1 << 16)
+def _range(size: int, first: int, length: str) -> str:
+    return f"{ipaddress.ip_address(first.to_bytes(size))}/{length}"
 
 
 def _cidrs(port: Record) -> list[str]:

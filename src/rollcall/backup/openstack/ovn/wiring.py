@@ -64,7 +64,9 @@ DHCP_OPTIONS = {
 class Part(msgspec.Struct, frozen=True, gc=False):
     def unlike(self, recorded: "Part | None") -> dict[str, Any]:
         """Of a part that runs, the fields that the recorded one must take."""
-        shown = ((name, getattr(self, name)) for name in (self.__struct_fields__ if self != recorded else ()))
+        if self == recorded:
+            return {}
+        shown = ((name, getattr(self, name)) for name in self.__struct_fields__)
         return {name: value for name, value in shown if value not in (None, getattr(recorded, name, None))}
 
 

@@ -31,8 +31,11 @@ class Bindings:
         self.networks, self.sql = networks, networks.sql
         database = work.databases.one("neutron")
         self._rows: dict[str, list[schema.Binding]] = defaultdict(list)
+        self._active: dict[str, schema.Binding] = {}
         for binding in database.rows(schema.Binding):
             self._rows[binding.port_id].append(binding)
+            if binding.status == "ACTIVE":
+                self._active.setdefault(binding.port_id, binding)
         self._agents = {
             agent.host: msgspec.json.decode(agent.configurations or "{}", type=SwitchAgent)
             for agent in database.rows(schema.Agent)
@@ -52,7 +55,7 @@ class Bindings:
         }
 
     def of(self, port: str) -> schema.Binding:
-        return next((each for each in self._rows.get(port, ()) if each.status == "ACTIVE"), UNBOUND)
+        return self._active.get(port, UNBOUND)
 
     def is_bound_to(self, port: str, host: str) -> bool:
         return self.of(port).host == host and self.of(port).vif_type not in ("unbound", "binding_failed")

@@ -3,7 +3,9 @@
 import csv
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import chain
+from functools import lru_cache
+from itertools import compress
+from operator import itemgetter
 from pathlib import Path
 from sys import intern
 
@@ -12,6 +14,10 @@ import msgspec
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
 from rollcall.model.tables import MAX_FIELD_BYTES
+
+# The columns of ips.csv that are read.
+_OWN = ("subnet", "ip", "port", "mac")
+_STANDING = ("state", "reason", "source", "witness", "unseen", "seen", "shared")
 
 
 class Fact(dict[str, str]):
@@ -96,7 +102,7 @@ class Evidence:
         self.vms = {fact["vm"]: fact for fact in _read(folder, "vms")}
         self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}
         self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
-        self.addresses = list(map(_address, chain(_read(folder, "ips"), map(Fact, unshown.ips))))
+        self.addresses = _addresses(folder, unshown.ips)
         # The dump may be older than a renumbering, so DHCP's entry decides between both ports, as in a conflict.
         if passed_on := {(each["subnet"], each["ip"]) for each in unshown.ips if "outdated" in each}:
             self.addresses = [
@@ -171,6 +177,12 @@ class Evidence:
 
 
 def _read(folder: Path, table: str) -> Iterator[Fact]:
+    header = next(rows := _rows(folder, table))
+    return (Fact(compress(zip(header, row, strict=True), row)) for row in rows)
+
+
+def _rows(folder: Path, table: str) -> Iterator[list[str]]:
+    """The header comes first."""
     csv.field_size_limit(max(csv.field_size_limit(), MAX_FIELD_BYTES))
     try:
         with (folder / f"{table}.csv").open(encoding="utf-8", newline="") as file:
@@ -178,23 +190,41 @@ def _read(folder: Path, table: str) -> Iterator[Fact]:
             header = next(rows, [])
             if "state" not in header:
                 raise BadInput(f"{folder / table}.csv has no state column, so it is not an export")
+            yield list(map(intern, header))
             for row in rows:
-                yield Fact({column: value for column, value in zip(header, row, strict=True) if value})
+                if len(row) != len(header):
+                    raise ValueError(f"line {rows.line_num} does not have {len(header)} values")
+                yield row
     except (OSError, ValueError, csv.Error) as error:
         raise BadInput(f"cannot read {folder / table}.csv: {error}") from error
 
 
-def _address(fact: Fact) -> Address:
-    return Address(
-        subnet=intern(fact["subnet"]),
-        ip=fact["ip"],
-        port=intern(fact["port"]),
-        state=intern(fact["state"]),
-        claimed=fact.reported and fact["witness"] != "true",
-        mac="" if fact["seen"] else fact["mac"],
-        shared=fact["shared"] == "true",
-        disputed=fact["reason"] == "conflict",
+def _addresses(folder: Path, unshown: list[dict[str, str]]) -> list[Address]:
+    header = next(rows := _rows(folder, "ips"))
+    own, standing = (
+        itemgetter(*(header.index(column) if column in header else -1 for column in columns))
+        for columns in (_OWN, _STANDING)
     )
+    found = []
+    for row in rows:
+        row.append("")  # For the columns that the export lacks.
+        found.append(_address(own(row), standing(row)))
+    return found + [_address(itemgetter(*_OWN)(fact), itemgetter(*_STANDING)(fact)) for fact in map(Fact, unshown)]
+
+
+def _address(own: tuple[str, ...], standing: tuple[str, ...]) -> Address:
+    subnet, ip, port, mac = own
+    state, claimed, is_leased, shared, disputed = _judge(standing)
+    return Address(intern(subnet), ip, intern(port), state, claimed, mac if is_leased else "", shared, disputed)
+
+
+@lru_cache(maxsize=1 << 16)
+def _judge(standing: tuple[str, ...]) -> tuple[str, bool, bool, bool, bool]:
+    """Most of a host's addresses stand alike."""
+    fact = Fact(zip(_STANDING, standing, strict=True))
+    is_hold = fact["witness"] == "true" or (fact["state"] == "reserved" and fact["unseen"] == "port")
+    claimed = fact.reported and not is_hold
+    return fact["state"], claimed, not fact["seen"], fact["shared"] == "true", fact["reason"] == "conflict"
 
 
 def _group(facts: Iterable[Fact], column: str) -> dict[str, list[Fact]]:

@@ -39,7 +39,11 @@ class Hypervisors:
         self._by_node = {hypervisor.node: hypervisor for hypervisor in self._known.values()}
         used = {hypervisor.cell for hypervisor in self._known.values()}
         self._only_cell = used.pop() if len(used) == 1 else None
+        self._cells_on: dict[str, set[Database | None]] = {}  # By message bus. Each cell has its own.
         self._facts = {self.of(agent).host: fact for agent, fact in work.evidence.hosts.items()}
+        for host, fact in self._facts.items():
+            if host in self._known and (bus := fact.as_reported("message_bus")):
+                self._cells_on.setdefault(bus, set()).add(self._known[host].cell)
         nodes = (node for cell in cells for node in cell.current(schema.ComputeNode))
         with_domains = {node.host for node in nodes if node.hypervisor_type in LIBVIRT_TYPES}
         work.evidence.left_out = sorted(filterfalse(self.is_in_sight, with_domains))
@@ -48,7 +52,11 @@ class Hypervisors:
     def of(self, agent: str) -> Hypervisor:
         fact = self.work.evidence.hosts.get(agent, Fact())
         known = self._known.get(fact["openstack_host"]) or self._known.get(agent) or self._by_node.get(fact["node"])
-        return known or Hypervisor(agent, fact["node"] or agent, "", self._only_cell)
+        return known or Hypervisor(agent, fact["node"] or agent, "", self._cell_of_newer(fact))
+
+    def _cell_of_newer(self, host: Fact) -> Database | None:
+        cells = self._cells_on.get(host.as_reported("message_bus"), ())
+        return next(iter(cells)) if len(cells) == 1 else self._only_cell
 
     def state(self, host: str) -> str:
         """Of a host as OpenStack names it. Empty if the store has not heard of it."""

@@ -26,7 +26,8 @@ class Locks:
         self.work = work
         self._locked_by = "owner" if lock_all else ""  # Of a VM that is in no doubt, and that the dump has unlocked.
         notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
-        ours = [row for row in notes if row.key in (MARK, INEXACT)]
+        ours = [row for row in notes if row.key in (MARK, INEXACT, "locked_reason")]
+        self._noted = {(row.instance_uuid, row.key) for row in ours}
         self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}
         self._inexact = {row.instance_uuid: row.value for row in ours if row.key == INEXACT}
 
@@ -74,8 +75,9 @@ class Locks:
             before = _before(row) if row and not is_deleted(row) else Before("active", "")
             notes |= {MARK: f"{before.vm_state} {before.locked_by or self._locked_by}", "locked_reason": REASON}
         for key, value in notes.items():
-            note = {**child, "key": key}
-            sql.insert("instance_system_metadata", {**NEW, **note, "value": value}, unless={**note, "deleted": 0})
+            if (uuid, key) not in self._noted:
+                self._noted.add((uuid, key))
+                sql.insert("instance_system_metadata", {**NEW, **child, "key": key, "value": value})
 
     def _lift(self, cell: Database, uuid: str) -> None:
         self.work.change(Topic.LIFTED, f"VM {uuid}")

@@ -85,8 +85,15 @@ def unlinked(subnet: str) -> str:
 def insert_resource(sql: Writer, table: str, row: Columns, revision: int) -> None:
     """Every resource of neutron's has a row of standard attributes."""
     about = {"resource_type": table, "created_at": NOW, "updated_at": NOW, "description": "Recovered by Rollcall"}
-    sql.insert("standardattributes", {**about, "revision_number": revision})
-    sql.insert(table, {**row, "standard_attr_id": Raw("LAST_INSERT_ID()")})
+    # The server numbers the first. The rest count on from that, so that one statement can insert many.
+    number = Raw(f"@first_attributes + {sql.script.resources}")
+    if sql.script.resources:
+        sql.insert("standardattributes", {"id": number, **about, "revision_number": revision})
+    else:
+        sql.insert("standardattributes", {**about, "revision_number": revision})
+        sql.script.add("SET @first_attributes = LAST_INSERT_ID()")
+    sql.script.resources += 1
+    sql.insert(table, {**row, "standard_attr_id": number})
 
 
 def delete_resource(sql: Writer, table: str, resource: str) -> None:

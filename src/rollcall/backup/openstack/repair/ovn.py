@@ -23,10 +23,11 @@ _IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --
 
 
 def read_northbound(evidence: Evidence, copy: Path | None) -> Running | None:
+    return vouched(evidence, copy, Running(copy)) if copy else None
+
+
+def vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
     """The repair deletes what the copy lacks. So an agent must vouch for it, and it must have the ports that run."""
-    if copy is None:
-        return None
-    running = Running(copy)
     readers = {host: fact for host, fact in evidence.hosts.items() if fact.as_reported("northbound")}
     if not any(fact.live and fact["northbound"] == running.digest for fact in readers.values()):
         raise Refused(

@@ -17,6 +17,7 @@ class Placement:
         nodes = (node for cell in work.databases.all("nova") for node in cell.rows(schema.ComputeNode))
         self._hosts = {self._ids.get(node.uuid) for node in nodes}
         self._providers: dict[str, set[str]] = defaultdict(set)
+        self._owners: set[tuple[str, str]] = set()  # The projects and users that the script has made sure of.
         for allocation in database.rows(schema.Allocation):
             self._providers[allocation.consumer_id].add(allocation.resource_provider_id)
 
@@ -52,7 +53,9 @@ class Placement:
     def _add_consumer(self, server: Server) -> None:
         owner: dict[str, Raw] = {}
         for table, column, value in (("projects", "project_id", server.project), ("users", "user_id", server.user)):
-            self.sql.insert(table, {"created_at": NOW, "external_id": value}, unless={"external_id": value})
+            if (table, value) not in self._owners:
+                self._owners.add((table, value))
+                self.sql.insert(table, {"created_at": NOW, "external_id": value}, unless={"external_id": value})
             owner[column] = self.sql.select(table, "id", {"external_id": value})
         key = {"uuid": server.fact["vm"]}
         self.sql.insert("consumers", {"created_at": NOW, **key, **owner, "generation": 1}, unless=key)

@@ -47,6 +47,7 @@ class Safe:
     value: int | Raw
     key: tuple[str, ...]  # The columns that find the row again.
     effect: str  # A template, for the row's columns.
+    short_key: tuple[str, ...] = ()  # Enough in the dump itself, and faster for the server to plan by.
 
 
 Treatment = Harmless | Shown | Safe
@@ -84,6 +85,7 @@ KEEP_VOLUME = Safe(
     0,
     ("instance_uuid", "volume_id", "device_name", "disk_bus", "deleted"),
     "volume {volume_id} is kept when VM {instance_uuid} is deleted (delete_on_termination)",
+    ("volume_id", "deleted", "delete_on_termination"),
 )
 NOT_FORCED_DOWN = Safe(
     schema.Service,

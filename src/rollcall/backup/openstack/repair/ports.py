@@ -167,7 +167,7 @@ class Ports:
             self._secure(port, fact, server)
         else:
             self.work.script.about(f"Corrected: {about}")
-        statements = self.work.script.statements
+        changes = self.work.script.changes
         if has_new_mac := _has_new_mac(row, fact):
             row = self._change_mac(row, fact["mac"])
         if fact.is_subport:  # It belongs to its trunk, and nova does not know of it.
@@ -186,7 +186,7 @@ class Ports:
         binding = self.bindings.bind(row, fact, server.host)
         if self._follow_host(row, fact, server) or is_plugged_anew:
             self.changed_vms.add(vm)
-        if port in self.rows and self.work.script.statements > statements:
+        if port in self.rows and self.work.script.changes > changes:
             self.work.note(Topic.CORRECTED, about)
         self.plugged[vm].append(Plugged(fact, row, binding))
 

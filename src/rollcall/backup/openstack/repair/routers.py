@@ -42,7 +42,8 @@ def compare_routers(work: Work, addresses: Addresses) -> None:
         for why in dumped.differences(router, seen[router]):
             who = f"{hosts}, its L3 agent" if hosts else "every host with an L3 agent"
             work.keep_stopped(f"{who}: on router {router}, {why}", daemon="neutron-l3-agent")
-    if released := floating - {each["ip"] for each in evidence.on_routers}:
+    # Not `floating`, of which some have just been dissociated.
+    if released := {ip for _, ip in addresses.routed} - {each["ip"] for each in evidence.on_routers}:
         leased = {address.ip for address in evidence.addresses if address.mac and address.state == "unknown"}
         for ip in sorted(released if evidence.has_blind_spot else released & leased):
             why = f"it would take {ip}, which an unseen guest may have, unless that floating IP is deleted first"

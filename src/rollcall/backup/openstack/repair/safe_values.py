@@ -18,7 +18,7 @@ from rollcall.backup.openstack.repair.work import Topic, Work
 
 def give_safe_values(work: Work) -> Script:
     """Comes after the VMs are known, and before their attachments change. Returns the script that undoes it."""
-    undo = Script()
+    undo = Script(is_for_editing=True)
     is_unsafe = _tests(work)
     for service, table, columns, safe in policy.entries():
         if not isinstance(safe, policy.Safe):
@@ -28,7 +28,8 @@ def give_safe_values(work: Work) -> Script:
                 dumped = msgspec.structs.asdict(row)
                 key, effect = {name: dumped[name] for name in safe.key if dumped[name]}, safe.effect.format_map(dumped)
                 work.change(Topic.SAFE, effect)
-                work.writer(database).update(table, key, dict.fromkeys(columns, safe.value))
+                own = {name: dumped[name] for name in safe.short_key} or key
+                work.writer(database).update(table, own, dict.fromkeys(columns, safe.value))
                 undo.about(f"Undo: {effect}")
                 Writer(undo, database.name).update(table, key, {column: dumped[column] for column in columns})
     return undo

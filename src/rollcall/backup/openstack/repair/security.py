@@ -7,7 +7,7 @@ No traffic rests on that: `Security.compare` comes last, and checks all that neu
 import ipaddress
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from functools import cache, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import chain, filterfalse, product
 from typing import NamedTuple
 
@@ -133,18 +133,30 @@ class Security:
             dict
         )  # By group and port, what a silent host may use.
         self._at: dict[tuple[str, str], set[str]] = defaultdict(set)  # By project and a member's address.
+        self._last_at: dict[tuple[str, str], set[str]] = defaultdict(set)  # The same, for those that no host reports.
         self._lifted: set[tuple[str, str]] = set()  # Each a port and a group.
         stand_ins = {row.id for row in database.rows(schema.Port) if row.device_owner == STAND_IN}  # Made anew.
         bindings = (row for row in database.rows(schema.GroupBinding) if row.port_id not in stand_ins)
-        for port, group in self._lift(bindings):
+        remotes = {rule.group for rules in self._rules.values() for rule in rules}
+        memberships = self._lift(bindings)
+        # Members' addresses are of use only beside the rules that a host shows. Under OVN none does.
+        self._needs_addresses = bool(self._lifted) or any(fact["firewall"] for fact in work.evidence.ports.values())
+        for port, group in memberships:
             self._groups[port].add(group)
             self._ports[group].add(port)
             if work.evidence.ports.get(port, Fact()).reported:
-                self._shown[port] = self._in_use(port)
-                for ip in self._shown[port]:
+                if not self._needs_addresses:
+                    continue
+                fact = work.evidence.ports[port]
+                is_enforced = fact["owned_by"] == "flows" and work.evidence.is_in_use(fact)  # It may be renumbered.
+                self._shown[port] = self._claimed(port) if is_enforced else self._in_use(port)
+                # Hosts have heard of a group that a repair made only if its owner has since named it in a rule.
+                for ip in self._shown[port] if group in remotes or not is_derived(group) else ():
                     self._at[self._projects.get(group, ""), ip].add(group)
             else:  # A host may still list an address that has been released, and that needs no rule.
                 held = addresses.of_port.get(port, ())
+                for _, ip in held:
+                    self._last_at[self._projects.get(group, ""), ip].add(group)
                 self._further[port] += [ip for subnet, ip in held if (subnet.space, ip) in work.evidence.released]
                 fact = work.evidence.ports.get(port, Fact())
                 if work.evidence.has_blind_spot and fact["vm"] and not fact.absent:
@@ -212,6 +224,7 @@ class Security:
     def _withhold(self, port: str, group: str) -> None:
         """The port keeps the group's rules, in a copy that admits it nowhere. The copy's id tells `_lift` the group."""
         why = "No host has it in that, so it has left, been renumbered or been deleted"
+        why += f". It keeps the rules, in security group {_copy_of(group)}"
         self.work.change(Topic.LOST, f"Port {port} is unseen, and is kept out of security group {group}. {why}.")
         if (copy := _copy_of(group)) not in self._projects:
             self._projects[copy], self._rules[copy] = self._projects[group], set(self._rules[group])
@@ -242,6 +255,8 @@ class Security:
             for seen in _parse(view.firewall) if view.is_current else ():
                 for group in self._likeliest(seen, view, self._named_for(seen, own)):
                     lists[group].add(seen)
+                if not own and "self" in seen.members and (group := self._find_group(seen, view, own)):
+                    lists[group].add(seen)  # That of a newer port, which is about to join it.
         return lists
 
     def _named_for(self, seen: Rule, holders: Iterable[str]) -> set[str]:
@@ -249,9 +264,21 @@ class Security:
         rules = (rule for holder in holders for rule in self._rules[holder] if rule.group)
         return {rule.group for rule in rules if rule.protocol == seen.protocol and rule.is_within([seen])}
 
+    def _groups_of_members(self, seen: Rule, view: View) -> list[set[str]]:
+        """For each one that the dump has. If hosts report none of those, a group's own list is told by the others."""
+        known = [groups for ip in seen.members if (groups := self._at.get((view.project, ip)))]
+        if known or "self" not in seen.members:
+            return known
+        last = ((ip, self._last_at.get((view.project, ip))) for ip in seen.members)
+        return [groups for ip, groups in last if groups and ip not in self._taken]
+
+    @cached_property
+    def _taken(self) -> set[str]:
+        return {each.ip for each in self.work.evidence.addresses if each.claimed}
+
     def _likeliest(self, seen: Rule, view: View, groups: set[str]) -> set[str]:
         """Of those that share a member with the list, the ones from which the fewest would have joined or left."""
-        shared = Counter(group for ip in seen.members for group in self._at.get((view.project, ip), ()))
+        shared = Counter(chain.from_iterable(self._groups_of_members(seen, view)))
         may_have = _admitted(seen).may_have
         changes = {
             group: sum(not may_have(each) for each in self._sure(group, seen.version)) - shared[group]
@@ -385,13 +412,15 @@ class Security:
 
     def compare(self, stand_ins: list[str]) -> None:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
+        self._drop_former_pairs()
         self._enlist(stand_ins)
-        self._vacated = self._former_addresses()
+        self._vacated = self._former_addresses() | self._free_but_listed()
         for port, fact, server in self._unread:
             if self._is_filtered(fact) and (self._groups[port] or not fact["security_groups"]):
                 why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
                 self._hold(port, fact, server, why)
-        self._shown |= {port: self._in_use(port) for port, fact in self.work.evidence.ports.items() if fact.reported}
+        facts = self.work.evidence.ports.items() if self._needs_addresses else ()
+        self._shown |= {port: self._in_use(port) for port, fact in facts if fact.reported}
         self._sure_of.clear()
         self._group_of.cache_clear()
         wider, lacking, is_unsure = cache(self._wider), cache(self._lacking), cache(self._may_lack_newer)
@@ -411,8 +440,6 @@ class Security:
                     self.work.note(Topic.LOST, f"{about} keeps its rules, but leaves a group: {why}.")
             if view.is_current and view.is_hybrid:
                 self._check_tracking(port, fact, server, view)
-            if view.is_current and port in self._further:
-                self._check_pairs(port, fact)
             for group in sorted(filter(self._is_for_addresses, own)) if port not in self._resting else ():
                 if lacking(view, frozenset(own - {group})) == ([], True):
                     self.work.change(Topic.CORRECTED, f"port {port} needs security group {group} no more")
@@ -436,6 +463,7 @@ class Security:
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
         self._check_dormant()
+        del self._group_of, self._wider_of  # They refer back to us, and would keep all of the repair in memory.
 
     def _is_for_addresses(self, group: str) -> bool:
         """Whether an earlier repair made all of it, perhaps for members of a group that it could not see."""
@@ -448,6 +476,26 @@ class Security:
         unclaimed = (each for each in self.work.evidence.addresses if not each.claimed and of_port.get(each.port))
         former = {each.ip for each in unclaimed if each.ip not in self._usable(each.port)}
         return set(map(_network, former.difference(*self.addresses.holders.values())))
+
+    def _free_but_listed(self) -> set[Range]:
+        """A host may go on listing a deleted member. A rule for its address would admit whoever gets that next."""
+        evidence = self.work.evidence
+        if evidence.has_blind_spot or any(evidence.is_in_use(fact) for _, fact, _ in self._unread):
+            return set()
+        rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
+        listed = self.listed().union(*(rule.members for rule in rules if "self" in rule.members))
+        free = listed.difference(("self", "more"), *self.addresses.holders.values(), *self._pairs.values())
+        if free:
+            free.difference_update(self._taken, *map(self._usable, self._shown))
+        ranges = {subnet.range for subnet in self.addresses.subnets.values()}
+        found = {
+            ip
+            for ip in map(_network, free)
+            if ip.num_addresses == 1 and any(ip.supernet(new_prefix=bits) in ranges for bits in range(ip.prefixlen))
+        }
+        for text in sorted(str(ip.network_address) for ip in found):
+            self.work.note(Topic.LOST, f"A host lists {text} in a security group, but no port has it. It gets no rule.")
+        return found
 
     def _check_dormant(self) -> None:
         """A stopped VM gets its groups' rules as it starts. Only a running member shows that they stand."""
@@ -511,11 +559,31 @@ class Security:
                 self._join(port, set.intersection(*listing))
         self._members_of.clear()
 
-    def _check_pairs(self, port: str, fact: Fact) -> None:
-        seen = Members(self._usable(port))
-        for pair in map(_network, self._further[port]):
-            if not (seen.has(pair) or pair.is_link_local or pair.is_multicast or pair.is_loopback):
-                self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} seems to have its pair for {pair} no more")
+    def _drop_former_pairs(self) -> None:
+        """Or neutron would let the port send from those addresses again, and its groups' members would admit them."""
+        for port, pairs in sorted(self._pairs.items()):
+            fact = self.work.evidence.ports.get(port, Fact())
+            for pair in sorted({each for each in pairs if self._has_given_up(port, fact, each)}):
+                if fact["unpaired"]:  # Its pairs cannot be read whole.
+                    why = f"port {port} seems to have its pair for {pair} no more"
+                    self.work.doubt(fact["vm"], Doubt.LEFTOVER, why)
+                    continue
+                self.work.change(Topic.LOST, f"Port {port} loses its pair for {pair}: hosts have that no more.")
+                self.sql.delete("allowedaddresspairs", {"port_id": port, "ip_address": pair})
+                for kept in (pairs, self._further[port]):
+                    kept[:] = [each for each in kept if each != pair]
+        self._members_of.clear()
+
+    def _has_given_up(self, port: str, fact: Fact, pair: str) -> bool:
+        """A running port's own host tells. Of any other, those tell that list it as a group's member."""
+        if (wanted := _network(pair)).is_link_local or wanted.is_multicast or wanted.is_loopback:
+            return False
+        if fact.reported and self.work.evidence.is_in_use(fact):
+            is_read = fact.live and fact["firewall"] not in ("", "off")
+            return is_read and not Members(self._usable(port)).has(wanted)
+        own = [ip for _, ip in self.addresses.of_port.get(port, ())]
+        groups = self._groups.get(port, ())
+        return any(True in self._answers(each, own) and self._answers(each, [pair]) == {False} for each in groups)
 
     def _usable(self, port: str) -> set[str]:
         """What its host lets the port send from. The repair gives it each, as an address or as a pair."""
@@ -659,10 +727,14 @@ class Security:
 
     def _find_group(self, rule: Rule, view: View, own: frozenset[str]) -> str:
         """The one group that a list stands for. Unless a rule names it, it has just the members whom the dump knows."""
-        known = [self._at[view.project, ip] for ip in rule.members if self._at.get((view.project, ip))]
+        known = self._groups_of_members(rule, view)
         common, touched = set.intersection(*known) if known else set(), set[str]().union(*known)
         named = self._named_for(rule, own)
         if "self" in rule.members:
+            # What a host has left of its own group's list may happen to be just another group's members.
+            forgetful = [each for each in named & own if self._is_forgetful(view, rule._replace(remote=f"@{each}"))]
+            if len(forgetful) == 1 and sum(each[:5] == rule[:5] for each in _parse(view.firewall) if each.members) == 1:
+                return forgetful[0]
             named |= {group for group in touched if group in self._named_for(rule, [group])}
         may_have = _admitted(rule).may_have
         fitting = {group for group in common | (named & touched) if all(map(may_have, self._sure(group, rule.version)))}

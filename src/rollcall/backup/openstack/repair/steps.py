@@ -2,12 +2,15 @@
 
 import shutil
 import tempfile
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.aside import aside, size_of, uncollected
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.ovn import records
@@ -57,8 +60,9 @@ class Premises(msgspec.Struct):
     behind: list[str]  # The hosts that may have been isolated since an earlier repair.
 
 
+@uncollected()
 def write_repair(
-    export: Path,
+    export: Path | Callable[[], Path],
     dumps: list[Path],
     out: Path,
     delete: Path | None = None,
@@ -69,21 +73,15 @@ def write_repair(
 ) -> dict[str, int]:
     """Write the script and its report into the folder `out`, and count the report's entries under each heading.
 
+    `export` may be a function that takes one. The other inputs are then read meanwhile.
     `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
     `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
     `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
     `northbound` is a copy of OVN's northbound database.
     """
-    evidence = Evidence(export)
-    if delete and not evidence.hosts_whole:
-        raise BadInput(
-            "nothing can be marked deleted, because the list of hosts is not proven whole",
-            code="hosts-not-whole",
-            next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
-        )
-    gone = Gone(delete)
-    work = Work(evidence, Databases(dumps, TABLES), gone, ovn.read_northbound(evidence, northbound))
+    work = _read_inputs(export, dumps, delete, northbound)
+    evidence, gone = work.evidence, work.gone
     release = release_of(work.databases)
     work.findings[Topic.LOST] += work.databases.notes
     safeguards.require_current_agents(evidence)
@@ -130,14 +128,40 @@ def write_repair(
     return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
 
 
+def _read_inputs(
+    export: Path | Callable[[], Path], dumps: list[Path], delete: Path | None, northbound: Path | None
+) -> Work:
+    with ExitStack() as stack:
+        databases = stack.enter_context(aside(partial(_read_dumps, dumps), size_of(*dumps)))
+        if northbound:
+            running = stack.enter_context(aside(partial(Running, northbound), size_of(northbound)))
+        evidence = Evidence(export() if callable(export) else export)
+        if delete and not evidence.hosts_whole:
+            raise BadInput(
+                "nothing can be marked deleted, because the list of hosts is not proven whole",
+                code="hosts-not-whole",
+                next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
+            )
+        work = Work(evidence, gone=Gone(delete), databases=databases())
+        if northbound:
+            work.northbound = ovn.vouched(evidence, northbound, running())
+    return work
+
+
+def _read_dumps(dumps: list[Path]) -> Databases:
+    return Databases(dumps, TABLES)
+
+
 def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> sql.Script:
     """VMs come first: what becomes of a port or an attachment depends on its VM. Returns the SQL of `UNDO`."""
-    revision = safeguards.advance_revisions(work)
-    servers = Servers(work, hypervisors, locks)
-    servers.repair()
-    undo = give_safe_values(work)
-
-    ports = repair_neutron(work, segments, revision)
+    neutron = work.databases.one("neutron")
+    size = sum(len(batch) for batches in neutron.batches.values() for batch in batches) if work.northbound else 0
+    with aside(partial(Recorded, neutron, release_of(work.databases)), size) as recorded:
+        revision = safeguards.advance_revisions(work)
+        servers = Servers(work, hypervisors, locks)
+        servers.repair()
+        undo = give_safe_values(work)
+        ports = repair_neutron(work, segments, revision, recorded() if work.northbound else None)
     order_cards(work, ports)
     repair_caches(work, ports)
 
@@ -148,9 +172,13 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     return undo
 
 
-def repair_neutron(work: Work, segments: Segments, revision: int) -> Ports:
+def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:
     segments.lift()
-    ports = _follow_ovn(work, revision, work.northbound) if work.northbound else _follow_hosts(work, revision)
+    if work.northbound:
+        recorded = recorded or Recorded(work.databases.one("neutron"), release_of(work.databases))
+        ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, recorded))
+    else:
+        ports = _follow_hosts(work, revision)
     enable_agents(work)
     segments.withhold()
     compare_routers(work, ports.addresses)
@@ -170,8 +198,7 @@ def _follow_hosts(work: Work, revision: int) -> Ports:
     return ports
 
 
-def _follow_ovn(work: Work, revision: int, running: Running) -> Ports:
-    networks = OvnNetworks(work, revision, running, Recorded(work.databases.one("neutron"), release_of(work.databases)))
+def _follow_ovn(work: Work, networks: OvnNetworks) -> Ports:
     networks.repair()
     addresses, groups = Addresses(work, networks), Groups(networks)
     addresses.lift()

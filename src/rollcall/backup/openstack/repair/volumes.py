@@ -90,7 +90,8 @@ class Volumes:
             place = f"{self._fact(row).location} on {self._fact(row)['host']}"
             return f"is {place}, which may not be its backend {row.host}: correct its `host` and its type"
         if project := self._newer_project(row):
-            mend = "Set its `project_id` and `user_id` if it was transferred, or else reset its state. Repair again"
+            owners = f"`project_id` and `user_id` of volume {self._with_snapshots(row.id)}"
+            mend = f"If it was transferred, set {owners}. If not, reset its state. Repair again"
             return f"belongs to project {row.project_id} in the dump, but a VM of project {project} has it. {mend}"
         opened_by = self.work.evidence.opened_by
         client = opened_by.get(row.id) or opened_by.get(row.name_id)

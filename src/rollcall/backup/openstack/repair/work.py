@@ -77,7 +77,8 @@ class Work:
     gone: Gone
     northbound: Running | None = None
     script: Script = field(default_factory=Script)
-    release: Script = field(default_factory=Script)  # Gives detached volumes back to the projects that the dump names.
+    # Gives detached volumes back to the projects that the dump names.
+    release: Script = field(default_factory=lambda: Script(is_for_editing=True))
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     servers: dict[str, Server] = field(default_factory=dict)
     deleted: dict[str, Database] = field(default_factory=dict)  # The VMs that this repair marks deleted, by cell.

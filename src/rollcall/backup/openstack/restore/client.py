@@ -15,7 +15,7 @@ TRANSFER = ("--default-character-set=utf8mb4", "--max-allowed-packet=1G")
 _OPTIONS = (
     *TRANSFER,
     *("--binary-mode", "--local-infile=0"),
-    *("--batch", "--skip-table", "--skip-force", "--skip-reconnect", "--skip-safe-updates"),
+    *("--batch", "--column-names", "--skip-table", "--skip-force", "--skip-reconnect", "--skip-safe-updates"),
 )
 
 
@@ -38,6 +38,12 @@ class Server:
                 said = errors.read().decode(errors="replace").strip().rpartition("\n")[2]
                 raise BadInput(f"{what} fails on {self._title}: {sql.one_line(said[:500])}", code="sql-failed")
             return output.read().decode(errors="replace")
+
+    def select(self, columns: Sequence[str], source: str) -> list[tuple[str, ...]]:
+        """For columns of text that are never NULL. They travel in hex, so the client escapes nothing."""
+        query = f"SELECT {', '.join(f'HEX({column})' for column in columns)} FROM {source};"
+        lines = self.execute([*sql.SESSION, query], "listing the tables").splitlines()[1:]
+        return [tuple(bytes.fromhex(value).decode() for value in line.split("\t")) for line in lines]
 
 
 def program(name: str) -> str:

@@ -11,6 +11,7 @@ import zstandard
 
 from rollcall.backup.openstack.dump.statements import Piece, read_pieces
 from rollcall.backup.openstack.repair import sql
+from rollcall.model.errors import BadInput
 
 PORTION_BYTES = 16 << 20
 SERVERS_OWN = ("mysql", "sys")
@@ -46,13 +47,13 @@ class Portion:
 class Parts:
     """The rows wait in `spool`, compressed. So a dump is known to be whole before any of it is loaded."""
 
-    def __init__(self, spool: IO[bytes], only: Collection[str] = ()) -> None:
+    def __init__(self, spool: IO[bytes], only: Collection[str] = (), prefix: str = "") -> None:
         self.databases: dict[str, str] = {}  # Each with the statement that creates it.
         self.left_out: set[str] = set()
         self.definitions: dict[Path, list[str]] = {}
         self.portions: list[Portion] = []
         self.routines: dict[Path, list[str]] = {}  # A trigger must not fire for the dump's rows.
-        self._spool, self._only = spool, only
+        self._spool, self._only, self._prefix = spool, only, prefix
 
     def add(self, dump: Path) -> None:
         session: list[str] = []
@@ -69,16 +70,19 @@ class Parts:
                 if used != (piece.path, name):
                     used = piece.path, name
                     for script in scripts:
-                        script.append(f"USE {sql.name(name)};\n")
+                        script.append(f"USE {sql.name(self._prefix + name)};\n")
                 if piece.table:
                     packed = compressor.compress(text.encode(errors="surrogateescape"))
                     self._add_rows(Portion(piece.path, name, piece.table, session), len(text), packed)
-                elif not _NEW_DATABASE.match(text):
+                elif piece.in_routine or not (_NEW_DATABASE.match(text) or text.startswith("USE ")):
+                    if self._prefix and (piece.in_routine or not text.startswith("CREATE TABLE ")):
+                        problem = f"{name} has a view, trigger or routine, and only tables can be moved into place"
+                        raise BadInput(sql.one_line(problem), next_step="Skip --aside. The later restore will load it.")
                     scripts[piece.in_routine].append(text)
         self._spool.flush()
 
     def script(self, portion: Portion) -> Iterator[str]:
-        yield from (*portion.session, f"USE {sql.name(portion.database)};\n")
+        yield from (*portion.session, f"USE {sql.name(self._prefix + portion.database)};\n")
         # Without unique checks, MariaDB locks the whole of an empty table for the first transaction that fills it.
         yield "SET unique_checks = 1;\nSTART TRANSACTION;\n"
         for place in portion.places:
@@ -96,7 +100,7 @@ class Parts:
             self.left_out.add(name)
             return ""
         settings = text[made.end() :] if made else ";\n"
-        self.databases.setdefault(name, f"CREATE DATABASE IF NOT EXISTS {sql.name(name)}{settings}")
+        self.databases.setdefault(name, f"CREATE DATABASE IF NOT EXISTS {sql.name(self._prefix + name)}{settings}")
         return name
 
     def _add_rows(self, empty: Portion, size: int, packed: bytes) -> None:

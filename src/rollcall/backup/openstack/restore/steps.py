@@ -25,16 +25,19 @@ class Restored:
     left_out: list[str]
 
 
-def restore(dumps: Iterable[Path], server: Server, connections: int, only: Collection[str] = ()) -> Restored:
+def restore(
+    dumps: Iterable[Path], server: Server, connections: int, only: Collection[str] = (), prefix: str = ""
+) -> Restored:
+    """With a `prefix` for their names, the databases stay marked as unfinished."""
     server.execute([], "logging in")
     with tempfile.TemporaryFile() as spool:
-        parts = Parts(spool, only)
+        parts = Parts(spool, only, prefix)
         for dump in dict.fromkeys(dumps):
             parts.add(dump)
         if (lacking := sorted(set(only) - parts.databases.keys())) or not parts.databases:
             raise BadInput(sql.one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
-        _require_vacant(server, parts.databases)
-        marks = [f"{sql.name(database)}.{UNFINISHED}" for database in parts.databases]
+        require_vacant(server, parts.databases)
+        marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
         marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
         _run(server, [*parts.databases.values(), *marking], "creating the databases")
         for path, script in parts.definitions.items():
@@ -43,18 +46,16 @@ def restore(dumps: Iterable[Path], server: Server, connections: int, only: Colle
             list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
         for path, script in parts.routines.items():
             _run(server, script, f"a trigger or routine of {path}")
-        _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
+        if not prefix:
+            _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
     return Restored(list(parts.databases), sorted(parts.left_out))
 
 
-def _require_vacant(server: Server, databases: Collection[str]) -> None:
+def require_vacant(server: Server, databases: Collection[str]) -> None:
     """An empty database will do, since installers make those."""
-    query = (
-        f"SELECT HEX(table_schema), MAX(table_name = '{UNFINISHED}') FROM information_schema.tables "
-        f"WHERE {sql.condition({'table_schema': list(databases)})} GROUP BY 1;"
-    )
-    rows = map(str.split, server.execute([*sql.SESSION, query], "listing the tables").splitlines()[1:])
-    if not (held := {bytes.fromhex(name).decode(): mark == "1" for name, mark in rows}):
+    ours = sql.condition({"table_schema": list(databases)})
+    tables = set(server.select(["table_schema", "table_name"], f"information_schema.tables WHERE {ours}"))
+    if not (held := {name: (name, UNFINISHED) in tables for name, _ in sorted(tables)}):
         return
     if all(held.values()):
         drop = shlex.join(["mariadb", "-e", " ".join(f"DROP DATABASE {sql.name(name)};" for name in held)])

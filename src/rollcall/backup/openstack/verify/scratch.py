@@ -2,12 +2,16 @@
 
 import getpass
 import os
+import shutil
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+
+import psutil
 
 from rollcall.backup.openstack.restore.client import TRANSFER, Server, program
 from rollcall.backup.openstack.restore.steps import restore
@@ -17,8 +21,7 @@ _START_S = 600
 _MAX_CONNECTIONS = 8
 _SETTINGS = (
     *("--skip-networking", "--skip-grant-tables", "--character-set-server=utf8mb3", "--max-allowed-packet=1G"),
-    *("--innodb-buffer-pool-size=2G", "--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0"),
-    "--innodb-flush-method=nosync",
+    *("--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0", "--innodb-flush-method=nosync"),
 )
 
 
@@ -28,26 +31,55 @@ class Scratch(Server):
         self.folder = folder
 
     def restore(self, *dumps: Path) -> None:
-        restore(dumps, self, min(len(os.sched_getaffinity(0)), _MAX_CONNECTIONS))
+        restore(dumps, self, _connections())
 
     def dump(self) -> Path:
-        path = self.folder / "repaired.sql"
-        options = (*self.options, *TRANSFER, "--all-databases", "--ignore-database=mysql", f"--result-file={path}")
+        return self._dump(self.folder / "repaired.sql", "--all-databases", "--ignore-database=mysql")
+
+    def dump_tables(self, names: Collection[str]) -> Path:
+        """Those of any database. They are dumped side by side, and joined in one file."""
+        found = self.select(
+            ["table_schema", "table_name"], "information_schema.tables WHERE table_type NOT LIKE '%VIEW'"
+        )
+        tables = sorted(each for each in found if each[1] in names)
+        parts = [self.folder / f"table-{number}.sql" for number in range(len(tables))]
+        with (path := self.folder / "tables.sql").open("wb") as whole, ThreadPoolExecutor(_connections()) as pool:
+            for part in pool.map(lambda part, table: self._dump(part, "--", *table), parts, tables):
+                with part.open("rb") as file:
+                    shutil.copyfileobj(file, whole)
+                part.unlink()
+        return path
+
+    def _dump(self, path: Path, *what: str) -> Path:
+        options = (*self.options, *TRANSFER, f"--result-file={path}", *what)
         done = subprocess.run([program("mariadb-dump"), *options], capture_output=True, text=True)
         if done.returncode:
             raise RollcallError(f"cannot dump the scratch server: {done.stderr.strip()}", code="no-scratch-server")
         return path
 
 
+def _connections() -> int:
+    return min(len(os.sched_getaffinity(0)), _MAX_CONNECTIONS)
+
+
+def _sizes(dump_bytes: int) -> list[str]:
+    """Tables take about 25 times their dump in gzip. A pool takes memory only as it fills, but a log is made whole."""
+    pool = max(min(dump_bytes * 30, psutil.virtual_memory().available // 4), 2 << 30)
+    log = max(min(dump_bytes * 8, 2 << 30), 96 << 20)
+    return [f"--innodb-buffer-pool-size={pool >> 20}M", f"--innodb-log-file-size={log >> 20}M"]
+
+
 @contextmanager
-def scratch_server(fill: Callable[[Path], None] = lambda _: None) -> Iterator[Scratch]:
-    """`fill` may put a server's files into the folder from which it starts."""
+def scratch_server(fill: Callable[[Path], None] = lambda _: None, dump_bytes: int = 0) -> Iterator[Scratch]:
+    """`fill` may put a server's files into the folder from which it starts. `dump_bytes` are what it is to load."""
     with tempfile.TemporaryDirectory(prefix="rollcall-") as name:
         folder, log = Path(name), Path(name, "log")
         (folder / "data").mkdir()
         fill(folder / "data")
         places = (f"--datadir={folder}/data", f"--socket={folder}/socket", f"--secure-file-priv={folder}")
-        command = [program("mariadbd"), "--no-defaults", f"--user={getpass.getuser()}", *places, *_SETTINGS]
+        temporary = f"--tmpdir={folder}"  # A starting server deletes any other's temporary tables that it finds there.
+        command = [program("mariadbd"), "--no-defaults", f"--user={getpass.getuser()}", *places, temporary, *_SETTINGS]
+        command += _sizes(dump_bytes)
         with log.open("w") as output:  # It ends with us, however we end.
             server = subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdout=output, stderr=output)
         try:

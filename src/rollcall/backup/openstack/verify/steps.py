@@ -2,13 +2,13 @@
 
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.dump.aside import uncollected
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.ovn.recorded import Recorded
 from rollcall.backup.openstack.ovn.wiring import differences
@@ -21,7 +21,6 @@ from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.backup.openstack.repair.steps import (
     PREMISES,
     SCRIPT,
-    TABLES,
     TITLE,
     VERIFIED,
     Premises,
@@ -31,7 +30,8 @@ from rollcall.backup.openstack.repair.steps import (
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, is_provisioned
 from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.backup.openstack.verify.domains import unlike_their_domains
-from rollcall.backup.openstack.verify.scratch import Scratch, scratch_server
+from rollcall.backup.openstack.verify.rehearsal import Rehearsal, rehearsing
+from rollcall.backup.openstack.verify.scratch import Scratch
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict
 from rollcall.model.errors import BadInput, Refused
 
@@ -57,6 +57,21 @@ def verify(
     """`export` shows what runs now, and `repair` is the folder that `write_repair` filled from these dumps.
 
     With no key it is only a trial, and writes nothing that can be applied."""
+    with rehearsing(dumps) as rehearsal:
+        return verify_on(rehearsal, lambda: export, repair, key, northbound, mend, accept)
+
+
+@uncollected()
+def verify_on(
+    rehearsal: Rehearsal,
+    take_export: Callable[[], Path],
+    repair: Path,
+    key: Ed25519PrivateKey | None,
+    northbound: Path | None = None,
+    mend: Path | None = None,
+    accept: Path | None = None,
+) -> Verdict:
+    """The export is taken and read while the script is tried, so it is newer than the repair and costs no time."""
     script = _read(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
     word = re.search(f"^{PREMISES}(.*)", script, re.MULTILINE)
@@ -69,18 +84,16 @@ def verify(
     head += f"\n\n-- Mended by the operator\n{_read(mend)}\n;" if mend else ""
     agreed = _accepted(repair, accept) if accept else set()
     forget_verification(repair)
-    evidence = Evidence(export)
+    tried = rehearsal.begin([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
+    evidence = Evidence(take_export())
     if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
         message = "no repair is verified while the store stands by, because nothing is fenced"
         raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
     running = ovn.read_northbound(evidence, northbound)
-    with scratch_server() as scratch:
-        scratch.restore(*dumps)
-        scratch.execute([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
-        work = Work(evidence, Databases([scratch.dump()], TABLES), Gone(None), running)
-        locks, locked = _lock_what_differs(work)
-        scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-        found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch, premises.behind)}
+    work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
+    locks, locked = _lock_what_differs(work)
+    scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
+    found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch, premises.behind)}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
     if exposed := [line for line, each in found.items() if line not in agreed and each.word not in premises.isolated]:
         raise Refused(

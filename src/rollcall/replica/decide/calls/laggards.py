@@ -10,6 +10,7 @@ import numpy as np
 
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.rules.cover.cover import STORM_HOSTS
 from rollcall.replica.rules.cover.roll import OWING
 from rollcall.replica.rules.world import World
 
@@ -31,6 +32,7 @@ class Laggards:
 
     def __init__(self, now: float) -> None:
         self._looked_at = self._caught_up_at = now
+        self._round = 0  # The last call of everyone, when it last looked.
         self._lags: dict[int, _Lag] = {}  # By source.
         self._allowed_s: dict[int, float] = {}  # For those that were overdue, and turned out to be only slow.
 
@@ -41,8 +43,9 @@ class Laggards:
             self._caught_up_at = now
         self._looked_at = now
         self._forget(world, now)
-        for source in () if world.cover.in_storm() else _behind(world):
+        for source in () if world.cover.in_storm() else _behind(world, self._round):
             self._lags.setdefault(source.id, _Lag(now, source.round, source.reachable))
+        self._round = world.state.fleet.round
         sources, statuses = world.state.fleet.sources, world.cover.statuses()
         connected = statuses["connected"] + statuses["reported"] + statuses["covered"]
         lagging = sum(not sources[id].overdue and now > lag.since + CALM_S for id, lag in self._lags.items())
@@ -69,10 +72,15 @@ class Laggards:
                 del self._lags[id]
 
 
-def _behind(world: World) -> list[Source]:
-    """Those that owe a baseline, or an answer to the last call of everyone."""
+def _behind(world: World, earlier: int) -> list[Source]:
+    """Those that owe a baseline, or an answer to the last call of everyone.
+
+    Just after a call that is the whole fleet. So of a crowd, only those count that owe one to the `earlier` call."""
     roll = world.cover.roll()
-    places = np.flatnonzero(np.array(roll.rounds) < np.maximum(roll.baselines, world.state.fleet.round))
+    rounds = np.array(roll.rounds)
+    places = np.flatnonzero(rounds < np.maximum(roll.baselines, world.state.fleet.round))
+    if len(places) > STORM_HOSTS:
+        places = places[rounds[places] < earlier]
     hosts = [*map(roll.names.__getitem__, places.tolist()), *roll.marked(OWING)]
     sources = (source for host in hosts for source in world.topology.sources[host])
     return [source for source in sources if source.session and not source.quiet]

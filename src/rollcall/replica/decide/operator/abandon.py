@@ -4,6 +4,7 @@ from rollcall.model.errors import Refused
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
 
@@ -12,6 +13,9 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
     state, ruling.names = world.state, [name]
     if (job := state.requests.jobs.get(name)) and job.in_doubt:
         ruling.effects.append(effects.JobAbandoned(name))
+        return f"Gave up waiting for VM {name} to be created", 1
+    if name not in state.requests.jobs and any(each.vm == name for each in pending.creates(world)):
+        ruling.effects.append(effects.CreateAbandoned(name))
         return f"Gave up waiting for VM {name} to be created", 1
     for table, noun in (("vms", "VM"), ("ports", "port")):
         traced = table == "vms" and (traces.of(world, name) or traces.witnesses_of(world, name))

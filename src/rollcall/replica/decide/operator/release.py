@@ -70,7 +70,7 @@ def release_addresses(world: World, what: requests.Release, ruling: Ruling) -> R
 
 def _spare(world: World, subnets: Set[str]) -> list[Key]:
     """What a flight, a trace or a doubt holds now needs a release of its own once that has ended."""
-    moving = (key for key, trouble in world.troubles.found["ips"].items() if not trouble.sources)
+    moving = (key for key, trouble in world.troubles.found["ips"].named.items() if not trouble.sources)
     held = {*traced.addresses(world, subnets), *moving}
     held.update(unsure.hidden_keys(world, "ips"), unplaced.unplaced_keys(world), left_out.addresses(world))
     return sorted(key for key in held if key[0] in subnets and not world.claims.current("ips", key))

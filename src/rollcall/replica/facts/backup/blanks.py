@@ -27,6 +27,8 @@ def unseen(row: Row) -> list[str]:
 
 def lacking(table: str, row: Row) -> list[str]:
     """The columns that the row does not report."""
+    if not row[-1] and all(row[:-1]):
+        return []
     said, blank = unseen(row), NEVER_EMPTY.get(table, ())
     return [
         name for name, cell in zip(COLUMNS[table], row, strict=False) if name in said or (name in blank and not cell)

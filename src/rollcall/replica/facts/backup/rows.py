@@ -113,11 +113,5 @@ class Backup:
         return sorted(TYPED[table](found[1]) for found in self.columns.look_up(table, (parent,), by_parent=True))
 
     def clear(self) -> None:
-        known = self._topology.map
-        hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
         self.columns, self.telling, self.parts, self._coming = Columns(), self.telling[:0], {}, None
-        known.backup_hosts, known.backup_holders, known.backup_subnets = {}, {}, {}
-        for host in hosts:
-            self._topology.locate(host)
-        for subnet in subnets:
-            self._topology.forget_subnet(subnet)
+        self._topology.drop_backup()

@@ -57,6 +57,7 @@ class Catalogue:
         self._subnets: dict[str, Subnet] = {}
         self._alike: dict[tuple[object, ...], dict[str, None]] = {}  # By all but their rows.
         self._reached = Counter[str]()  # By rack: how many of those groups reach it.
+        self._networkless = 0
         self._names: tuple[str, ...] = ()
         self._renamed: set[str] = set()  # Those that have come or gone since `_names` was sorted.
 
@@ -76,12 +77,14 @@ class Catalogue:
     def _update(self, name: str) -> None:
         old, new = self._subnets.pop(name, None), self._describe(name)
         if old:
+            self._networkless -= not old.row.network
             del self._alike[old[1:]][name]
             if not self._alike[old[1:]]:
                 del self._alike[old[1:]]
                 self._count(old.racks, -1)
         if new:
             self._subnets[name] = new
+            self._networkless += not new.row.network
             if new[1:] not in self._alike:
                 self._count(new.racks, 1)
             self._alike.setdefault(new[1:], {})[name] = None
@@ -100,6 +103,10 @@ class Catalogue:
             kept = [name for name in self._names if name not in renamed]
             self._names, self._renamed = tuple(sorted([*kept, *filter(self._subnets.__contains__, renamed)])), set()
         return self._names
+
+    def all_state_a_network(self) -> bool:
+        self.refresh()
+        return not self._networkless
 
     def reached_racks(self) -> Collection[str]:
         """Those that a subnet's reach names."""

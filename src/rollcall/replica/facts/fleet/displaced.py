@@ -26,8 +26,10 @@ MOST_AWAITED = 10_000
 
 def _is_same(boot: str, place: str, hello: Hello) -> bool | None:
     """The same machine, in the same run of its kernel. None if neither agent names a place."""
+    if boot == hello.boot:
+        return True
     before, now = Place.parse(place), Place.parse(hello.place)
-    return boot == hello.boot or (before.kernel == now.kernel and before.is_same_machine(now))
+    return before.kernel == now.kernel and before.is_same_machine(now)
 
 
 def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
@@ -42,7 +44,8 @@ def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
 
 def returning(facts: Facts, host: str, hello: Hello) -> list[Displaced]:
     """Takes away the records of this process's machine."""
-    records = facts.state.map.displaced.get(host, [])
+    if not (records := facts.state.map.displaced.get(host)):
+        return []
     if own := [record for record in records if _is_same(record.boot, record.place, hello)]:
         _set(facts, host, [record for record in records if record not in own])
     others = {thing for record in records if record not in own for thing in record.travellers}

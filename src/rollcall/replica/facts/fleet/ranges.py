@@ -1,9 +1,11 @@
 """What a subnet's row says of its addresses: ranges, allocation pools and gateways. Spans are ranges of numbers."""
 
 import ipaddress
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from itertools import accumulate
 
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
@@ -127,6 +129,20 @@ def nth(spans: list[range], place: int) -> str:
             return spell(each.start + place)
         place -= each.stop - each.start
     raise IndexError(place)
+
+
+class Extents:
+    """Names, by their spans."""
+
+    def __init__(self, spans: dict[str, list[range]]) -> None:
+        self.spans = spans
+        self._sorted = sorted((each.start, each.stop, name) for name in spans for each in spans[name])
+        self._reached = list(accumulate((stop for _, stop, _ in self._sorted), max))
+
+    def meeting(self, spans: list[range]) -> Iterator[str]:
+        for each in spans:
+            near = self._sorted[bisect_right(self._reached, each.start) : bisect_left(self._sorted, (each.stop,))]
+            yield from (name for _, stop, name in near if stop > each.start)
 
 
 def overlapping(extents: dict[str, list[range]]) -> Iterator[tuple[str, str]]:

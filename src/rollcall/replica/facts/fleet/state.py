@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from rollcall.model.pending import Pending
 from rollcall.model.protocol.agent import Hello, Holding, Order, Report
 from rollcall.model.rows import HostRow, SubnetRow, VmRow
 from rollcall.model.tables import Key
@@ -113,6 +114,7 @@ class Source(msgspec.Struct):
     unfit: str = ""  # Why it takes no commands, although it would obey.
     place: str = ""  # Where `last_report` came from. Until there is one, where its agent is.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
+    pending: list[Pending] = []
 
     @property
     def heard_version(self) -> int | None:
@@ -180,6 +182,7 @@ class Fleet(msgspec.Struct):
     expired: dict[str, int] = {}  # Gateways whose lease has ended, and when. None of them is admitted again.
     sources: dict[int, Source] = {}
     last_source: int = 0
+    with_pending: dict[int, None] = {}  # The sources that have any.
     round: int = 0  # The last call of everyone.
     round_wanted: int = 0  # The last baseline or return: no cover until everyone answers a later call.
     seal_call: int = 0  # The last round that was called for a seal.

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain, filterfalse
 
+from rollcall.model.machine import SERVER_ROLE
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import KINDS, Row, gathered, make_row, row_fields, unpack_attributes
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
@@ -103,6 +104,7 @@ class Topology:
         # By a report's rows of subnets, packed: who reports each, and the registrars that they name.
         self._alike: dict[bytes, tuple[tuple[set[int], ...], tuple[str, ...]]] = {}
         self._empty_racks: tuple[str, ...] | None = None
+        self._listed_servers: set[str] | None = None
         for source in state.fleet.sources.values():
             host = self.host_of[source.id] = self.record(source.host)
             if not source.retired:
@@ -218,7 +220,7 @@ class Topology:
 
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
         """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
-        known, listed = self.map, [row.host for row in hosts]
+        known, listed, self._listed_servers = self.map, [row.host for row in hosts], None
         for host in hosts:
             if (earlier := known.backup_hosts.setdefault(host.host, host)) != host:
                 known.backup_hosts[host.host] = safer_host(earlier, host)
@@ -230,6 +232,23 @@ class Topology:
         for row in subnets:
             known.backup_subnets[row.subnet] = safer_subnet(known.backup_subnets.get(row.subnet, row), row)
             self.forget_subnet(row.subnet)
+
+    def drop_backup(self) -> None:
+        known = self.map
+        hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
+        known.backup_hosts, known.backup_holders, known.backup_subnets, self._listed_servers = {}, {}, {}, None
+        for host in hosts:
+            self.locate(host)
+        for subnet in subnets:
+            self.forget_subnet(subnet)
+
+    def listed_servers(self) -> set[str]:
+        """The hosts on which the backup has neutron's server."""
+        if self._listed_servers is None:
+            rows = (row for row in self.map.backup_hosts.values() if SERVER_ROLE in row.attributes)
+            roles = {row.host: unpack_attributes(row.attributes).get("roles", "").split() for row in rows}
+            self._listed_servers = {host for host, own in roles.items() if SERVER_ROLE in own}
+        return self._listed_servers
 
     def _use(self, source: Source, vms: int, vcpus: int, ram: int) -> None:
         """VMs have come or, with negative amounts, gone."""

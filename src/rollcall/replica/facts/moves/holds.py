@@ -20,18 +20,25 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
         facts.topology.redoubt(source.host)
     if told.is_unsure > before.is_unsure or (restarted and told.holds):  # No row need show either.
         facts.topology.note_doubt(source)
+    if not (before.holds or told.holds or told.landings):
+        return
     going_on = set[Hold]() if restarted else set(before.holds).intersection(told.holds)
     for hold in before.holds:
         if hold not in going_on:
             _end(facts, source.id, hold)
     for hold in told.holds:
-        if hold not in going_on and not _has_landed(facts, source.id, hold):
+        if hold in going_on:
+            continue
+        if _has_landed(facts, source.id, hold):
+            _note_landing(facts, source.id, hold)
+        else:
             after = 0 if restarted else source.round
             held.setdefault((hold.table, hold.id), []).append(Held(source.id, hold, after, facts.state.index))
             _touch(facts, (hold.table, hold.id))
     for landing in told.landings:
         for each in held.get((landing.table, landing.id), ()):
             if _has_landed(facts, each.source, each.hold):
+                _note_landing(facts, each.source, each.hold)
                 _end(facts, each.source, each.hold)
 
 
@@ -40,9 +47,24 @@ def drop(facts: Facts, source: Source) -> None:
     take(facts, source, Holding(source.holding.gap_s, source.holding.is_unsure), restarted=True)
 
 
-def _has_landed(facts: Facts, source: int, hold: Hold) -> bool:
+def _destination(facts: Facts, source: int, hold: Hold) -> int:
+    """The source that tells of its arrival, or 0."""
     others = (claim.source for claim in facts.claims.find(hold.table, (hold.id,)) if claim.source.id != source)
-    return any(came[:3] == hold[:3] for other in others for came in other.holding.landings)
+    return next((other.id for other in others for came in other.holding.landings if came[:3] == hold[:3]), 0)
+
+
+def _has_landed(facts: Facts, source: int, hold: Hold) -> bool:
+    return _destination(facts, source, hold) > 0
+
+
+def _note_landing(facts: Facts, source: int, hold: Hold) -> None:
+    """Agents soon forget it, so the row that left keeps it. An earlier departure's arrival says nothing of the last."""
+    own = [claim for claim in facts.claims.find(hold.table, (hold.id,)) if claim.source.id == source]
+    departures = [each for each in facts.state.fleet.sources[source].holding.holds if each[:2] == hold[:2]]
+    if departures[-1:] == [hold] and own and (ending := own[-1].ending):
+        landed = replace(ending, landed=_destination(facts, source, hold))
+        facts.claims.notes.endings[hold.table][own[-1].number] = landed
+        _touch(facts, (hold.table, hold.id))
 
 
 def _end(facts: Facts, source: int, hold: Hold) -> None:
@@ -112,11 +134,13 @@ def _let_go(facts: Facts, thing: Traveller) -> None:
 
 
 def _parts(facts: Facts, thing: Traveller) -> Iterator[tuple[str, Key]]:
-    """Itself, and all that it has had."""
+    """Itself, and all that it has had, but for addresses that it has again."""
     (kind, name), claims = thing, facts.claims
     yield kind, (name,)
     if kind == "ports":
-        yield from (("ips", claim.row[:2]) for claim in claims.children_of("ips", name) + claims.held_for(name))
+        addresses = claims.claimed_or_held_for(name)
+        in_use = {claim.row[:2] for claim in addresses if claim.role == "claim" and not claim.ending}
+        yield from (("ips", claim.row[:2]) for claim in addresses if claim.row[:2] not in in_use)
         return
     yield from (("attachments", row_key("attachments", c.row)) for c in claims.children_of("attachments", name))
     for port in dict.fromkeys(claim.row.port for claim in claims.children_of("ports", name)):

@@ -43,11 +43,7 @@ def layers(index: Index, keys: Hashes, status: NDArray[np.uint8] | None = None) 
 
 def under(index: Index, keys: Hashes) -> Layer:
     """Every row of each key, in no order."""
-    found, crowded = layers(index, keys)
-    for place in crowded.tolist():
-        rows = index.find(int(keys[place]))[:-_MOST_ROWS]
-        found.append(Layer(np.full(len(rows), place), np.array(rows, np.int64)))
-    return Layer(*map(np.concatenate, zip(*found, strict=True))) if found else Layer(crowded, crowded)
+    return Layer(*index.gather(keys))
 
 
 def distinct(keys: Hashes) -> Hashes:

@@ -13,7 +13,7 @@ from rollcall.model.travellers import POWER, Traveller, travellers
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import SavedReport, Source
 from rollcall.replica.facts.moves import holds
-from rollcall.replica.facts.rows import cards, removals, second_hand
+from rollcall.replica.facts.rows import cards, ordered, removals, second_hand
 from rollcall.replica.facts.rows.state import Ending
 
 _Told = tuple[str, Row, str]  # A table, a row, and the cause of its end.
@@ -41,6 +41,7 @@ def change_rows(facts: Facts, saved: SavedReport) -> None:
     if source.tasks or (facts.state.moves.own_exports and report.removed):
         _note_own_exports(facts, source, saved)
     facts.claims.recast_guests(source)
+    ordered.yield_to_the_backup(facts, source.id)
     if facts.claims.may_bind(source):
         _end_guests_claims(facts, source, saved)
 

@@ -69,7 +69,7 @@ class Claims(Reported):
         self.unclaimed: set[tuple[int, int]] = set()  # and the subnets and sources of those that are no more.
         self._start_intake()
         self._expected: deque[Parcel] = deque()
-        self._touched_rows: dict[str, list[int]] = {table: [] for table in JUDGED}  # Not yet in `touched`.
+        self._noted = bytearray()  # The kernel's notes, until `take_noted`.
         self.subnet_names: list[str] = []  # By number.
         self._registrars: set[int] = set()  # Every source that is or was one.
         self.newly_registered: set[str] = set()
@@ -119,9 +119,11 @@ class Claims(Reported):
             self._numbers(facts.tallies)
         self.claimed += revealer.claims()
         if noted:
-            self._take_notes(revealer.notes(noted))
+            self._noted += revealer.notes(noted)
         if facts.migrating:
             self.touched["vms"].update(row[:1] for row in facts.migrating)
+        if facts.ordered:
+            self.notes.tell_orders.add(source.id)
 
     def _binds(self, source: Source, tallies: bytes) -> bytes:
         names, registrars = self.subnet_names, self._topology.registrars
@@ -165,24 +167,29 @@ class Claims(Reported):
                 self.notes.forgotten += end - first
                 self._not_current[table] += end - first
 
-    def _take_notes(self, notes: Iterable[int]) -> None:
-        for note in notes:
-            row, why, table = note >> 8, note >> 4 & 15, _TABLES[note & 15]
-            if why == _TO_PLACE:
-                self.telling.append(row)
-            elif (
-                why == _TO_JUDGE
-                or (why == _WATCHED_KEY and self._is_watched(table, self.columns.keys[table][row]))
-                or (why == _WATCHED_PARENT and self.watched_parents.holds(table, self.parent[table][row]))
-            ):
-                self._touched_rows[table].append(row)
+    def note_rows(self, table: str, rows: np.ndarray) -> None:
+        """As `touch_rows`, without spelling their keys."""
+        self.changed = True
+        self._noted += (rows.astype(np.int64) << 8 | _TO_JUDGE << 4 | _TABLES.index(table)).tobytes()
 
-    def spell_touched(self) -> None:
-        """Many reports' rows at once cost less than each one's by themselves."""
-        for table, rows in self._touched_rows.items():
-            if rows:
-                self.touch_rows(table, rows)
-                rows.clear()
+    def take_noted(self) -> dict[str, Numbers]:
+        """The new rows whose keys must be judged. Many reports' at once cost less than each one's by themselves."""
+        if not self._noted:
+            return {}
+        notes, self._noted = np.frombuffer(self._noted, np.int64), bytearray()
+        found: dict[str, Numbers] = {}
+        for code in np.flatnonzero(np.bincount(codes := notes & 255)).tolist():
+            rows, why, table = notes[codes == code] >> 8, code >> 4, _TABLES[code & 15]
+            if why == _TO_PLACE:
+                self.telling += rows.tolist()
+                continue
+            if why == _WATCHED_KEY:
+                rows = rows[[self._is_watched(table, key) for key in view(self.columns.keys[table])[rows].tolist()]]
+            elif why == _WATCHED_PARENT:
+                rows = rows[self.watched_parents.hold(table, view(self.parent[table])[rows])]
+            if len(rows):
+                found[table] = np.append(found[table], rows) if table in found else rows
+        return found
 
     def _is_watched(self, table: str, hashed: int) -> bool:
         return hashed in self.names.hashes or self.watched_keys.holds(table, hashed)
@@ -376,7 +383,7 @@ class Claims(Reported):
                 self.touch_rows("ips", changed)
         self.note_claims(claimed)
 
-    def take_unbound(self, subnets: Set[str], most: int | None) -> list[Key]:
+    def take_unbound(self, subnets: Set[str], most: int | None) -> Numbers:
         """The claims in these subnets that lack a binding although their registrar has reported."""
         known = self.notes.subnet_numbers
         names = [name for name in subnets if name in known and self._topology.registrars.get(name)]
@@ -389,7 +396,7 @@ class Claims(Reported):
             found = ((part.start, self.subnet.look_up(wanted, part) & (roles[part] == UNBOUND)) for part in parts)
             rows = np.concatenate([first + np.flatnonzero(marks) for first, marks in found])
         view(self.role)[rows := rows[:most]] = CLAIM
-        return self.columns.rows("ips", rows, 2) if len(rows) else []
+        return rows
 
     def touch_rows(self, table: str, rows: Numbers | list[int]) -> None:
         self.changed = True
@@ -421,7 +428,8 @@ class Claims(Reported):
     def adopt(self, compaction: Compaction) -> None:
         """Go on with the compacted columns. Rows that were expected are lost, so none should be."""
         self._drop_expected()
-        self.spell_touched()
+        for table, rows in self.take_noted().items():
+            self.touch_rows(table, rows)
         notes = self.notes
         subnets, notes.forgotten = compaction.finish(), compaction.forgotten()
         for table, endings in notes.endings.items():

@@ -37,6 +37,9 @@ class Origins:
         place = bisect_left(self._numbers, number)
         if place == len(self) or self._numbers[place] != number:
             raise KeyError(number)
+        return self._at(place)
+
+    def _at(self, place: int) -> Provenance:
         return Provenance(*_PACKED.unpack_from(self._packed, place * _PACKED.size))
 
     def items(self) -> Iterator[tuple[int, Provenance]]:
@@ -52,7 +55,7 @@ class Origins:
 
     def last_by(self, index: int) -> int:
         """The number of the last report up to this index, which must not be older than the last renaming."""
-        place = bisect_left(self._numbers, True, key=lambda number: self[number].log_index > index)
+        place = bisect_left(range(len(self)), True, key=lambda at: self._at(at).log_index > index)
         return self._numbers[place - 1] if place else 0
 
     @property

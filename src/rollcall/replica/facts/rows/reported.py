@@ -47,6 +47,7 @@ class Notes(msgspec.Struct):
     dropped_floor: int = 0  # No other resource lost a claim that ended after this index,
     dropped_to: int = 0  # and none at all one that ended after this.
     outdated: dict[str, dict[Key, int]] = {}  # Those told of again, by a row not known to be newer than that.
+    tell_orders: set[int] = set()  # Sources that have reported an address only as it was ordered. See `ordered`.
 
 
 class Reported:
@@ -95,6 +96,9 @@ class Reported:
     def held_for(self, port: str) -> list[Claim[IpRow]]:
         """The addresses that it may have, by a witness's word; ended ones too."""
         return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "witness"]
+
+    def claimed_or_held_for(self, port: str) -> list[Claim[IpRow]]:
+        return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role != "binding"]
 
     def bindings_to(self, port: str, since: float = inf, *, changed: bool = False) -> list[Claim[IpRow]]:
         """The current ones, and those that were removed after this log position, or on request `changed` after it."""

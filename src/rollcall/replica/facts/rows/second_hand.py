@@ -20,14 +20,17 @@ from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, under
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import leased_to
+from rollcall.replica.facts.rows.ordered import is_ordered
 from rollcall.replica.facts.rows.reported import CLAIM, CURRENT, WITNESS
 
 _EUI_64 = b"\xff\xfe"
 
 
 def is_outdated(claim: Claim[IpRow]) -> bool:
-    """Whether its host claims the address, though the row counts only as a hold."""
-    return claim.role == "witness" and "witness" not in unpack_attributes(claim.row.attributes)
+    """Whether its host claims the address, though by DHCP's word the row counts only as a hold."""
+    return claim.role == "witness" and not (
+        "witness" in unpack_attributes(claim.row.attributes) or is_ordered(claim.row)
+    )
 
 
 def lessees(facts: Facts, entry: Claim[IpRow]) -> list[Claim[PortRow]]:

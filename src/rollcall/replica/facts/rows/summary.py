@@ -3,7 +3,7 @@
 import msgspec
 
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
-from rollcall.model.tables import VALUE_SEPARATOR, Row
+from rollcall.model.tables import COLUMNS, VALUE_SEPARATOR, Row
 from rollcall.replica.columns.intake import COUNT, DISTINCT, ROWS_WITH, SUM, TALLY, Pick
 
 _NO_ROWS = msgspec.Raw(msgspec.msgpack.encode([]))
@@ -19,6 +19,7 @@ class Summary(msgspec.Struct, array_like=True, gc=False):
     ram_mb: int = 0
     unsure_vms: tuple[VmRow, ...] = ()  # And any others that have that word among their attributes.
     migrating: tuple[Row, ...] = ()
+    ordered: tuple[Row, ...] = ()  # See `ordered`.
     tallies: bytes = b""  # The kernel's `SubnetTally` for each subnet in which it has addresses.
 
 
@@ -32,6 +33,7 @@ PICKS = (  # One for each field.
     Pick(SUM, "vms", 5),
     Pick(ROWS_WITH, "vms", 7, b"unsure"),
     Pick(ROWS_WITH, "vms", 6, b"migrating"),
+    Pick(ROWS_WITH, "ips", len(COLUMNS["ips"]), f"unseen{VALUE_SEPARATOR}port".encode()),
     Pick(TALLY, "ips", 0, f"witness{VALUE_SEPARATOR}true".encode()),  # Rows with this attribute are witnesses'.
 )
 decode = msgspec.msgpack.Decoder(Summary).decode

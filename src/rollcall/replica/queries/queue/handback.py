@@ -11,7 +11,7 @@ from rollcall.replica.rules.world import World
 def handback_items(world: World) -> Iterator[QueueItem]:
     if (release := world.state.handback.release) and (stop := release.stop):
         title = f"The hand-back has stopped: {stop.why}"
-        yield make_item("handback-stopped", "", title, stop.evidence, [command("handback")])
+        yield make_item("handback-stopped", "", title, stop.evidence, [*handback.to_hold(world), command("handback")])
     if left := handback.left_behind(world):
         back = [host for host in left if world.topology.answers(host)]
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]

@@ -1,8 +1,7 @@
 """Items about conflicts, and about moves that do not end."""
 
-from functools import cache, partial
-from itertools import islice, repeat
-from operator import itemgetter
+from functools import partial
+from itertools import islice
 
 from rollcall.model.actions import is_link_down
 from rollcall.model.requests import Like
@@ -17,13 +16,12 @@ from rollcall.replica.queries import conflicts, item_names, plans, readings
 from rollcall.replica.queries.conflicts import Cause
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.queue.items import Line, blocking, command, make_item, some
-from rollcall.replica.queries.scopes import scope_of
+from rollcall.replica.queries.queue.spread import Spread
 from rollcall.replica.queries.steps import Steps
-from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Place, places, power_of
+from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, power_of
 from rollcall.replica.rules.customers import Owners
 from rollcall.replica.rules.grants import grounds
 from rollcall.replica.rules.moves import traces
-from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
 
@@ -56,15 +54,7 @@ class Troubles:
         self._world, self._scopes, self._rows = world, scopes, Lookups(world)
         self._causes: list[Cause] = []
         self._owners = Owners(world)
-        self._steps, spread, halves = Steps(self._rows), dict[Name, set[Place]](), verdicts.halves_count(world)
-        for table, found in world.troubles.found.items():
-            # The ports of one VM, or its addresses in one subnet, mostly have one trouble and are in the same places.
-            subnets = map(itemgetter(0), found) if table == "ips" else repeat("")
-            for (trouble, _), key in dict(zip(zip(found.values(), subnets, strict=False), found, strict=True)).items():
-                if halves or trouble.reason != "half-moving":
-                    spread.setdefault(trouble.root, set()).update(places(table, key, trouble))
-        scope = cache(partial(scope_of, world))
-        self._spread = {root: {"cloud", *map(scope, found)} for root, found in spread.items()}
+        self._steps, self._spread = Steps(self._rows), Spread(world)
 
     def lines(self, *, grouped: bool, like: str = "", id: str = "") -> list[Line]:
         def only(table: str, key: Key) -> bool:
@@ -86,7 +76,7 @@ class Troubles:
 
     def _line(self, cause: Cause) -> Line:
         write, projects = partial(self._item, cause), partial(self._projects, cause)
-        return Line(-len(self._spread[cause[:2]]), item_names.id_of(cause), 1, write, projects, f"like:{cause.like}")
+        return Line(-len(self._spread.of(cause[:2])), item_names.id_of(cause), 1, write, projects, f"like:{cause.like}")
 
     def _owner(self, claim: Claim) -> str:
         column = next(name for name in ("vm", "port", "volume") if name in claim.row._fields)
@@ -135,7 +125,7 @@ class Troubles:
         )
         item.id, item.count = f"like:{like}", len(causes)
         item.projects = sorted(set[str]().union(*map(self._projects, causes)))
-        return self._holding_up(item, set[str]().union(*(self._spread[cause[:2]] for cause in causes)))
+        return self._holding_up(item, self._spread.of_all([cause[:2] for cause in causes]))
 
     def _item(self, cause: Cause) -> QueueItem:
         world, rows, (table, key, like, sides) = self._world, self._rows, cause
@@ -170,7 +160,7 @@ class Troubles:
         if like != "moves":
             item.version = item_names.version_of(world, cause)
             item.sides = [self._side(table, side) for side in islice(sides.values(), LETTERED_SIDES)]
-        return self._holding_up(item, self._spread[table, key])
+        return self._holding_up(item, self._spread.of((table, key)))
 
 
 def _first_sides(world: World, cause: Cause) -> list[str]:

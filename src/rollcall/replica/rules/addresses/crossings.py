@@ -129,6 +129,11 @@ def held_on(claims: Reported, subnet: str, place: Place) -> Key | None:
     return found.get((subnet, place))
 
 
+def has_witnesses(claims: Reported, first: int) -> bool:
+    """Among the rows of ips from this one on."""
+    return bool((view(claims.role)[first:] == WITNESS).any())
+
+
 def held_places(claims: Reported, addresses: int, ports: int) -> Iterable[tuple[str, Place]]:
     """Where the ports of witnesses are, by subnet. All that the rows after so many addresses and ports show."""
     columns, role, parent = claims.columns, view(claims.role), view(claims.parent["ips"])

@@ -23,6 +23,7 @@ class HeldAstray:
         self._examples: dict[tuple[str, crossings.Place], Key] = {}  # An address that last showed `holds_on`.
         self._screened = 0, 0  # How many addresses and ports it has looked at,
         self._old_rows = claims.numbering, claims.made_holds  # and what would make it look again.
+        self._has_witnesses = False  # Among those addresses. Until then, no new port needs looking up.
         self._basis: object = None
 
     def find(self, networks: Iterable[str], ip: str) -> list[Claim[IpRow]]:
@@ -59,7 +60,8 @@ class HeldAstray:
         if self._old_rows != (old_rows := (claims.numbering, claims.made_holds)):
             self._old_rows, self._screened = old_rows, (0, 0)
         if (lengths := (claims.length("ips"), claims.length("ports"))) != self._screened:
-            for name, (network, _) in crossings.held_places(claims, *self._screened):
+            self._has_witnesses = self._has_witnesses or crossings.has_witnesses(claims, self._screened[0])
+            for name, (network, _) in crossings.held_places(claims, *self._screened) if self._has_witnesses else ():
                 self._under[network].add(name)
             self._screened, self._strays = lengths, {}
         if self._basis != (basis := (self._state.index, self._topology.reach_changes)):

@@ -16,12 +16,14 @@ import numpy as np
 from rollcall.model.made_up import has_true_port
 from rollcall.model.rows import IpRow, SubnetRow
 from rollcall.model.tables import ANY_SUBNET, Key
+from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.addresses.crossings import Place
@@ -64,6 +66,7 @@ class Spaces:
         self._holders: dict[str, crossings.Holders] | None = None  # By address, while `unchanging`.
         self._screened = 0  # How many addresses have been looked at.
         self._ranged_at = self._sorted_at = -1
+        self._strays_at, self._strays = (-1, -1), dict[Place, ranges.Extents]()  # Those that witnesses show.
         self._ranged: dict[Extent, list[str]] = {}  # The described subnets, if one of them is loose.
         self._meeting: dict[Extent, set[Extent]] = {}  # Each of those ranges, and all that overlap it.
         self._sorted: dict[Extent, dict[str, list[str]]] = {}  # The loose ones by network, or under "" if none shows.
@@ -82,8 +85,10 @@ class Spaces:
         self._ranged_at = -1
         self._named = 0  # How many subnets have been looked at.
 
-    def refresh(self) -> None:
-        """Before `Troubles` judges: touch each address that may have gained or lost a rival."""
+    def refresh(self, piled: dict[str, Numbers]) -> None:
+        """Before `Troubles` judges: touch each address that may have gained or lost a rival.
+
+        The `piled` rows count as touched."""
         claims, state = self._claims, self._state
         names, changed = claims.redescribed, set[str]()
         if self._numbering != claims.numbering:
@@ -111,11 +116,13 @@ class Spaces:
                 changed.update(self._describe(name, row))
         names.clear()
         first, self._screened = self._screened, claims.length("ips")
-        changed |= self._place()
+        changed |= self._place(self._on_further_networks(piled["ports"]) if "ports" in piled else [])
         if changed:
             self._pair(changed)
         if self._partners:
             self._touch_meetings(self._partners, first)
+            if "ips" in piled and len(rows := crossings.among(claims, piled["ips"], self._partners)):
+                claims.touch_rows("ips", rows)
             for rows in claims.calmed_addresses:
                 rows = crossings.among(claims, rows, self._partners)
                 claims.calmed["ips"].update(crossings.meetings(claims, rows, self._partners))
@@ -147,12 +154,19 @@ class Spaces:
         self._loose.discard(name)
         return networks
 
-    def _place(self) -> set[str]:
+    def _on_further_networks(self, rows: Numbers) -> list[Key]:
+        """The ports of these rows, but for those that only repeat the network of a current row before them."""
+        columns, status = self._claims.columns, view(self._claims.status["ports"])
+        before = columns.index["ports"].before(rows)
+        repeats = columns.same("ports", [3], rows, columns, before) & (status[before] == CURRENT)
+        return columns.rows("ports", rows[~repeats], 1)
+
+    def _place(self, ports: list[Key]) -> set[str]:
         """Find the networks of new addresses, and of those whose port has come or changed since."""
         claims = self._claims
-        if not (claims.touched["ports"] or claims.calmed["ports"] or claims.telling):
+        if not (ports or claims.touched["ports"] or claims.calmed["ports"] or claims.telling):
             return set()
-        moved = crossings.addresses_of(claims, claims.touched["ports"], claims.calmed["ports"])
+        moved = crossings.addresses_of(claims, [*ports, *claims.touched["ports"]], claims.calmed["ports"])
         rows, claims.telling = np.append(np.array(claims.telling, np.int64), moved), []
         found, portless = crossings.places(claims, rows, ended=True)
         for hashed in portless:
@@ -297,13 +311,23 @@ class Spaces:
         """Adds those that do not state its network, but under which a port on it holds an address."""
         version = ranges.version(subnet.row.cidr)
         for network in filter(None, self.networks(subnet)):
-            others = self._held.candidates(network).difference(self._on.get(network, ()), [subnet.name])
-            for name in sorted(others.difference(each.name for each in found)):
-                known = self._topology.subnet(name)
-                spans = ranges.extent(known.row) if known else [ranges.WHOLE[version]]
-                if ranges.common(spans, ranges.extent(subnet.row)) and self._held.holds_on(name, (network, version)):
-                    found.append(Neighbour(name, spans))
+            if not (others := self._held.candidates(network).difference(self._on.get(network, ()))):
+                continue
+            strays = self._by_range((network, version), others)
+            met = set(strays.meeting(ranges.extent(subnet.row)))
+            for name in sorted(met.difference([subnet.name], (each.name for each in found))):
+                if self._held.holds_on(name, (network, version)):
+                    found.append(Neighbour(name, strays.spans[name]))
         return found
+
+    def _by_range(self, place: Place, names: set[str]) -> ranges.Extents:
+        """It is kept for one entry at most, so no replica's can be stale."""
+        if self._strays_at != (now := (self._state.index, self._topology.reach_changes)):
+            self._strays_at, self._strays = now, {}
+        if place not in self._strays or self._strays[place].spans.keys() != names:
+            known, whole = ((name, self._topology.subnet(name)) for name in names), [ranges.WHOLE[place[1]]]
+            self._strays[place] = ranges.Extents({name: ranges.extent(it.row) if it else whole for name, it in known})
+        return self._strays[place]
 
     def _by_claims(self, subnet: Subnet) -> list[Neighbour]:
         if subnet.name in self._rows:
@@ -363,8 +387,8 @@ class Spaces:
         topology = self._topology
         if self._ranged_at != topology.reach_changes:
             self._ranged_at, self._sorted_at, self._ranged = topology.reach_changes, -1, {}
-            subnets = list(filter(None, map(topology.subnet, topology.subnet_names())))
-            for each in () if all(each.row.network for each in subnets) else subnets:
+            described = () if topology.catalogue.all_state_a_network() else topology.subnet_names()
+            for each in filter(None, map(topology.subnet, described)):
                 self._ranged.setdefault(tuple(ranges.extent(each.row)), []).append(each.name)
             extents = {names[0]: extent for extent, names in self._ranged.items()}
             self._meeting = {extent: {extent} for extent in self._ranged}

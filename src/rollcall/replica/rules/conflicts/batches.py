@@ -23,12 +23,12 @@ from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 _SHARED_COLUMN = 4
 
 
-class _Rows:
+class Rows:
     """All rows of some keys. `at` has the place of each one's key, and `depth` how many newer rows that has."""
 
-    def __init__(self, claims: Claims, table: str, keys: list[Key]) -> None:
+    def __init__(self, claims: Claims, table: str, keys: Hashes) -> None:
         status, self.count = view(claims.status[table]), len(keys)
-        found, crowded = layers(claims.columns.index[table], hash_keys(keys), status)
+        found, crowded = layers(claims.columns.index[table], keys, status)
         self.at, self.rows = (np.concatenate([crowded[:0], *(layer[part] for layer in found)]) for part in (0, 1))
         self.depth = np.arange(len(found)).repeat([len(layer.at) for layer in found])
         self.crowded = np.zeros(self.count, np.bool_)  # Keys of which not every row is here.
@@ -48,17 +48,17 @@ class _Rows:
         return self.any(self.claim & self.current) & ~self.any(self.role == BINDING)
 
 
-def unheld(claims: Claims, keys: list[Key]) -> list[Key]:
+def unheld(claims: Claims, keys: Hashes) -> Flags:
     """The addresses that their registrar may never have held."""
-    rows = _Rows(claims, "ips", keys)
-    return list(compress(keys, (rows.unheld() | rows.crowded).tolist()))
+    rows = Rows(claims, "ips", keys)
+    return np.asarray(rows.unheld() | rows.crowded)
 
 
 class Batch:
     def __init__(self, state: State, claims: Claims, table: str, keys: list[Key]) -> None:
         """The keys' parents must have been judged. No port may have a hold of its own, nor any address a rival."""
         self._state, self._claims, self._table, self._keys = state, claims, table, keys
-        self._rows = rows = _Rows(claims, table, keys)
+        self._rows = rows = Rows(claims, table, hash_keys(keys))
         self._parents = view(claims.parent[table])[rows.rows]
 
     def sort(self, noted: set[Key], registrars: Mapping[str, Collection[int]]) -> tuple[list[list[Key]], list[Key]]:

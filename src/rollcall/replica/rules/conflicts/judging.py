@@ -1,29 +1,34 @@
 """When keys are put to the rules of `Troubles`. None is judged until something needs it, or the store has time.
 
 So a VM that moves during a rebuild is judged once, after its hosts have answered. A question about one key judges that
-key and those that it belongs to. The rest go in batches, parents first. See journal/judging-lazily.md.
+key and those that it belongs to. The rest go in batches, parents first. When many
+are due, they wait in piles, and only those that `shapes` leaves over are ever spelled. See journal/judging-lazily.md.
 """
 
-from itertools import islice
+from itertools import compress, islice
 
 import numpy as np
 
 from rollcall.model.tables import Key
-from rollcall.replica.columns.column import Numbers, view
-from rollcall.replica.columns.hashing import among, hash_keys
+from rollcall.replica.columns.column import Hashes, Numbers, view
+from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.shelves import INDEXED, PARENT_COLUMN
 from rollcall.replica.facts.fleet.names import take_some
 from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import BINDING, FORGOTTEN, JUDGED
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.spaces import Spaces
 from rollcall.replica.rules.conflicts import batches
+from rollcall.replica.rules.conflicts.piles import Pile
+from rollcall.replica.rules.conflicts.shapes import PAIRED, REGISTERED, Shapes
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, Name, Troubles
 
 WORTH_A_BATCH = 30  # Keys. Fewer are judged sooner one by one.
 _ROWS_PER_KEY = 3  # Work is counted in keys that have so many rows.
 _SORTED_PER_KEY = 12  # So many keys of a batch cost as much as judging one.
+_PILED_PER_KEY = {"vms": 10, "ports": 10, "ips": 150, "volumes": 20}  # And so many of a pile, with their children.
 _MOST_AT_ONCE, _UNBOUND_AT_ONCE, _FREED_AT_ONCE = 1000, 40_000, 20_000
 _ORDER = {"vms": "vms", "ports": "ports", "ips": "ips", "volumes": "attachments"}  # With the rows that have parents.
 
@@ -35,6 +40,8 @@ class Judging:
         self._rounds: dict[int, int] = {}  # By source that is awaited: the call it had answered when last looked at.
         self._due: dict[str, set[Key]] = {table: set() for table in JUDGED}
         self._due["attachments"] = self._due["volumes"]  # They are judged together.
+        self._piles = {table: Pile(claims, own) for table, own in _ORDER.items()}
+        self._held: dict[str, set[int]] = {}  # Until the next change: what has a hold, or as a volume several ids.
         self._fresh: set[Name] = set()  # Caught up since the last entry.
         # Addresses that have not been compared with their registrar: as they came, and by subnet.
         self._arrived: set[Key] = set()
@@ -43,7 +50,8 @@ class Judging:
     @property
     def backlog(self) -> int:
         parents = sum(map(len, self._troubles.changed.values()))
-        return sum(len(self._due[table]) for table in _ORDER) + parents + len(self._claims.newly_registered)
+        due = sum(len(self._due[table]) + len(self._piles[table]) for table in _ORDER)
+        return due + parents + len(self._claims.newly_registered)
 
     def _backup_changed(self) -> None:
         """The backup says whether a volume on a silent storage node is multi-attach, and some addresses shared."""
@@ -56,8 +64,9 @@ class Judging:
         if claims.has_another_backup:
             claims.has_another_backup = False
             self._backup_changed()
-        claims.spell_touched()
-        self._spaces.refresh()
+        piled = {table: self._take_in(table, rows) for table, rows in claims.take_noted().items()}
+        self._spaces.refresh({table: rows for table, rows in piled.items() if len(rows)})
+        self._held.clear()
         self._fresh.clear()
         self._find_answered()
         while claims.deregistered:
@@ -77,6 +86,18 @@ class Judging:
                 self._due[table] |= keys
                 keys.clear()
 
+    def _take_in(self, table: str, rows: Numbers) -> Numbers:
+        """Returns those that it has piled. A volume with several rows in either table is never steady."""
+        if table == "volumes" or len(rows) + self.backlog < WORTH_A_BATCH:
+            self._claims.touch_rows(table, rows)
+            return rows[:0]
+        if table == "attachments":
+            later = self._claims.columns.index[table].before(rows) >= 0
+            self._claims.touch_rows(table, rows[later])
+            table, rows = "volumes", rows[~later]
+        self._piles[table].add(rows)
+        return rows
+
     def _find_answered(self) -> None:
         awaited = self._troubles.awaited
         for number, names in list(awaited.items()):
@@ -91,13 +112,11 @@ class Judging:
                 del awaited[number], self._rounds[number]
 
     def _spell_calmed(self, rows: Numbers) -> None:
-        """Only addresses that are noted matter, and those are mostly the fewer."""
+        """Only addresses that are noted matter."""
         columns, troubles = self._claims.columns, self._troubles
-        noted = [*troubles.found["ips"], *troubles.carried["ips"], *troubles.shared_addresses]
-        if len(noted) + sum(map(len, troubles.unbound.values())) < len(rows):
-            noted += [(subnet, ip) for subnet, addresses in troubles.unbound.items() for ip in addresses]
-            rows = rows[among(view(columns.keys["ips"])[rows], set(hash_keys(noted).tolist()))]
-        self._claims.calmed["ips"].update(columns.rows("ips", rows, 2))
+        noted = troubles.found["ips"].roots_of(keys := view(columns.keys["ips"])[rows])[0] > 0
+        noted[troubles.named_among("ips", keys)] = True
+        self._claims.calmed["ips"].update(columns.rows("ips", rows[noted], 2))
 
     def catch_up(self, table: str, key: Key) -> None:
         """Judge this key if it is due, and first those that it belongs to."""
@@ -113,19 +132,24 @@ class Judging:
                 self.catch_up(PARENT_TABLE[own], (parent,))
             inherits = not self._troubles.changed[own].isdisjoint(parents)
         for each in zip(self._claims.names.all(key[0])) if table == "volumes" else (key,):
-            if inherits or each in due:
+            if inherits or each in due or self._piles[table]:  # Judging it needlessly is quicker than a search.
                 due.discard(each)
                 self._troubles.judge(table, [each])
 
     def _may_inherit(self, table: str) -> bool:
         """Whether anything above this table is yet to be judged or passed down."""
         parent = PARENT_TABLE.get(table)
-        return bool(parent and (self._troubles.changed[table] or self._due[parent] or self._may_inherit(parent)))
+        due = parent and (self._troubles.changed[table] or self._due[parent] or self._piles[parent])
+        return bool(due or (parent and self._may_inherit(parent)))
 
     def check_registrar(self, subnet: str) -> None:
         """Enough of its addresses to tell whether any is unbound."""
         if subnet in self._claims.newly_registered:
             self._take_unbound({subnet}, None)
+        if (pile := self._piles["ips"]) and len(news := pile.news(self._claims.notes.subnet_numbers.get(subnet, -1))):
+            wanted = batches.unheld(self._claims, news) & bool(self._topology.registrars.get(subnet))
+            wanted[self._troubles.named_among("ips", news)] = True
+            self._make_due("ips", pile.spell(news[wanted]))
         for key in self._arrived:
             self._unchecked.setdefault(key[0], set()).add(key)
         self._arrived.clear()
@@ -133,7 +157,8 @@ class Judging:
         if not keys or any((subnet, ip) not in keys for ip in troubles.unbound.get(subnet, ())):
             return
         if len(keys) >= WORTH_A_BATCH:
-            unheld = batches.unheld(self._claims, list(keys)) if self._topology.registrars.get(subnet) else ()
+            asked = list(keys) if self._topology.registrars.get(subnet) else []
+            unheld = compress(asked, batches.unheld(self._claims, hash_keys(asked)).tolist())
             keys = self._unchecked[subnet] = troubles.noted("ips", keys).union(unheld)
         while keys:
             troubles.check_registrar(key := keys.pop())
@@ -141,11 +166,18 @@ class Judging:
                 return
 
     def _take_unbound(self, subnets: set[str], most: int | None) -> None:
-        self._arrived.update(keys := self._claims.take_unbound(subnets, most))
-        self._due["ips"].update(keys)
-        self._troubles.rows_read += len(keys)
-        if len(keys) != most:
+        if len(rows := self._claims.take_unbound(subnets, most)) >= WORTH_A_BATCH:
+            self._piles["ips"].add(rows)
+        elif len(rows):
+            self._make_due("ips", self._claims.columns.rows("ips", rows, 2))
+        self._troubles.rows_read += len(rows)
+        if len(rows) != most:
             self._claims.newly_registered -= subnets
+
+    def _make_due(self, table: str, keys: list[Key]) -> None:
+        self._due[table].update(keys)
+        if table == "ips":
+            self._arrived.update(keys)
 
     def look_ahead(self, most: int) -> None:
         """While a roll call is under way: only the work that its answers will seldom undo."""
@@ -171,11 +203,13 @@ class Judging:
                 return
         for table, own in _ORDER.items():
             due, parents = self._due[table], troubles.changed.get(own, set())
-            while parents or due:
+            while self._piles[table] or parents or due:
                 if (left := (until - troubles.rows_read) / _ROWS_PER_KEY) <= 0:
                     return
                 count = int(min(left, _MOST_AT_ONCE)) + 1
-                if parents:
+                if self._piles[table]:
+                    self._judge_shapes(table, own, count)
+                elif parents:
                     self._hand_down(table, own, [parents.pop() for _ in range(min(count, len(parents)))], until)
                 elif table in PARENT_TABLE and len(due) >= WORTH_A_BATCH:
                     keys = {due.pop() for _ in range(min(max(_SORTED_PER_KEY * count, WORTH_A_BATCH), len(due)))}
@@ -193,12 +227,37 @@ class Judging:
         if self._unchecked and not self._due["ips"]:
             self._unchecked.clear()
 
+    def _judge_shapes(self, table: str, own: str, count: int) -> None:
+        pile, moves = self._piles[table], self._state.moves
+        if table not in self._held:
+            held = [(name,) for kind, name in (*moves.holds, *moves.missing) if kind == table]
+            self._held[table] = set(self._claims.names.hashes if table == "volumes" else hash_keys(held).tolist())
+        self._troubles.rows_read += 1 + _ROWS_PER_KEY * min(count, len(pile) // _PILED_PER_KEY[table])
+        shapes = Shapes(self._claims, self._troubles, own, pile.take(count * _PILED_PER_KEY[table]))
+        left, changed = shapes.judge(self._held[table], self._kind_of_subnet)
+        self._make_due(table, pile.spell(left))
+        for below, rows in _ORDER.items():
+            if PARENT_TABLE.get(rows) == table and len(changed.keys):
+                self._claims.watched_parents.switch_all(rows, changed.keys, changed.root_tables > 0)
+                self._piles[below].add(self._children(rows, changed.keys))
+
+    def _kind_of_subnet(self, number: int) -> int:
+        name = self._claims.subnet_names[number]
+        return PAIRED if name in self._spaces.paired() else REGISTERED * bool(self._topology.registrars.get(name))
+
+    def _children(self, table: str, parents: Hashes) -> Numbers:
+        rows = self._claims.children[table].find_all(parents)
+        rows = rows[view(self._claims.status[table])[rows] != FORGOTTEN]
+        return np.asarray(rows[view(self._claims.role)[rows] != BINDING] if table == "ips" else rows)
+
     def _hand_down(self, table: str, own: str, parents: list[str], until: float) -> None:
         """One parent's children are mostly alike, so they are judged together. The others wait for all parents."""
-        claims, due = self._claims, self._due[table]
-        rows = claims.children[own].find_all(hash_keys(list(zip(parents))))
-        rows = rows[view(claims.status[own])[rows] != FORGOTTEN]
-        rows = rows[view(claims.role)[rows] != BINDING] if own == "ips" else rows
+        claims, due, rows = self._claims, self._due[table], self._children(own, hash_keys(list(zip(parents))))
+        if len(rows) >= WORTH_A_BATCH:
+            hashes = view(claims.columns.keys[own])[rows]
+            ended = within(hashes, hashes[view(claims.status[own])[rows] != CURRENT])
+            self._piles[table].add(rows[~ended])
+            rows = rows[ended]
         keys = set(claims.columns.rows(own, rows, len(INDEXED[own])))
         self._troubles.rows_read += 1 + (len(parents) + len(rows)) // _SORTED_PER_KEY
         if table == own and WORTH_A_BATCH <= len(keys) <= _SORTED_PER_KEY * _MOST_AT_ONCE:

@@ -64,11 +64,11 @@ class _Returns:
 
     def __init__(self, earlier: list[tuple[_Sighting, bool]]) -> None:
         self._earlier, self._passed = earlier, 0  # The rows before that place have outlasted one, or never will.
-        self._ends: list[tuple[float, int]] = []  # A heap of the showable rows' ends, with their places.
+        self._ends: list[tuple[float, int]] = []  # A heap of the rows' ends, with their places.
         self._shown, self._any = _Latest(), _Latest()  # The ends of those that have outlasted one.
 
     def add(self, sighting: _Sighting, showable: bool) -> None:
-        if showable and sighting.claim.ending:
+        if sighting.claim.ending:
             heappush(self._ends, (sighting.ended, len(self._earlier)))
         self._earlier.append((sighting, showable))
 

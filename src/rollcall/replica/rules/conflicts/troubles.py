@@ -6,17 +6,17 @@ a second attachment to those attachments. These are the rules. `judging` says wh
 
 from collections import Counter
 from collections.abc import Iterable
-from itertools import chain, groupby
+from itertools import chain, compress, groupby
 from operator import itemgetter
-from typing import Literal, NamedTuple
 
 import numpy as np
 
 from rollcall.model.made_up import has_true_port
 from rollcall.model.rows import AttachmentRow, IpRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row, unpack_attributes
-from rollcall.replica.columns.column import Numbers
-from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.columns.column import Hashes, Numbers
+from rollcall.replica.columns.hashing import among, hash_keys, hash_texts
+from rollcall.replica.columns.shelves import INDEXED, PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.rows import Backup
@@ -29,21 +29,14 @@ from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses.spaces import Spaces
 from rollcall.replica.rules.conflicts import latest, volume_kinds
+from rollcall.replica.rules.conflicts.found import Conflicts, Found, Reason
+from rollcall.replica.rules.conflicts.found import Name as Name
+from rollcall.replica.rules.conflicts.found import Trouble as Trouble
 from rollcall.replica.rules.moves.departures import Leaving, Travels, went_along
 
-# half-moving: one side of a migration with no other side in sight. It counts as moving while that side could be hidden.
-# overtaken: another host has had it since, unless its own host still has it at a later roll call.
-Reason = Literal["", "conflict", "moving", "half-moving", "overtaken"]
-Name = tuple[str, Key]  # Table and key.
 Place = tuple[str, int | str]  # A kind of scope, with a source in it or with the subnet.
 PARENT_TABLE = {"ports": "vms", "attachments": "vms", "ips": "ports"}
 _FAINT = ("", "half-moving", "overtaken")  # With these a thing may read live, so any other reason goes first.
-
-
-class Trouble(NamedTuple):
-    reason: Reason
-    root: Name  # The resource that it stems from.
-    sources: frozenset[int]  # Who reports it now.
 
 
 def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
@@ -81,9 +74,13 @@ def is_shared(address: IpRow, backup: list[IpRow]) -> bool:
     return all(row.shared == "true" for row in listed or [address])
 
 
+def is_leftover(attributes: str) -> bool:
+    return "leftover" in attributes and bool(unpack_attributes(attributes).get("leftover"))
+
+
 def power_of(copy: Claim[VmRow]) -> str:
     """A definition that a finished migration left behind is a stopped copy like any other."""
-    return "stopped" if unpack_attributes(copy.row.attributes).get("leftover") else copy.row.power
+    return "stopped" if is_leftover(copy.row.attributes) else copy.row.power
 
 
 def _migration_pair(claims: list[Claim[VmRow]]) -> bool:
@@ -92,11 +89,23 @@ def _migration_pair(claims: list[Claim[VmRow]]) -> bool:
     return len(claims) == len(powers) == len({c.source.id for c in claims}) == 2 and moving and "stopped" not in powers
 
 
+def _tally(columns: list[np.ndarray]) -> Iterable[tuple[int, int]]:
+    numbers, counts = np.unique(np.concatenate(columns), return_counts=True)
+    return zip(numbers.tolist(), counts.tolist(), strict=True)
+
+
+def _add(counts: dict[Place, int], place: Place, change: int) -> None:
+    if count := counts.pop(place, 0) + change:
+        counts[place] = count
+
+
 class Troubles:
     def __init__(self, state: State, topology: Topology, claims: Claims, backup: Backup, spaces: Spaces) -> None:
         self._spaces = spaces
         self._state, self._topology, self._claims, self._backup = state, topology, claims, backup
-        self.found: dict[str, dict[Key, Trouble]] = {table: {} for table in JUDGED}
+        self.found = {table: Found(claims, table) for table in JUDGED}
+        # By hash: each VM, port, address and volume of which anything is kept here under its name.
+        self.named: dict[str, dict[int, Key]] = {table: {} for table in JUDGED}
         self.roots: Counter[Reason] = Counter()
         # How many lie in each place: those that always count, and the lone sides of migrations.
         self.spread: tuple[dict[Place, int], dict[Place, int]] = {}, {}
@@ -118,8 +127,8 @@ class Troubles:
         return {self._state.fleet.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
 
     def keys(self) -> dict[str, list[Key]]:
-        """Judging these again, after a restore, rebuilds all that is kept here."""
-        keys = {table: [key[:1] if table == "attachments" else key for key in self.found[table]] for table in JUDGED}
+        """Judging these again, after a restore, rebuilds all that is kept here by name."""
+        keys = {table: [key[: len(INDEXED[table])] for key in self.found[table].named] for table in JUDGED}
         keys["ips"] += [(subnet, ip) for subnet, addresses in self.unbound.items() for ip in addresses]
         keys["ips"] += [*self.shared_addresses, *sorted(self.shared_on_record)]
         keys["volumes"] += [(volume,) for volume in self.shared_volumes]
@@ -127,19 +136,64 @@ class Troubles:
             keys[table] += [key[:1] if table == "attachments" else key for key in sorted(more)]
         return keys
 
+    def rows(self) -> dict[str, Numbers]:
+        """And judging the keys of these rows rebuilds the rest."""
+        return {table: found.rows(found.in_columns().keys) for table, found in self.found.items() if found.has_columns}
+
     def judge(self, table: str, keys: list[Key]) -> None:
         """One key, or several ports or addresses whose rows differ in nothing else that matters. Their parents must
         have been judged. Attachments are judged with their volume."""
+        for key in keys if self.found[table].has_columns else ():
+            if trouble := self.found[table].take(key):
+                self.found[table].named[key] = trouble
         if table == "ips":
             self._judge_addresses(keys)
         elif table == "ports":
             self._judge_ports(keys)
         else:
             (self._judge_vm if table == "vms" else self._judge_volume)(*keys)
+        self._name(table, set(zip(self._claims.names.all(keys[0][0]))) if table == "volumes" else set(keys))
+
+    def _name(self, table: str, keys: set[Key]) -> None:
+        named, kept = self.named[table], self.found[table].named.keys() & keys | self.otherwise_noted(table, keys)
+        if table == "volumes":
+            kept |= self._troubled_users.keys() & keys
+        for key in keys - kept if named else ():
+            named.pop(hash_texts(key), None)
+        for key in kept:
+            named[hash_texts(key)] = key
+
+    def named_among(self, table: str, keys: Hashes) -> Numbers:
+        """Their places."""
+        if len(named := self.named[table]) < len(keys):
+            return among(keys, named.keys())
+        return np.flatnonzero(np.fromiter(map(named.__contains__, keys.tolist()), np.bool_, len(keys)))
+
+    def record_all(self, table: str, verdicts: Conflicts) -> Conflicts:
+        """On keys that are not named. Returns those that have changed."""
+        old, new = self.found[table].put(verdicts)
+        for change, some in ((-1, old), (1, new.only(new.root_tables > 0))):
+            if len(some.keys):
+                self.roots["conflict"] += change * int(np.count_nonzero(some.root_tables == JUDGED.index(table) + 1))
+                spread: list[tuple[Place, int]] = [(("rack", n), many) for n, many in _tally(some.sources) if n]
+                if table == "ips":
+                    spread += [(("subnet", self._claims.subnet_names[n]), many) for n, many in _tally([some.subnets])]
+                for place, many in spread:
+                    _add(self.spread[False], place, change * many)
+        return new
 
     def noted(self, table: str, keys: set[Key]) -> set[Key]:
         """Those of these VMs, ports or addresses of which anything is kept here."""
-        noted = self.found[table].keys() & keys | self.flying.get(table, {}).keys() & keys
+        noted = (found := self.found[table]).named.keys() & keys | self.otherwise_noted(table, keys)
+        if found.has_columns:
+            noted.update(compress(keys, found.roots_of(hash_keys(list(keys)))[0].tolist()))
+        return noted
+
+    def otherwise_noted(self, table: str, keys: set[Key]) -> set[Key]:
+        """Those of which more is kept than their own trouble, or that of a volume's only attachment."""
+        if table == "volumes":
+            return {key for key in keys if key[0] in self.shared_volumes}
+        noted = self.flying.get(table, {}).keys() & keys
         if table == "ips" and (unbound := self.unbound):
             noted.update(key for key in keys if key[0] in unbound and key[1] in unbound[key[0]])
         if table == "ips":
@@ -265,6 +319,7 @@ class Troubles:
         rows = self._find("ips", key)
         claims = [claim for claim in rows if claim.role == "claim" and not claim.ending]
         self._note_unbound([key], claims, rows)
+        self._name("ips", {key})
 
     def _note_unbound(self, keys: list[Key], claims: list[Claim[IpRow]], rows: list[Claim[IpRow]]) -> None:
         subnet, addresses = keys[0][0], map(itemgetter(1), keys)
@@ -290,6 +345,9 @@ class Troubles:
         )
 
     def _judge_volume(self, key: Key) -> None:
+        for name in zip(self._claims.names.all(key[0])):
+            if old := self.found["attachments"].take(name):
+                self._count("attachments", [name], old, -1)
         if (volume := self._claims.names.own("volumes", key)) != key:  # It is only a backend's id for that one.
             self.shared_volumes.discard(key[0])
             self._record("volumes", [key], [], ("", ("volumes", key)))
@@ -379,7 +437,7 @@ class Troubles:
 
     def _record(self, table: str, keys: list[Key], claims: list[Claim], verdict: tuple[Reason, Name]) -> bool:
         """If the first key is the root, each is its own. Returns whether a verdict may have changed."""
-        found, (reason, root) = self.found[table], verdict
+        found, (reason, root) = self.found[table].named, verdict
         if not reason and found.keys().isdisjoint(keys):
             return False
         changed = False
@@ -400,8 +458,7 @@ class Troubles:
     def _count(self, table: str, keys: list[Key], trouble: Trouble, change: int) -> None:
         counts = self.spread[trouble.reason == "half-moving"]
         for place in places(table, keys[0], trouble):
-            if count := counts.pop(place, 0) + change * len(keys):
-                counts[place] = count
+            _add(counts, place, change * len(keys))
         if trouble.root[0] == table and trouble.root[1] in keys:
             self.roots[trouble.reason] += change
 

@@ -1,16 +1,13 @@
 """Under OVN, neutron's server changes every host's network from afar. While one may run, no host is fenced."""
 
-from rollcall.model.machine import NEUTRON_SERVERS, SERVER_ROLE
-from rollcall.model.tables import unpack_attributes
+from rollcall.model.machine import NEUTRON_SERVERS
 from rollcall.replica.rules.world import World
 
 
 def free_controllers(world: World) -> list[str]:
     """The backup's that are silent, and any host that is seen to run it. Without OVN, the backup names none."""
     topology, attested = world.topology, world.state.operator.attested
-    rows = (row for row in world.state.map.backup_hosts.values() if SERVER_ROLE in row.attributes)
-    listed = {row.host for row in rows if SERVER_ROLE in unpack_attributes(row.attributes).get("roles", "").split()}
-    if not listed:
+    if not (listed := topology.listed_servers()):
         return []
     unseen = {name for name in listed if name in topology.hosts and not (topology.answers(name) or attested.get(name))}
     unfenced = world.cover.everyone().unfenced if world.cover.progress().unfenced else ()

@@ -7,10 +7,11 @@ so it cannot tell that the duplicate has become the last copy, or that the lefto
 from functools import cached_property
 from typing import Any, NamedTuple
 
-from rollcall.model.actions import ON_LINKS, is_link_down
+from rollcall.model.actions import is_link_down
 from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
-from rollcall.model.signed import Approval, contents
+from rollcall.model.signed import Approval, is_leftover
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
@@ -60,10 +61,6 @@ class Promised:
         return volume in self._volumes or volume in self._world.reserved.volumes
 
 
-def is_leftover(step: Approval) -> bool:
-    return step.action in ("unbind", "unexport") and not step.kept
-
-
 def needs_proof(step: Approval) -> bool:
     return bool(step.kept) or is_leftover(step) or step.action == "start"
 
@@ -99,8 +96,12 @@ def _is_said_to_be_shared(world: World, volume: str) -> bool:
 
 def is_cut_off(world: World, table: str, row: Row) -> bool:
     """Whether the link of this port, or of this address's port, is down on the row's host."""
-    ports = world.claims.current("ports", (row[2 if table == "ips" else 0],))
+    ports = world.claims.current("ports", (_port(table, row),))
     return any(is_link_down(port.row) for port in ports if port.source.host == _host(table, row))
+
+
+def _port(table: str, row: Row) -> str:
+    return row[2 if table == "ips" else 0]
 
 
 def _rows(tables: dict[str, list[Row]], table: str) -> list[Any]:
@@ -223,14 +224,15 @@ class Grounds:
         return reason or (f"a port that may need {row[1]} has left {hosts[0]} since the draft" if hosts else "")
 
     def _may_yet_go(self, asking: Approval, table: str, row: Row) -> bool:
-        """A step that has begun outlasts its approval. It is over only once the row has left its host."""
-        world, key = self._world, row_key(table, row)
-        own = (claim for claim in world.claims.find(table, key) if _among(row, [claim.row]))
-        left = max((end.log_index for claim in own if (end := claim.ending) and end.why != "changed"), default=-1)
-        runs = (run for run in world.state.plans.runs.values() if run.uncertain_since > left)
-        steps = (contents(signed, Approval) for run in runs for signed in run.uncertain)
-        harmless = {"start", *ON_LINKS} - {asking.action}
-        return any(_among(row, step.rows.get(table, [])) for step in steps if step.action not in harmless)
+        """A step that has begun outlasts its approval. A link that may go down matters only to another `link-down`."""
+        world = self._world
+        for source in world.topology.sources.get(_host(table, row), ()):
+            for each in pending.of(world, source):
+                if each.action not in ("create", "start", "link-down") and each.is_about(table, row):
+                    return True
+                if each.action == asking.action == "link-down" and each.row[0] == _port(table, row):
+                    return True
+        return False
 
     def _to_unbind(self, step: Approval, row: IpRow) -> str:
         claims, port = self._world.claims, row[2]

@@ -5,13 +5,14 @@ from typing import Literal
 
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.request_ids import OUR_PORT, era_of, made_with
-from rollcall.model.rows import VmRow
+from rollcall.model.rows import IpRow, VmRow
 from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.rows.ordered import is_ordered
 from rollcall.replica.rules.grants import proofs, reservations
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -135,7 +136,7 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     marked = [made_with(each.row.attributes)[1].split() for each in finished]
     had = [
         [ip for ips in marked for ip in ips[place : place + 1]]
-        + [each.row.ip for each in claims.children_of("ips", port) if each.role == "claim" or not is_earlier]
+        + [each.row.ip for each in claims.children_of("ips", port) if not is_earlier or _is_own(each)]
         for place, port in enumerate(job.ports)
     ]
     attached = finished or all(claims.find("attachments", (volume, request.vm)) for volume in request.all_volumes)
@@ -146,6 +147,10 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     if not is_earlier or _is_released(job):
         return None
     return request.host or ran[0], [asked.ip or ips[0] for asked, ips in zip(request.all_ports, had, strict=True)]
+
+
+def _is_own(address: Claim[IpRow]) -> bool:
+    return address.role == "claim" or is_ordered(address.row)
 
 
 def _is_released(job: Job) -> bool:

@@ -12,7 +12,7 @@ from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
-from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import terms
@@ -29,6 +29,7 @@ from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdict
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume
 from rollcall.replica.rules.world import World
 
+HANDING_BACK = "the cloud is being handed back"
 _RANDOM_UUID = re.compile("[0-9a-f]{8}-?[0-9a-f]{4}-?4[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}", re.IGNORECASE)
 USED_BEFORE = "used_before"  # An attribute of an added subnet.
 
@@ -61,7 +62,7 @@ def open_for_business(world: World) -> Obstacle | None:
 
 
 def _closed(world: World) -> Obstacle | None:
-    message, next_step = "Provisioning is closed: the cloud is being handed back", "Ask its own control plane."
+    message, next_step = f"Provisioning is closed: {HANDING_BACK}", "Ask its own control plane."
     return Obstacle("handing-back", message, next_step) if world.state.handback.closed else None
 
 
@@ -282,6 +283,20 @@ def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRo
     return news and verdicts.is_held(world, key, rows, listed)
 
 
+def _may_yet_be_made(code: str, what: str, vm: str) -> Obstacle:
+    next_step = f"Choose another. Once you know that this VM will not be made, run `{command('abandon', vm)}`."
+    return Obstacle(code, f"An earlier request may yet create VM {vm}, with {what}", next_step)
+
+
+def _may_yet_take(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle | None:
+    for each in pending.creates(world, "ips"):
+        if each.row[1] == ip and each.vm != job.request.vm:
+            is_unknown = not world.topology.subnet(each.row[0])  # The lost history may have added it.
+            if is_unknown or each.row[0] in _kin(world, subnet):
+                return _may_yet_be_made("ip-taken", ip, each.vm)
+    return None
+
+
 def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
     """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
     spaces, vm, port = world.spaces, job.request.vm, job.ports[place]
@@ -301,7 +316,8 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
 
 def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job, place: int = 0) -> bool:
     """Nothing names the address, but for the job's port at this place. That it is free takes a `supply` as well."""
-    return not (ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job, place))
+    is_named = ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job, place)
+    return not (is_named or _may_yet_take(world, subnet, ip, job))
 
 
 def _promised(code: str, what: str, holders: list[Holder], next_step: str) -> Obstacle:
@@ -323,6 +339,8 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -
         return Obstacle("ip-invalid", message, f"{another}.")
     if ip in job.taken:
         return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
+    if obstacle := _may_yet_take(world, subnet, ip, job):
+        return obstacle
     if not (name := _namer(world, subnet, ip, job, place)):
         return None
     if others := [each for each in world.reserved.addresses.get((name, ip), ()) if each.request.vm != job.request.vm]:
@@ -351,6 +369,8 @@ def check_vm_id(world: World, job: Job) -> Obstacle | None:
         return Obstacle(
             "vm-exists", message, "If an earlier request of yours made it, use it. If not, choose another id."
         )
+    if not job.host and any(each.vm == vm for each in pending.creates(world, "vms")):
+        return _may_yet_be_made("vm-exists", "that id", vm)
     return None
 
 
@@ -428,6 +448,9 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
         message = f"The backup holds volume {volume} for {unseen}, which is shelved or has no agent"
         mend = "Choose another volume, or empty its `held_for` and load the backup with `--replace-backup`."
         return Obstacle("volume-taken", message, mend)
+    for made in pending.creates(world, "attachments"):
+        if made.vm != vm and made.row[0] in world.claims.names.all(volume):
+            return _may_yet_be_made("volume-taken", f"volume {volume}", made.vm)
     if any(each.request.vm != vm for each in world.reserved.volumes.get(volume, ())):
         return _promised("volume-taken", f"Volume {volume}", world.reserved.volumes[volume], next_step)
     granted, is_exported = 0, any(name in job.exported for name in world.claims.names.all(volume))

@@ -6,6 +6,7 @@ does not know, because a history that is lost may have served it.
 
 from rollcall.model.commands import command
 from rollcall.model.request_ids import era_of, made_with, mark_in
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.requests import released, terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover import absences
@@ -57,7 +58,15 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
     if is_reused(world, job):
         return Obstacle(CODE, "Its id has made a VM with other terms", "Send those again.")
-    return _unanswered(world)
+    return _may_yet_be_made(world, vm) or _unanswered(world)
+
+
+def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
+    for each in pending.creates(world, "vms"):
+        if each.vm == vm:
+            next_step = f"Once you know that it will not, run `{command('abandon', vm)}`."
+            return Obstacle(CODE, f"{each.row[1]} has begun to create VM {vm}, and may yet finish", next_step)
+    return None
 
 
 def _unanswered(world: World) -> Obstacle | None:
@@ -81,13 +90,15 @@ def may_be_a_repeat(world: World, job: Job, *, granting: bool) -> Obstacle | Non
 
 
 def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
-    """In the era of the rebuild only another store can have served it. A grant then takes the word of its subnet's
-    registrar or reach that none did, or the operator's that the subnet is new, as it does for the address."""
+    """Only a store that no agent remembers can have served it. A grant then takes the word of its subnet's registrar
+    or reach that none did, or the operator's that the subnet is new, as it does for the address."""
     state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
-    if state.gaps.may_hide_grants or state.gaps.rolled_back:
+    if state.gaps.rolled_back or not state.gaps.is_first_to_serve:
         return False
     known = ports(world, job) + _of_other_terms(world, job)
     if made.has_trace(world, job) or made.is_in_backup(world, job) or is_reused(world, job):
+        return False
+    if _may_yet_be_made(world, job.request.vm):
         return False
     if any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
         return False

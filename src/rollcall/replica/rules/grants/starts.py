@@ -6,11 +6,12 @@ nothing, but whatever it last reported still counts.
 
 from collections.abc import Iterator
 
-from rollcall.model.actions import is_link_down
+from rollcall.model.actions import is_link_down, subject
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import AttachmentRow, IpRow, VmRow
-from rollcall.model.signed import Approval, contents
-from rollcall.model.tables import Tables
+from rollcall.model.tables import Row, Tables
+from rollcall.replica.facts.fleet import pending
+from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.conflicts.troubles import is_shared, power_of
 from rollcall.replica.rules.cover import absences
@@ -150,12 +151,19 @@ def _other_users(world: World, vm: VmRow, address: IpRow, subnets: list[str]) ->
 
 
 def _uncertain_starts(world: World, rows: Tables) -> Iterator[str]:
-    """Such a start is over only once its VM's row has changed or gone."""
     names, own = at_stake(world, rows), {row[:2] for row in rows.get("vms", ())}
-    for run in world.state.plans.runs.values():
-        for step in (contents(signed, Approval) for signed in run.uncertain):
-            if step.action == "start" and (step.resource, step.host) not in own and names & at_stake(world, step.rows):
-                there = [each for each in world.claims.find("vms", (step.resource,)) if each.source.host == step.host]
-                since = [each for each in there if not each.ending or each.ending.log_index > run.uncertain_since]
-                if any(not each.ending for each in since) and all(each.row.power == "stopped" for each in since):
-                    yield f"an earlier plan may yet start VM {step.resource} on {step.host}"
+    for each in pending.creates(world):
+        if each.row[1 if each.table == "ips" else 0] in names:
+            yield f"an earlier request may yet create VM {each.vm}, unless you `abandon` that"
+    for source in (source for source in world.state.fleet.sources.values() if source.pending):
+        for action, _, vm in pending.of(world, source):
+            if action == "start" and vm[:2] not in own and names & at_stake(world, _as_it_is_now(world, source, vm)):
+                yield f"an earlier plan may yet start VM {vm[0]} on {source.host}"
+
+
+def _as_it_is_now(world: World, source: Source, vm: Row) -> Tables:
+    def find(table: str, column: int, value: str) -> list[Row]:
+        found = world.claims.children_of(table, value) if column else world.claims.find(table, (value,))
+        return [claim.row for claim in found if claim.source is source and not claim.ending]
+
+    return subject("start", {"vms": [vm]}, find)

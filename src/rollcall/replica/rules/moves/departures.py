@@ -111,6 +111,8 @@ class Travels:
         Once it has run and has ended surely after the other left, it is taken for the thing itself. If the other was
         seen to come, that order is not needed, since a round trip between two reports looks the same.
         """
+        if visit.why is not None and left.last.ending and left.last.ending.landed == visit.last.source.id:
+            return False
         origin = self._claims.provenance(self._table, visit.first)
         power = visit.first.row[POWER] if self._table == "vms" else ""
         stood_beside = origin.first and origin.log_index <= left.leaving.after and power != "migrating-in"

@@ -1,0 +1,112 @@
+"""What hosts' lists of a group's members show, and what they cannot."""
+
+import re
+
+import pytest
+
+from rollcall.backup.openstack.repair.work import derived_id
+from tests.openstack.samples import dump_text
+from tests.openstack.test_differences import ipv4
+from tests.openstack.test_kept_from_the_dump import DEFAULT, groups_of
+from tests.openstack.test_routers import with_row
+from tests.openstack.test_understood import port_of, statements
+
+PAIR = "10.8.0.0/28"
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_stopped_members_pair_stays_only_if_others_admit_it(complete, repair, is_listed):
+    port = complete.one("ports", vm=complete.vm("dozer"))
+    rules = port["firewall"].replace("4,,,,@self", "4,,,,@self" + f"+{PAIR}" * is_listed)
+    complete.change("ports", {"owner": ""}, firewall=rules)
+    text = with_row(dump_text(), "allowedaddresspairs", f"'{port['port']}','{port['mac']}','{PAIR}'")
+    assert bool(statements(repair(complete, text)[0], "DELETE FROM `neutron`.`allowedaddresspairs`")) != is_listed
+
+
+def test_no_list_stands_for_a_group_that_a_repair_made(complete, repair):
+    """`verify` repairs the result again, and would find a rule for that group to be lacking."""
+    port, ip = port_of(complete, "steady"), ipv4(complete, "steady")["ip"]
+    complete.list_members(without=port)
+    complete.change("ports", {"port": port}, firewall=f"ingress,4,6,22,22,@self+{ip}+10.9.9.9")
+    group, project = derived_id("earlier"), complete.one("vms", name="steady")["project"]
+    text = with_row(dump_text(), "securitygroups", f"'{project}','{group}','recovered',900,1")
+    script, _ = repair(complete, text.replace(f"('{port}','{DEFAULT}')", f"('{port}','{group}')"))
+    rules = statements(script, "INTO `neutron`.`securitygrouprules`")
+    assert len(rules) == 2 and not any(group in rule for rule in rules)
+
+
+@pytest.mark.parametrize("may_be_unseen", [False, True])
+@pytest.mark.parametrize("is_newer", [False, True])
+def test_a_deleted_members_address_gets_no_rule(complete, repair, may_be_unseen, is_newer):
+    """That would admit its next owner. `is_newer` is of the group."""
+    port, free = complete.one("ports", vm=complete.vm("steady")), "198.51.100.29"
+    rules = port["firewall"].replace("4,,,,@self", f"4,,,,@self+{free}")
+    if is_newer:
+        rules = f"{port['firewall']} ingress,4,6,22,22,@self+{ipv4(complete, 'steady')['ip']}+{free}"
+    complete.change("ports", {"port": port["port"]}, firewall=rules)
+    if may_be_unseen:
+        complete.forget_roster()
+    script, report = repair(complete)
+    assert bool(statements(script, "`securitygrouprules`", free)) == (f"lists {free}" not in report) == may_be_unseen
+
+
+def test_a_group_is_known_by_a_member_that_has_been_renumbered(complete, repair):
+    """The others that the dump has in it have left, so no other address tells the group."""
+    steady, newer, old = port_of(complete, "steady"), port_of(complete, "pioneer"), ipv4(complete, "steady")["ip"]
+    complete.change("ips", {"ip": old}, ip="198.51.100.29")
+    rules = (
+        f"egress,4,,,, egress,6,,,, ingress,4,,,,@self+198.51.100.29+{ipv4(complete, 'pioneer')['ip']} ingress,6,,,,"
+    )
+    complete.change("ports", {"owner": ""}, firewall="none")
+    for port in (steady, newer):
+        complete.change("ports", {"port": port}, firewall=rules, owned_by="flows")
+    text = re.sub(
+        r"(INSERT INTO `securitygroupportbindings` VALUES\n)[^;]*", rf"\1('{steady}','{DEFAULT}')", dump_text()
+    )
+    script, _ = repair(complete, text)
+    assert DEFAULT in groups_of(script, newer) and not statements(script, "`securitygrouprules`", "IPv4")
+
+
+def test_or_by_an_unseen_one_if_only_a_newer_port_lists_it(complete, repair):
+    """That list also tells which of the unseen ones have left."""
+    listed, left, newer = (port_of(complete, name) for name in ("steady", "holder", "pioneer"))
+    ips = [row["ip"] for port in (listed, newer) for row in complete.rows("ips", port=port)]
+    members = ["+".join(["@self", *(ip for ip in ips if sign in ip)]) for sign in ".:"]
+    complete.change("ports", {"owner": ""}, firewall="none")
+    rules = "egress,4,,,, egress,6,,,, ingress,4,,,,{} ingress,6,,,,{}".format(*members)
+    complete.change("ports", {"port": newer}, firewall=rules)
+    for port in (listed, left):
+        for table in ("ports", "ips"):
+            complete.change(table, {"port": port}, state="unknown", source="backup")
+    complete.forget_roster()
+    rows = f"('{listed}','{DEFAULT}'),\n('{left}','{DEFAULT}')"
+    text = re.sub(r"(INSERT INTO `securitygroupportbindings` VALUES\n)[^;]*", rf"\1{rows}", dump_text())
+    script, report = repair(complete, text)
+    assert groups_of(script, newer) == [DEFAULT]
+    ((port, copy),) = re.findall(r"Port (\S+) is unseen, and is kept out .* in security group (\S+)\.", report)
+    assert port == left and groups_of(script, left) == [DEFAULT, copy]  # It leaves one, and joins the other.
+
+
+def test_a_list_that_lacks_members_is_not_taken_for_a_smaller_groups(complete, repair):
+    """The port has left that one, and could not be taken out of it if a rule named it."""
+    port, project = complete.one("ports", vm=complete.vm("steady")), complete.one("vms", name="steady")["project"]
+    rules = re.sub(r"4,,,,@self\S*", f"4,,,,@self+{ipv4(complete, 'steady')['ip']}", port["firewall"])
+    complete.change("ports", {"port": port["port"]}, firewall=rules)
+    text = with_row(dump_text(), "securitygroups", f"'{project}','left','left',900,1")
+    text = with_row(
+        text, "securitygrouprules", f"'{project}','r','left',NULL,'ingress','IPv4','udp',53,53,NULL,901,NULL"
+    )
+    script, _ = repair(complete, with_row(text, "securitygroupportbindings", f"'{port['port']}','left'"))
+    assert statements(script, "DELETE FROM `neutron`.`securitygroupportbindings`", port["port"], "'left'")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rule-outlasts-a-deleted-member.md")
+def test_a_rule_that_a_repair_made_for_an_unseen_member_ends_once_no_port_has_that_address(complete, repair):
+    port, project = complete.one("ports", vm=complete.vm("steady")), complete.one("vms", name="steady")["project"]
+    group, free = derived_id("earlier"), "198.51.100.29"
+    complete.change("ports", {"port": port["port"]}, firewall=f"{port['firewall']} ingress,4,,,,{free}")
+    rule = f"'{project}','{derived_id(group)}','{group}',NULL,'ingress','IPv4',NULL,NULL,NULL,'{free}/32',901,NULL"
+    text = with_row(dump_text(), "securitygroups", f"'{project}','{group}','recovered',900,1")
+    text = with_row(text, "securitygrouprules", rule)
+    script, _ = repair(complete, with_row(text, "securitygroupportbindings", f"'{port['port']}','{group}'"))
+    assert statements(script, "DELETE FROM `neutron`.`securitygroupportbindings`", port["port"], group)

@@ -1,0 +1,28 @@
+"""The locks that the manual foresees, each only for a VM of which its reason is true."""
+
+import re
+
+from tests.openstack.samples import section
+
+_DORMANT = r"port \S+ would admit what security group \S+ does in the dump, which no running port confirms"
+_PROPERTY = r"(image_)?hw_(qemu_guest_agent|watchdog_action|input_bus|video_model)(=\w+)?"
+_OF_A_REBUILD = (
+    rf"not restored: (whether its new image has {_PROPERTY}(, )?)+",
+    rf"not restored: its domain and record differ in ({_PROPERTY}(, )?)+",
+    rf"if it was rebuilt and not unshelved, remove its ({_PROPERTY}(, )?)+ before a hard reboot",
+)
+
+
+def unfounded(report, lost, *, is_terse):
+    """`is_terse` is for releases up to 2025.1, whose domains do not say which property or extra spec gave a device."""
+    found = []
+    for line in section(report, "VMs locked"):
+        vm, reasons = re.fullmatch(r"  (\S+) \((.*)\)", line).groups()
+        allowed = [_DORMANT] * all(vm not in running for running in lost.guests.values())
+        if is_terse and vm in lost.rebuilt:
+            allowed += _OF_A_REBUILD
+        parts = " ".join(lost.domains.get(vm, ()))
+        if is_terse and (devices := "|".join(re.findall(r"<(channel|watchdog) ", parts))):
+            allowed.append(rf"not restored: (devices/({devices})(, )?)+")
+        found += [f"{vm}: {why}" for why in reasons.split("; ") if not any(re.fullmatch(it, why) for it in allowed)]
+    return found
