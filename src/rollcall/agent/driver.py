@@ -29,7 +29,7 @@ from rollcall.common.net import tls
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, Scan
+from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, HalfDone, Scan
 from rollcall.model.protocol.agent import Declined, FromAgent, Kept, Order, Ping, Pong, Prolonged, Reset, ToAgent
 from rollcall.model.signed import Signed
 
@@ -405,9 +405,9 @@ class Agent:
             log.warning("blind" if self._core.blind else "sees again", host=self._config.host, reason=self._core.blind)
 
     def _acted(self, result: Exception | None) -> None:
-        certain = result is None or isinstance(result, ActionFailed)
+        certain = result is None or isinstance(result, ActionFailed | HalfDone)
         error = "" if result is None else str(result) or repr(result)
-        self._core.acted(_now(), UNCERTAIN * isinstance(result, TimeoutError) + error, certain=certain)
+        self._core.acted(_now(), UNCERTAIN * isinstance(result, TimeoutError | HalfDone) + error, certain=certain)
 
     def _write(self, memory: Memory, creating: str) -> None:
         with self._disk:

@@ -62,9 +62,15 @@ class ActionFailed(Exception):
     """The action changed nothing, and never will. Any other exception leaves the outcome to the next scan."""
 
 
+class HalfDone(Exception):
+    """The action may have left undone a part that no scan shows, such as a saved definition. So it is uncertain."""
+
+
 # An actuator raises `TimeoutError` for a change that it has asked for, and that may yet happen. Unless the next scan
 # shows the change, the outcome's reason begins with this.
 UNCERTAIN = "uncertain: "
+# Of a create that broke off for good. Only the store can tell that its VM has not gone to another host.
+NO_TRACE = f"{UNCERTAIN}it left nothing here, and "
 
 # Attributes of a `vms` row, on machines that say `migrations=overlap`. The machine sets the first on a VM that a create
 # defined and never started. The agent sets the second on a create that may have been begun before: to `start` if only

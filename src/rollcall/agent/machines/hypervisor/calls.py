@@ -22,12 +22,22 @@ from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.actions import ON_LINKS
 from rollcall.model.ids import as_uuid, mac_for
-from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.machine import ActionFailed, Blind, HalfDone
 from rollcall.model.made_up import MADE_UP
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
-FAILURES: dict[str, type[Exception]] = {"failed": ActionFailed, "pending": TimeoutError, "broke off": RuntimeError}
+FAILURES: dict[str, type[Exception]] = {
+    "failed": ActionFailed,
+    "half done": HalfDone,
+    "pending": TimeoutError,
+    "broke off": RuntimeError,
+}
+# What these actions do last, which no scan shows.
+_UNSAVED: dict[str, str] = {
+    "start": "the VM's autostart may still be off",
+    **dict.fromkeys((*ON_LINKS, "detach", "unplug"), "the VM's saved definition may be as it was"),
+}
 _UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
 _RETURN_WITHIN_S = 20  # For a libvirtd that restarts in the middle of a create.
 _UNDEFINE = (
@@ -82,7 +92,7 @@ def _carry_out(call: Call) -> None:
     with preparing():
         connection = libvirt.open(call.uri)
     home.follow(call.uri)
-    with contextlib.closing(connection), _outlasting(connection):
+    with contextlib.closing(connection), _outlasting(connection, action):
         if action == "create":
             _create(connection, call)
         elif action == "detach":
@@ -106,14 +116,24 @@ def _carry_out(call: Call) -> None:
 
 
 @contextlib.contextmanager
-def _outlasting(connection: libvirt.virConnect) -> Iterator[None]:
+def _outlasting(connection: libvirt.virConnect, action: Action) -> Iterator[None]:
     """What libvirt had asked of a guest may be granted after libvirt has gone."""
     try:
         yield
     except libvirt.libvirtError as error:
         if connection.isAlive():
             raise
-        raise TimeoutError(f"libvirt went away in the middle of the call: {error}") from error
+        why = f"libvirt went away in the middle of the call: {error}"
+        raise (HalfDone(f"{_UNSAVED[action]}, since {why}") if action in _UNSAVED else TimeoutError(why)) from error
+
+
+@contextlib.contextmanager
+def _saving(action: Action) -> Iterator[None]:
+    """For what follows the change that a scan shows."""
+    try:
+        yield
+    except libvirt.libvirtError as error:
+        raise HalfDone(f"{_UNSAVED[action]}: {error}") from error
 
 
 def _create(connection: libvirt.virConnect, call: Call) -> None:
@@ -151,9 +171,10 @@ def _start(handle: libvirt.virDomain) -> None:
         if handle.isActive():  # This fails too if libvirt has gone away.
             raise
         raise ActionFailed(f"libvirt could not start it: {error}") from error
-    if fromstring(handle.XMLDesc()).find(f"metadata/{{{_AUTOSTART_NAMESPACE}}}*") is not None:
-        handle.setAutostart(True)
-        _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, None)
+    with _saving("start"):
+        if fromstring(handle.XMLDesc()).find(f"metadata/{{{_AUTOSTART_NAMESPACE}}}*") is not None:
+            handle.setAutostart(True)
+            _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, None)
 
 
 def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
@@ -173,7 +194,8 @@ def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
             card[:] = [each for each in card if each.tag != "link"]
             if down:
                 SubElement(card, "link", state="down")
-            handle.updateDeviceFlags(tostring(card, encoding="unicode"), flags)
+            with _saving("link-down") if flags == libvirt.VIR_DOMAIN_AFFECT_CONFIG else contextlib.nullcontext():
+                handle.updateDeviceFlags(tostring(card, encoding="unicode"), flags)
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
@@ -293,8 +315,9 @@ def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str
     would read as gone, and come back at the next start."""
     if device := handle.isActive() and device_in(handle.XMLDesc()):
         handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_LIVE)
-    if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
-        handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    with _saving("detach"):
+        if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
+            handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     if not _wait_until(lambda: not device_in(handle.XMLDesc()), _UNPLUG_WITHIN_S):
         raise TimeoutError(f"the guest was asked to release {what}; it goes when the guest agrees, or is stopped")
 
