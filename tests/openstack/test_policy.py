@@ -132,8 +132,11 @@ def test_a_share_that_may_have_been_ended_lets_nobody_onto_a_network(complete, r
         complete.change("vms", {"vm": vm}, project=GUEST)
     text = with_row(dump_text(), "networkrbacs", f"'share','{NETWORK}','owner','{target}','access_as_shared'")
     text = with_row(text, "networkrbacs", f"'exit','{NETWORK}','owner','*','access_as_external'")
-    updates = statements(repair(complete, text)[0], "`networkrbacs` SET `target_project`")
-    assert ["'share'" in each for each in updates] == [True] * (not is_used)
+    script, _ = repair(complete, text)
+    updates = statements(script, "`networkrbacs` SET `target_project`")
+    assert ["'share'" in each for each in updates] == [True] * (not is_used or target == "*")
+    narrowed = statements(script, "INTO `neutron`.`networkrbacs`")
+    assert [GUEST in each for each in narrowed] == [True] * (is_used and target == "*")
 
 
 def test_nor_into_a_security_group(complete, repair):

@@ -1,7 +1,7 @@
 """The columns that we read of OpenStack's tables. One with a default may be missing from a dump.
 
 Nothing that can hold a password is listed, but for `CellMapping.database_connection` and
-`Attachment.connection_info`, which reach no output.
+both `connection_info`, which reach no output.
 """
 
 import re
@@ -121,6 +121,11 @@ class BlockDevice(SoftDeleted, frozen=True):
     device_name: str = ""
     disk_bus: str = ""
     delete_on_termination: str = ""
+    source_type: str = ""
+    destination_type: str = ""
+    guest_format: str = ""
+    volume_size: str = ""
+    connection_info: str = ""
 
 
 class SystemMetadata(SoftDeleted, frozen=True):
@@ -249,6 +254,7 @@ class NetworkShare(Record, frozen=True):
     object_id: str
     target_project: str
     action: str
+    project_id: str = ""
 
 
 class Segment(Record, frozen=True):
@@ -275,6 +281,20 @@ class Subnet(Record, frozen=True):
     ipv6_ra_mode: str = ""
     enable_dhcp: str = ""
     segment_id: str = ""
+    subnetpool_id: str = ""
+
+
+class SubnetPool(Record, frozen=True):
+    table = "subnetpools"
+    id: str
+    ip_version: str
+    min_prefixlen: str
+
+
+class PoolPrefix(Record, frozen=True):
+    table = "subnetpoolprefixes"
+    subnetpool_id: str
+    cidr: str
 
 
 class SubnetRoute(Record, frozen=True):
@@ -369,6 +389,22 @@ class GroupShare(NetworkShare, frozen=True):
     table = "securitygrouprbacs"
 
 
+class AddressGroupShare(NetworkShare, frozen=True):
+    table = "addressgrouprbacs"
+
+
+class ScopeShare(NetworkShare, frozen=True):
+    table = "addressscoperbacs"
+
+
+class PoolShare(NetworkShare, frozen=True):
+    table = "subnetpoolrbacs"
+
+
+class QosShare(NetworkShare, frozen=True):
+    table = "qospolicyrbacs"
+
+
 class SecurityRule(Record, frozen=True):
     table = "securitygrouprules"
     id: str
@@ -410,6 +446,7 @@ class FloatingIp(Record, frozen=True):
     fixed_ip_address: str
     router_id: str
     id: str = ""
+    floating_network_id: str = ""
 
 
 class Forwarding(Record, frozen=True):
@@ -454,6 +491,8 @@ class Volume(SoftDeleted, frozen=True, rename={"name_id": "_name_id"}):
     volume_type_id: str = ""
     updated_at: str = ""
     encryption_key_id: str = ""  # The key's name in the key manager, which is no secret.
+    group_id: str = ""
+    consistencygroup_id: str = ""
 
 
 class Attachment(SoftDeleted, frozen=True):

@@ -11,6 +11,7 @@ class Network(schema.Network, frozen=True):
 
 class Router(schema.Router, frozen=True):
     gw_port_id: str = ""
+    project_id: str = ""
 
 
 class Forwarding(schema.Forwarding, frozen=True):

@@ -50,6 +50,8 @@ class Running(wiring.Wiring):
         self.unread: list[str] = []
         self.subnet_ids: dict[tuple[str, str], str] = {}  # By network and range, where some row links them.
         self.gateways: dict[tuple[str, str], str] = {}  # Likewise, those that routers' default routes name.
+        # These have no IPv4 interface. With `ovn_router_indirect_snat` off, neutron writes them no rule for source NAT.
+        self.idle_routers: set[str] = set()
         tables = read_copy(path)
         try:
             self.digest = digest(mark(table, row) for table in VOUCHED for row in tables[table].values())
@@ -88,6 +90,8 @@ class _Reader:
             self._read_network(row["name"].removeprefix("neutron-"), row)
         for row in self._neutrons("Logical_Router", "router_name"):
             self._read_router(row["name"].removeprefix("neutron-"), row)
+        if any((nat["type"], nat["logical_ip"]) == ("snat", "0.0.0.0/0") for nat in self.tables["NAT"].values()):
+            self.into.idle_routers.clear()  # That setting is on.
         for table in sorted(self.tables.keys() - _KNOWN_TABLES):
             for row in self.tables[table].values():
                 if any(key.startswith("neutron:") for key in row.get("external_ids", ())):
@@ -249,12 +253,14 @@ class _Reader:
                 routes.add((range_of(route["ip_prefix"]), route["nexthop"]))
         with_v4 = {port for port in peers if any("." in address for address in into.ports[port].addresses)}
         translates = any(nat["type"] == "snat" for nat in self._follow("NAT", row["nat"]))
+        if with_v4 == {gateway}:
+            into.idle_routers.add(router)
         into.about[router] = About(row["external_ids"]["neutron:router_name"], into.project_of(list(peers)))
         into.routers[router] = wiring.Router(
             enabled=row["enabled"] is not False,
             ports=frozenset(peers),
             gateway=gateway,
-            snat=translates if translates or with_v4 > {gateway} else None,
+            snat=translates if translates or gateway in with_v4 else None,
             exits=frozenset(exits),
             routes=frozenset(routes),
             limits=frozenset(self.limits.get(router, ())),

@@ -1,10 +1,11 @@
 """Attachments. cinder and nova each keep a record of one, and the two must agree."""
 
+import json
 import re
 from collections import defaultdict
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.repair import understood
+from rollcall.backup.openstack.repair import connections, understood
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import GONE, NEW, disks, root_disk
 from rollcall.backup.openstack.repair.sql import NOW, Columns
@@ -116,9 +117,11 @@ class Attachments:
         device, records = self._devices.get(key), self._records.get(key, [])
         # A dump taken during a migration has a record for each host.
         kept = next((each for each in records if device and each.id == device.attachment_id), None)
-        mode = _mode(fact, server.fact) or (kept.attach_mode.replace("null", "") if kept else "")
+        mode = mode_of(fact, server.fact) or (kept.attach_mode.replace("null", "") if kept else "")
         is_anew = device is not None and self._is_attached_anew(fact, mode, device)
         is_whole = kept is not None and kept.attach_status == "attached" and not is_anew
+        if kept and device and is_whole:
+            self._follow_ceph(fact, server, device, kept)
         if kept and is_whole and len(records) == 1 and kept.attached_host == server.host:
             return
         if device and volume not in self.volumes:
@@ -137,6 +140,22 @@ class Attachments:
         else:
             self._add(fact, server, device, mode or "rw")
 
+    def _follow_ceph(self, fact: Fact, server: Server, device: schema.BlockDevice, record: schema.Attachment) -> None:
+        """A move gives the domain a new connection. Without one, either may be the newer: operators edit the record."""
+        if not (members := connections.unlike(device, fact)):
+            return
+        about = f"the {' and '.join(members)} by which it reaches volume {fact['volume']}"
+        if record.attached_host == server.host:
+            mend = "Stop it and run `nova-manage volume_attachment refresh`"
+            self.work.doubt(fact["vm"], Doubt.UNKNOWN, f"its domain and record differ in {about}. {mend}")
+            return
+        self.work.change(Topic.CORRECTED, f"VM {fact['vm']}: {about}")
+        nova = self.work.writer(server.cell)
+        for name, value in members.items():
+            text = json.dumps(value)
+            nova.merge_json("block_device_mapping", {"id": int(device.id)}, "connection_info", ("data", name), text)
+            self.sql.merge_json("volume_attachment", {"id": record.id}, "connection_info", (name,), text)
+
     def _is_attached_anew(self, fact: Fact, mode: str, device: schema.BlockDevice) -> bool:
         """Whether the domain has the volume in another way than the dump says. What either leaves open is no change."""
         records = self._records.get((fact["volume"], fact["vm"]), ())
@@ -148,7 +167,7 @@ class Attachments:
         volume, vm = fact["volume"], fact["vm"]
         # The domain does not show encryption that the host undoes itself, with dm-crypt.
         is_encrypted = bool(fact["encryption"]) or self._is_encrypted(volume)
-        data = _connection(fact) | {"access_mode": mode, "encrypted": is_encrypted}
+        data = connections.as_seen(fact) | {"access_mode": mode, "encrypted": is_encrypted}
         attachment = derived_id("attachment", volume, vm)
         while attachment in self._used_ids:
             attachment = derived_id(attachment)
@@ -196,7 +215,7 @@ def _is_cdrom(attachment: Fact, vm: Fact) -> bool:
     return any(disk.device == attachment["device"] and disk.kind == "cdrom" for disk in disks(vm))
 
 
-def _mode(attachment: Fact, vm: Fact) -> str:
+def mode_of(attachment: Fact, vm: Fact) -> str:
     """Empty for a CD-ROM, which libvirt marks read-only however it was attached."""
     if _is_cdrom(attachment, vm):
         return ""
@@ -213,22 +232,3 @@ def _on_host(fact: Fact, server: Server) -> Columns:
     mountpoint = f"/dev/{fact['device']}"
     connector = {"host": server.host, "mountpoint": mountpoint}
     return {"attached_host": server.host, "mountpoint": mountpoint, "connector": connector}
-
-
-def _connection(fact: Fact) -> dict[str, object]:
-    """What the hypervisor needs to open the volume. Ceph's key stays in libvirt, and is only named here."""
-    data: dict[str, object] = {"volume_id": fact["volume"], "qos_specs": None}
-    if fact["protocol"] != "rbd":
-        return data
-    servers = [server.rpartition(":") for server in fact["servers"].split()]
-    return data | {
-        "name": fact.location,
-        "hosts": [host.strip("[]") for host, _, _ in servers],
-        "ports": [port for _, _, port in servers],
-        "cluster_name": "ceph",
-        "auth_enabled": bool(fact["auth_user"]),
-        "auth_username": fact["auth_user"] or None,
-        "secret_type": "ceph",
-        "secret_uuid": fact["secret_uuid"] or None,
-        "discard": True,
-    }

@@ -32,7 +32,6 @@ USUAL_HARDWARE = {
 _REQUESTED_IMAGE = ("nova_object.data", "image", "nova_object.data")
 # The names of the files in which nova keeps a VM's local disks.
 _BESIDE_THE_ROOT = re.compile(r"disk\.(?:config|swap|local|eph\d+)$")
-_MAPPED_EPHEMERAL = re.compile(r"disk\.eph(\d+)$")  # nova opens disk.local only if no mapping names such a disk.
 
 
 class Disk(msgspec.Struct, frozen=True):
@@ -93,7 +92,7 @@ def insert_instance(
     sql.insert("instance_info_caches", {**child, "network_info": []})
     for key, value in (_system_metadata(vm) | _properties(vm, flavor, ports)).items():
         sql.insert("instance_system_metadata", {**child, "key": key, "value": label(value)})
-    insert_local_devices(sql, vm, flavor)
+    insert_root_device(sql, vm)
 
 
 def launch_columns(server: Server) -> Columns:
@@ -104,10 +103,17 @@ def launch_columns(server: Server) -> Columns:
     return launch | {"root_device_name": f"/dev/{_root(vm).device}", "config_drive": drive}
 
 
-def insert_local_devices(sql: Writer, vm: Fact, flavor: Flavor) -> None:
-    for device in _local_devices(vm, _root(vm), disks(vm), flavor):
-        key = {"instance_uuid": vm["vm"], "uuid": derived_id(vm["vm"], str(device["device_name"]))}
-        sql.insert("block_device_mapping", {**NEW, **key, **device})
+def insert_root_device(sql: Writer, vm: Fact) -> None:
+    if vm["image"]:
+        key = derived_id(vm["vm"], f"/dev/{_root(vm).device}")
+        kind = {"source_type": "image", "image_id": vm["image"], "boot_index": 0}
+        insert_local_device(sql, vm["vm"], _root(vm), {"uuid": key, **kind})
+
+
+def insert_local_device(sql: Writer, vm: str, disk: Disk, columns: Columns) -> None:
+    place = {"device_name": f"/dev/{disk.device}", "disk_bus": disk.bus or None, "device_type": disk.kind}
+    usual = {"destination_type": "local", "delete_on_termination": 1, "no_device": 0}
+    sql.insert("block_device_mapping", {**NEW, "instance_uuid": vm, **place, **usual, **columns})
 
 
 def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str], buses: dict[str, str]) -> dict[str, str]:
@@ -225,19 +231,3 @@ def shape_of(vm: Fact, flavor: Flavor, recorded: dict[str, str]) -> dict[str, st
     shape |= topology.properties_for(vm["cpu_topology"], flavor.extra_specs, recorded)
     shape |= fittings.properties_for(vm, flavor.extra_specs, recorded)
     return {key: value for key, value in shape.items() if value != recorded.get(key)}
-
-
-def _local_devices(vm: Fact, root: Disk, found: list[Disk], flavor: Flavor) -> list[Columns]:
-    def device(disk: Disk, **columns: object) -> Columns:
-        place = {"device_name": f"/dev/{disk.device}", "disk_bus": disk.bus or None, "device_type": disk.kind}
-        return {**place, "destination_type": "local", "delete_on_termination": 1, "no_device": 0, **columns}
-
-    devices = [device(root, source_type="image", image_id=vm["image"], boot_index=0)] if vm["image"] else []
-    numbered = {int(named[1]): disk for disk in found if (named := _MAPPED_EPHEMERAL.search(disk.source))}
-    ephemerals = [numbered[number] for number in sorted(numbered)]  # nova numbers the files in the mappings' order.
-    size = flavor.ephemeral_gb // max(len(ephemerals), 1)
-    devices += [device(disk, source_type="blank", boot_index=-1, volume_size=size) for disk in ephemerals]
-    swaps = (disk for disk in found if disk.source.endswith("disk.swap"))
-    return devices + [
-        device(disk, source_type="blank", boot_index=-1, guest_format="swap", volume_size=flavor.swap) for disk in swaps
-    ]

@@ -7,7 +7,7 @@ A test fails on a column that is missing here, of any table that the repair read
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 from rollcall.backup.openstack import schema
@@ -44,7 +44,7 @@ class Safe:
     """No machine shows it, so the repair overwrites it. `safe_values` says in which rows."""
 
     kind: type[schema.Record]
-    value: int | Raw
+    value: int | Raw | None
     key: tuple[str, ...]  # The columns that find the row again.
     effect: str  # A template, for the row's columns.
     short_key: tuple[str, ...] = ()  # Enough in the dump itself, and faster for the server to plan by.
@@ -78,6 +78,7 @@ DHCP = Shown("which subnets have DHCP, and their gateways", (Driver.OVS,))
 ROUTERS = Shown("routers, and their ports and routes", (Driver.OVS,))
 DHCP_OPTIONS = Shown("subnets' DNS servers and routes", (Driver.OVS,))
 FLOATING = Shown("floating IPs and port forwardings", (Driver.OVS,))
+PREFIXES = Shown("the prefixes that subnet pools have given out")
 QOS = Shown("QoS policies, and what they apply to", ())
 
 KEEP_VOLUME = Safe(
@@ -99,6 +100,13 @@ NO_TRANSFER = Safe(
     ("id",),
     "volume {volume_id} cannot be accepted, taken back or deleted: its transfer may have been cancelled or accepted",
 )
+UNGROUPED = Safe(
+    schema.Volume,
+    None,
+    ("id", "project_id"),
+    "volume {id} is not in group {group_id}, which it may have left, so it is not deleted with that",
+)
+NO_CONSISTENCY_GROUP = replace(UNGROUPED, effect=UNGROUPED.effect.replace("group_id", "consistencygroup_id"))
 _NOBODY = Raw("CONCAT('withheld-', id)")  # An object can be shared with a project only once.
 UNSHARED_NETWORK = Safe(
     schema.NetworkShare,
@@ -148,9 +156,9 @@ _NOVA: _Tables = {
     "block_device_mapping": {
         KEEP_VOLUME: "delete_on_termination",
         ATTACHMENTS: "volume_id deleted device_name device_type disk_bus attachment_id connection_info",
+        HARDWARE: "volume_size",  # nova reads only a local disk's.
         FIXED: "uuid instance_uuid source_type destination_type snapshot_id image_id boot_index guest_format no_device "
         "volume_type encrypted encryption_secret_uuid encryption_format encryption_options",
-        FOR_LATER: "volume_size",
         LABEL: "tag",
     },
     "migrations": {
@@ -233,9 +241,21 @@ _NEUTRON: _Tables = {
     "subnets": {
         DHCP: "enable_dhcp gateway_ip",
         FIXED: "project_id network_id ip_version cidr ipv6_ra_mode ipv6_address_mode segment_id",
-        FOR_LATER: "subnetpool_id",
+        PREFIXES: "subnetpool_id",
         LABEL: "name",
         UNUSED: "in_use",
+    },
+    "subnetpools": {
+        FIXED: "project_id ip_version",
+        FOR_LATER: "default_prefixlen min_prefixlen max_prefixlen default_quota is_default shared address_scope_id",
+        RENEWED: "hash",
+        LABEL: "name",
+    },
+    "subnetpoolprefixes": {PREFIXES: "subnetpool_id cidr"},
+    # These let no project reach another's VM. The report names each.
+    **{
+        f"{kind}rbacs": {FOR_LATER: "target_project", FIXED: "object_id project_id action"}
+        for kind in ("addressgroup", "addressscope", "subnetpool", "qospolicy")
     },
     "subnetroutes": {DHCP_OPTIONS: "subnet_id destination nexthop"},
     "dnsnameservers": {DHCP_OPTIONS: "subnet_id address order"},
@@ -303,8 +323,10 @@ _CINDER: _Tables = {
         FIXED: "snapshot_id source_volid availability_zone shared_targets use_quota provider_id provider_geometry",
         RENEWED: "provider_location provider_auth service_uuid cluster_name replication_status "
         "replication_extended_status replication_driver_data",
-        # cinder refuses to delete a volume that is in a group, or that seems to be migrating.
-        FOR_LATER: "volume_type_id bootable multiattach group_id consistencygroup_id migration_status",
+        UNGROUPED: "group_id",
+        NO_CONSISTENCY_GROUP: "consistencygroup_id",
+        # cinder refuses to delete a volume that seems to be migrating.
+        FOR_LATER: "volume_type_id bootable multiattach migration_status",
         LABEL: "display_name display_description",
         UNUSED: "ec2_id user_id scheduled_at launched_at terminated_at previous_status",
     },

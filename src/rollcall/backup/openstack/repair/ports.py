@@ -37,6 +37,8 @@ class Ports:
         self.work, self.networks, self.addresses, self.sql = work, networks, addresses, networks.sql
         database = work.databases.one("neutron")
         self.rows = {port.id: port for port in database.rows(schema.Port)}
+        self._withheld_before = {port.id for port in self.rows.values() if port.device_id == MARK}
+        self.rows |= {port: msgspec.structs.replace(self.rows[port], device_id="") for port in self._withheld_before}
         self._by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in self.rows.values()}
         self._by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in self.rows.values()}
         self._leases = {  # Of the guests' ports that a silent host may have.
@@ -57,6 +59,9 @@ class Ports:
 
     def repair(self) -> None:
         reported = {self._id(fact): fact for fact in self.work.evidence.ports.values() if fact.reported}
+        for port in sorted(self._withheld_before):
+            self.work.script.about(f"Forget that an earlier repair withheld port {port}")
+            self.sql.update("ports", {"id": port}, {"device_id": ""})
         for row in list(self.rows.values()):
             if row.device_owner == MARK:
                 self.work.change(Topic.LIFTED, f"stand-in port {row.id}")
@@ -80,6 +85,23 @@ class Ports:
             self._guard(port, fact)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
         self.security.compare(sorted(self._stand_ins))
+        self._withhold_spare(reported)
+
+    def _withhold_spare(self, reported: dict[str, Fact]) -> None:
+        """nova gives a VM any port that has no device. OVN shows each port's."""
+        plugged, held = {each.row.id for ports in self.plugged.values() for each in ports}, set()
+        for row in self.rows.values() if not self.work.is_all_in_ovn else ():
+            if row.id in plugged or row.device_owner.startswith(("network:", "trunk:", PROVISIONED)):
+                continue
+            is_spare = not row.device_id or not self.is_still_of(row.id, row.device_id)
+            if is_spare and (
+                self._is_novas(reported[row.id]) if row.id in reported else self.work.evidence.has_blind_spot
+            ):
+                held.add(row.id)
+                self.work.change(Topic.HELD_PORTS, f"port {row.id}")
+                self.sql.update("ports", {"id": row.id, "device_id": ""}, {"device_id": MARK})
+        for port in sorted(self._withheld_before - held):
+            self.work.note(Topic.LIFTED, f"port {port}")
 
     def _follow_network(self, reported: dict[str, Fact]) -> None:
         """For what the network's own servers tell of ports. DHCP has the addresses of unseen ones."""

@@ -4,6 +4,8 @@ import json
 import re
 from typing import NamedTuple
 
+import msgspec
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.evidence import Fact
 
@@ -33,16 +35,38 @@ class Derived(NamedTuple):
         return [what for what, is_kept in kept.items() if is_kept]
 
 
-def flavor_name(row: schema.InstanceExtra) -> str:
-    """Of the VM's own copy, which outlives the flavor."""
+class OwnFlavor(msgspec.Struct, frozen=True):
+    """A VM's own copy, which outlives the flavor."""
+
+    name: str | None = None
+    vcpus: int | None = None
+    memory_mb: int | None = None
+    swap: int | None = None
+    extra_specs: dict[str, object] | None = None
+
+
+class _Versioned(msgspec.Struct, frozen=True, rename={"data": "nova_object.data"}):
+    data: OwnFlavor
+
+
+class _Copies(msgspec.Struct, frozen=True):
+    cur: _Versioned
+
+
+def own_flavor(row: schema.InstanceExtra) -> OwnFlavor | None:
     try:
-        return str(json.loads(row.flavor)["cur"]["nova_object.data"]["name"])
-    except (ValueError, LookupError, TypeError):
-        return ""
+        return msgspec.json.decode(row.flavor, type=_Copies).cur.data
+    except msgspec.DecodeError:
+        return None
+
+
+def flavor_name(row: schema.InstanceExtra) -> str:
+    return (own_flavor(row) or OwnFlavor()).name or ""
 
 
 def has_other_specs(row: schema.InstanceExtra, vm: Fact) -> bool:
-    """Whether the domain names other extra specs than the VM's own copy of its flavor has."""
-    if not (vm["extra_specs"] and row.flavor):
+    """Whether the domain names other extra specs, or other swap, than the VM's own copy of its flavor has."""
+    if not (own := own_flavor(row)):
         return False
-    return bool(json.loads(row.flavor)["cur"]["nova_object.data"].get("extra_specs") != json.loads(vm["extra_specs"]))
+    has_other_swap = bool(vm["flavor"]) and vm["swap_mb"] not in ("", str(own.swap or 0))
+    return has_other_swap or (bool(vm["extra_specs"]) and own.extra_specs != json.loads(vm["extra_specs"]))

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
-from rollcall.backup.openstack.repair import fittings, images, instances, properties, understood
+from rollcall.backup.openstack.repair import fittings, images, instances, local_disks, properties, understood
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.flavors import Flavor, Flavors
 from rollcall.backup.openstack.repair.hosts import Hypervisor, Hypervisors
@@ -47,7 +47,7 @@ class Servers:
         self.properties: dict[str, dict[str, str]] = defaultdict(dict)  # Also those that add nothing.
         self.respecified: set[str] = set()
         self.snapshots: dict[str, str] = {}  # Of shelved VMs.
-        self.own_devices: dict[str, list[int]] = defaultdict(list)  # The mappings that name no volume.
+        self.own_devices: dict[str, list[schema.BlockDevice]] = defaultdict(list)  # The mappings that name no volume.
         self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
         self.derived: dict[str, Derived] = {}
         self.deleted_flavors: dict[str, str] = {}  # Their names, by VM.
@@ -73,7 +73,7 @@ class Servers:
                     self.snapshots[note.instance_uuid] = note.value
             for device in cell.rows(schema.BlockDevice):
                 if not device.volume_id:
-                    self.own_devices[device.instance_uuid].append(int(device.id))
+                    self.own_devices[device.instance_uuid].append(device)
                     if device.disk_bus and not is_deleted(device):
                         self.own_buses[device.instance_uuid][device.device_name] = device.disk_bus
 
@@ -113,6 +113,8 @@ class Servers:
                 self.work.doubt(uuid, Doubt.UNKNOWN, MAY_RUN_ELSEWHERE)
         else:
             self._correct(server, hypervisor, row)
+        devices, resized = self.own_devices.get(uuid, []), row is not None and self._is_resized(row, fact)
+        local_disks.repair(self.work, server, self.flavors.of(fact), devices, resized=resized)
         if not _is_certain(fact):
             self.work.doubt(uuid, Doubt.UNKNOWN, fact["reason"] or "moving")
 
@@ -210,6 +212,11 @@ class Servers:
         instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
         self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
 
+    def _is_resized(self, row: schema.Instance, fact: Fact) -> bool:
+        resized = self.flavors.has_changed(row, fact, self.deleted_flavors.get(row.uuid, ""))
+        resized |= bool(fact["flavor"]) and self.derived.get(row.uuid, Derived()).has_lost_numa(fact)
+        return resized or row.uuid in self.respecified
+
     def _correct(self, server: Server, hypervisor: Hypervisor, row: schema.Instance) -> None:
         fact, flavor, sql = server.fact, self.flavors.of(server.fact), self.work.writer(server.cell)
         wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
@@ -221,9 +228,7 @@ class Servers:
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
         }
-        resized = self.flavors.has_changed(row, fact, self.deleted_flavors.get(row.uuid, ""))
-        resized |= bool(fact["flavor"]) and self.derived.get(row.uuid, Derived()).has_lost_numa(fact)
-        resized |= row.uuid in self.respecified
+        resized = self._is_resized(row, fact)
         if resized:
             changes |= instances.size_columns(flavor)
         if server.is_half_built:
@@ -281,8 +286,8 @@ class Servers:
         instances.set_properties(sql, self.work.writer(self.api), row.uuid, hardware)
         if server.is_half_built:  # Its mappings may lack their devices' names, and the volumes that nova made for it.
             for device in self.own_devices.get(row.uuid, ()):
-                sql.update("block_device_mapping", {"id": device, "deleted": 0}, GONE)
-            instances.insert_local_devices(sql, fact, flavor)
+                sql.update("block_device_mapping", {"id": int(device.id), "deleted": 0}, GONE)
+            instances.insert_root_device(sql, fact)
             self._check_root(fact)
         if resized or row.task_state or row.vm_state == "resized":
             sql.update("instance_extra", {"instance_uuid": row.uuid}, {"migration_context": None})

@@ -38,6 +38,7 @@ from rollcall.backup.openstack.repair.routers import compare_routers
 from rollcall.backup.openstack.repair.safe_values import give_safe_values
 from rollcall.backup.openstack.repair.segments import Segments
 from rollcall.backup.openstack.repair.servers import Servers
+from rollcall.backup.openstack.repair.subnet_pools import withhold_prefixes
 from rollcall.backup.openstack.repair.unconfirmed import note_unconfirmed
 from rollcall.backup.openstack.repair.volumes import Volumes
 from rollcall.backup.openstack.repair.work import Topic, Work
@@ -95,7 +96,7 @@ def write_repair(
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
     try:
-        undo = _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
+        _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
     unread.note_unread(work)
@@ -120,7 +121,7 @@ def write_repair(
         files[GONE] = gone.lines()
     # Also if they are empty, or an earlier dump's values would pass for this one's.
     for name, script, caution in (
-        (UNDO, undo, "Puts back the dump's values. Remove those that an owner may have changed since the dump."),
+        (UNDO, work.undo, "Puts back the dump's values. Remove those that an owner may have changed since the dump."),
         (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
     ):
         files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
@@ -152,15 +153,15 @@ def _read_dumps(dumps: list[Path]) -> Databases:
     return Databases(dumps, TABLES)
 
 
-def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> sql.Script:
-    """VMs come first: what becomes of a port or an attachment depends on its VM. Returns the SQL of `UNDO`."""
+def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> None:
+    """VMs come first: what becomes of a port or an attachment depends on its VM."""
     neutron = work.databases.one("neutron")
     size = sum(len(batch) for batches in neutron.batches.values() for batch in batches) if work.northbound else 0
     with aside(partial(Recorded, neutron, release_of(work.databases)), size) as recorded:
         revision = safeguards.advance_revisions(work)
         servers = Servers(work, hypervisors, locks)
         servers.repair()
-        undo = give_safe_values(work)
+        give_safe_values(work)
         ports = repair_neutron(work, segments, revision, recorded() if work.northbound else None)
     order_cards(work, ports)
     repair_caches(work, ports)
@@ -169,7 +170,6 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     order_volumes(work)
     locks.repair(servers.rows)
     hypervisors.repair(servers.cell_ids)
-    return undo
 
 
 def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:
@@ -183,6 +183,7 @@ def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Reco
     segments.withhold()
     compare_routers(work, ports.addresses)
     ports.addresses.withhold()
+    withhold_prefixes(work, ports.networks)
     return ports
 
 

@@ -2,6 +2,7 @@
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.policy import Driver
+from rollcall.backup.openstack.repair.shares import EVERYONE, EXTERNAL
 from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.model.tables import gathered
 
@@ -9,7 +10,20 @@ from rollcall.model.tables import gathered
 def note_unconfirmed(work: Work) -> None:
     if not work.northbound:  # That has every network, port and group. `OvnPorts` names the ports that it lacks.
         _of_neutron(work)
+    _of_shares(work)
     _of_cinder(work)
+
+
+def _of_shares(work: Work) -> None:
+    """Any other gets a safe value."""
+    neutron = work.databases.one("neutron")
+    for row in neutron.rows(schema.NetworkShare):
+        if (row.action, row.target_project) == (EXTERNAL, EVERYONE):
+            work.note(Topic.UNCONFIRMED, f"RBAC policy {row.id}, which shares an external network with every project")
+    for kind in (schema.AddressGroupShare, schema.ScopeShare, schema.PoolShare, schema.QosShare):
+        for row in neutron.rows(kind):
+            shares = f"which shares {row.object_id} with project {row.target_project}"
+            work.note(Topic.UNCONFIRMED, f"RBAC policy {row.id}, {shares}")
 
 
 def _of_neutron(work: Work) -> None:

@@ -32,8 +32,10 @@ class Topic(Enum):
     GONE = "Seemingly gone, but kept and held (gone.txt has this list, for `--delete`)"
     DISABLED = "Hosts disabled, because they have not reported or have less room than nova knows"
     RANGES = "Ranges withheld, because their unused addresses are not proven free"
+    PREFIXES = "Prefixes withheld from subnet pools, because a newer subnet has them, or may have"
     SEGMENTS = "Segments withheld, because a host that has not reported may use one. No network can be created"
     HELD_ADDRESSES = "Addresses withheld one by one (`rollcall release` frees the reserved ones)"
+    HELD_PORTS = "Spare ports withheld, because a VM that is not recorded may have them"
     STAND_INS = "Stand-in ports, which keep DHCP serving guests whose own port cannot be written"
     HELD_VOLUMES = "Volumes put in maintenance, because they may be attached unseen, seem gone or are not understood"
     DETACHED = "Detached volumes put in maintenance, because no machine shows their owner (see release-volumes.sql)"
@@ -79,6 +81,7 @@ class Work:
     script: Script = field(default_factory=Script)
     # Gives detached volumes back to the projects that the dump names.
     release: Script = field(default_factory=lambda: Script(is_for_editing=True))
+    undo: Script = field(default_factory=lambda: Script(is_for_editing=True))  # Takes the safe values back.
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     servers: dict[str, Server] = field(default_factory=dict)
     deleted: dict[str, Database] = field(default_factory=dict)  # The VMs that this repair marks deleted, by cell.

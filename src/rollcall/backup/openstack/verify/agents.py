@@ -19,7 +19,11 @@ from rollcall.backup.openstack.repair.work import Work
 from rollcall.backup.openstack.verify.scratch import Scratch
 
 # What is withheld changes with the roll calls, and no agent acts on it.
-_ALLOCATORS = ("ipamallocations", *(f"ml2_{kind}_allocations" for kind in ("vlan", "vxlan", "geneve", "gre")))
+_ALLOCATORS = (
+    "ipamallocations",
+    "subnetpoolprefixes",
+    *(f"ml2_{kind}_allocations" for kind in ("vlan", "vxlan", "geneve", "gre")),
+)
 _SHOWN = {
     table
     for service, table, _, treatment in policy.entries()

@@ -3,11 +3,13 @@
 import hashlib
 import re
 from collections.abc import Callable, Iterator
+from itertools import chain
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.aside import uncollected
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.ovn.recorded import Recorded
@@ -29,7 +31,7 @@ from rollcall.backup.openstack.repair.steps import (
 )
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, is_provisioned
 from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
-from rollcall.backup.openstack.verify.domains import unlike_their_domains
+from rollcall.backup.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.backup.openstack.verify.rehearsal import Rehearsal, rehearsing
 from rollcall.backup.openstack.verify.scratch import Scratch
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict
@@ -93,11 +95,12 @@ def verify_on(
     work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
     locks, locked = _lock_what_differs(work)
     scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-    found = {sql.one_line(each.line).strip(): each for each in _network_differences(work, scratch, premises.behind)}
+    unlike = chain(map(Difference, beyond_a_lock(work)), _network_differences(work, scratch, premises.behind))
+    found = {sql.one_line(each.line).strip(): each for each in unlike}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
     if exposed := [line for line, each in found.items() if line not in agreed and each.word not in premises.isolated]:
         raise Refused(
-            f"the repair is not verified: {len(exposed):,} of neutron's records would differ from what runs",
+            f"the repair is not verified: {len(exposed):,} of OpenStack's records would differ from what runs",
             code="differences",
             evidence=exposed[:_LISTED],
             next_step=f"Keep neutron held. See {repair / DIFFERENCES}, and verify again with --mend or --accept.",
@@ -136,13 +139,16 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     """The statements, and the VMs that they lock."""
     locks = Locks(work, lock_all=False)
     for cell in work.databases.all("nova"):
-        for row, reasons in unlike_their_domains(work.evidence, cell):
-            if not locks.has_locked(row.uuid):
+        for row, reasons, are_leftovers in unlike_their_domains(work, cell):
+            # A lock stops users. Only ERROR stops nova's own tasks, which pass over a VM that has no host.
+            is_out_of_reach = are_leftovers or row.vm_state == "error" or not row.host
+            if not (locks.has_locked(row.uuid) and row.locked_by and is_out_of_reach):
                 locks.lock(cell, row.uuid, row, dict.fromkeys(reasons, Doubt.UNKNOWN))
     return list(work.script.lines), list(work.findings[Topic.LOCKED])
 
 
 def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Iterator[Difference]:
+    yield from map(Difference, _unallocated(work))
     if work.northbound:
         recorded = Recorded(work.databases.one("neutron"), release_of(work.databases))
         yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
@@ -152,6 +158,16 @@ def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Ite
         yield Difference("all of OVN: it cannot be read without --northbound", ovn.OVN, neutrons_hosts(work))
     if work.drivers != {Driver.OVN}:
         yield from unlike_the_hosts(work, scratch, behind)
+
+
+def _unallocated(work: Work) -> Iterator[str]:
+    """A floating IP's row has its own copy of the address, which does not keep neutron from giving that out."""
+    neutron = work.databases.one("neutron")
+    floating = {(row.floating_port_id, row.floating_ip_address): row for row in neutron.rows(schema.FloatingIp)}
+    for allocation in neutron.rows(schema.IpAllocation) if floating else ():
+        floating.pop((allocation.port_id, allocation.ip_address), None)
+    for (port, ip), row in sorted(floating.items()):
+        yield f"floating IP {row.id}: no subnet of network {row.floating_network_id} gives {ip} to its port {port}"
 
 
 def _read(path: Path) -> str:

@@ -9,7 +9,7 @@ from rollcall.backup.openstack.ovn.recorded import grouped, unrolled
 from rollcall.backup.openstack.repair.bindings import UNBOUND
 from rollcall.backup.openstack.repair.networks import delete_resource, insert_resource
 from rollcall.backup.openstack.repair.northbound.ports import OvnPorts
-from rollcall.backup.openstack.repair.sql import label
+from rollcall.backup.openstack.repair.sql import Writer, label
 from rollcall.backup.openstack.repair.work import Topic, derived_id
 from rollcall.model.ids import mac_for
 
@@ -79,6 +79,13 @@ class Routers:
             self._insert_router(router)
         state = {"admin_state_up": wired.enabled, "gw_port_id": wired.gateway or None}
         self.sql.update("routers", {"id": router}, state | ({"enable_snat": wired.snat} if "snat" in changes else {}))
+        if changes.get("snat") is False and router in self.running.idle_routers:
+            effect = (
+                f"router {router} has no source NAT: OVN has no rule for it, though it has no IPv4 interface either"
+            )
+            self.work.note(Topic.SAFE, effect)
+            self.work.undo.about(f"Undo: {effect}")
+            Writer(self.work.undo, self.sql.database).update("routers", {"id": router}, {"enable_snat": 1})
         for port in sorted(wired.ports - (dumped.ports if dumped else frozenset())):
             self.sql.insert("routerports", {**key, "port_id": port, "port_type": self.running.about[port].owner})
         if "routes" in changes:
@@ -131,7 +138,9 @@ class Routers:
         self.ports.insert(port, "", "N/A")
         self.ports.bindings.write(own, UNBOUND)
         self.sql.insert("portsecuritybindings", {"port_id": own, "port_security_enabled": 0})
-        self.ports.addresses.give(port, address, take=True)
+        if not self.ports.addresses.give(port, address, take=True):
+            why = "OVN does not show its range. Add it with `verify --mend`"
+            self.work.note(Topic.LOST, f"The subnet of floating IP {address} is missing from network {network}: {why}.")
         row = {"id": floating, "project_id": project, "floating_ip_address": address, "floating_port_id": own}
         insert_resource(self.sql, "floatingips", {**row, "floating_network_id": network}, self.revision)
 

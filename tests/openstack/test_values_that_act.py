@@ -1,0 +1,113 @@
+"""Values of the dump, and guesses, that would destroy data, end a VM or give something twice."""
+
+import json
+
+import pytest
+
+from rollcall.backup.openstack import write_repair
+from tests.openstack import tenants
+from tests.openstack.samples import Export, dump_text, locked, section
+from tests.openstack.tenants import IDS, Tenants
+from tests.openstack.test_policy import GUEST, NETWORK, undo
+from tests.openstack.test_routers import with_row
+from tests.openstack.test_understood import edited, statements
+
+MAPPING = "`nova`.`block_device_mapping`"
+
+
+def give_disks(export, name, **bases):
+    """By the ends of their files' names, from vdb on."""
+    vm = export.one("vms", name=name)
+    root = json.loads(vm["disks"])[0]
+    more = [
+        root | {"device": f"vd{letter}", "source": f"{root['source']}.{file}", "base": base}
+        for letter, (file, base) in zip("bcd", bases.items(), strict=False)
+    ]
+    export.change("vms", {"vm": vm["vm"]}, disks=json.dumps([root, *more]))
+    return vm["vm"]
+
+
+def with_swap(vm):
+    row = f"NULL,NULL,NULL,90,'/dev/vdb',1,NULL,NULL,16,0,NULL,'{vm}',0,'blank','local','swap','disk','virtio',-1"
+    head = "INSERT INTO `block_device_mapping` VALUES\n"
+    return dump_text().replace(head, f"{head}({row},NULL,NULL,NULL,'swap',NULL,0,NULL,NULL,NULL),\n")
+
+
+def test_a_newer_vms_local_disks_have_the_sizes_of_their_bases(complete, repair):
+    vm = give_disks(complete, "pioneer", eph0="ephemeral_1_40d1d2c", eph1="ephemeral_3_40d1d2c", swap="swap_8")
+    complete.change("vms", {"vm": vm}, ephemeral_gb="10", swap_mb="16")
+    script, report = repair(complete)
+    sizes = {line.split("'/dev/")[1][:3]: line.split()[-1] for line in statements(script, MAPPING, vm, "'blank'")}
+    assert sizes == {"vdb": "1);", "vdc": "3);", "vdd": "8);"} and vm not in locked(report)
+
+
+def test_sizes_that_would_be_a_guess_lock_it(complete, repair):
+    assert give_disks(complete, "pioneer", eph0="", eph1="") in locked(repair(complete)[1])
+
+
+@pytest.mark.parametrize("flavor", ["tiny", "other"])
+@pytest.mark.parametrize(
+    ("had", "bases", "swap", "written"),
+    [
+        (True, {}, "0", "`deleted` = id"),
+        (True, {"swap": "swap_32"}, "32", "`volume_size` = '32'"),
+        (True, {"swap": ""}, "32", "`volume_size` = '32'"),
+        (False, {"swap": "swap_32"}, "32", "'swap', -1, 32)"),
+    ],
+)
+def test_the_mapping_of_swap_follows_a_resize(complete, repair, flavor, had, bases, swap, written):
+    vm = give_disks(complete, "steady", **bases)
+    complete.change("vms", {"vm": vm}, flavor=flavor, swap_mb=swap)
+    script, report = repair(complete, with_swap(vm) if had else None)
+    (change,) = (line for line in statements(script, MAPPING) if vm in line or line.endswith("`id` = 90;"))
+    assert written in change and vm not in locked(report)
+
+
+@pytest.mark.parametrize("has_moved", [True, False])
+@pytest.mark.parametrize("column", ["servers", "auth_user", "secret_uuid"])
+def test_another_way_to_ceph_is_taken_from_a_vm_that_moved_and_locks_any_other(complete, repair, has_moved, column):
+    text = edited(
+        r'auth_enabled\\": false, \\"auth_username\\": null', r'auth_enabled\\": true, \\"auth_username\\": \\"u\\"'
+    )
+    complete.change("attachments", {}, auth_user="u", secret_uuid="9b065c72-3d3e-4b77-a843-a96d7e554e39")
+    vm = complete.vm("mover")
+    text = text if has_moved else text.replace(f"'hv1','{vm}','/dev/vdb'", f"'hv2','{vm}','/dev/vdb'")
+    assert vm not in locked(repair(complete, text)[1])
+    complete.change("attachments", {"vm": vm}, **{column: "newer:6789"})
+    script, report = repair(complete, text)
+    assert (len(statements(script, "JSON_SET(`connection_info`", "newer")), vm in locked(report)) == (
+        2 * has_moved,
+        not has_moved,
+    )
+
+
+def test_an_external_network_is_not_shared_with_a_project_that_has_no_router_there(complete, repair):
+    text = with_row(dump_text(), "networkrbacs", f"'own','{NETWORK}','owner','{GUEST}','access_as_external'")
+    text = with_row(text, "networkrbacs", f"'public','{NETWORK}','owner','*','access_as_external'")
+    script, report = repair(complete, with_row(text, "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'"))
+    assert ["'own'" in line for line in statements(script, "rbacs`")] == [True]
+    assert [line.split()[2] for line in section(report, "Kept as") if "RBAC" in line] == ["public,", "pooled,"]
+
+
+@pytest.mark.parametrize("name", ["complete", "dark"])
+def test_a_spare_port_is_withheld_while_a_vm_may_have_it_unseen(tmp_path, repair, name):
+    row = f"'p','spare','','{NETWORK}','fa:16:3e:00:00:01',1,'DOWN','','',900,'immediate'"
+    script, report = repair(Export(name, tmp_path / name), with_row(dump_text(), "ports", row))
+    is_held = bool(statements(script, "SET `device_id` = 'rollcall_withheld'", "'spare'"))
+    assert is_held == (section(report, "Spare ports") == ["  port spare"]) == (name == "dark")
+
+
+@pytest.mark.parametrize("has_rules_for_all", [False, True])
+def test_a_router_with_no_interface_gets_no_source_nat_that_ovn_lacks(tmp_path, has_rules_for_all):
+    cloud = Tenants(tmp_path / "export")
+    router, ports = cloud.in_ovn("Logical_Router", f"neutron-{IDS['inner']}"), cloud.ovn["Logical_Router_Port"]
+    gateways = {
+        f"lrp-{row['name']}" for row in cloud.ovn["Logical_Switch_Port"].values() if "router_gateway" in str(row)
+    }
+    router["ports"][1] = [each for each in router["ports"][1] if ports[each[1]]["name"] in gateways]
+    for rule in (row for row in cloud.ovn["NAT"].values() if row["type"] == "snat" and has_rules_for_all):
+        rule["logical_ip"] = "0.0.0.0/0"
+    cloud.save()
+    write_repair(cloud.folder, [tenants.DUMP], tmp_path / "out", northbound=cloud.copy)
+    assert statements((tmp_path / "out/repair.sql").read_text(), "`enable_snat` = 0", IDS["inner"])
+    assert bool(statements(undo(tmp_path), "`enable_snat` = 1", IDS["inner"])) != has_rules_for_all

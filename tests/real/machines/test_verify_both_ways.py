@@ -1,0 +1,196 @@
+"""`verify` disagrees with a repair that is wrong or out of date, and what a repair withholds comes back. On MariaDB."""
+
+import copy
+
+import msgspec
+import pytest
+import zstandard
+
+from rollcall.backup.openstack import write_repair
+from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.repair import policy
+from rollcall.backup.openstack.repair.evidence import Evidence
+from rollcall.backup.openstack.repair.gone import Gone
+from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.backup.openstack.repair.steps import TABLES
+from rollcall.backup.openstack.repair.work import Work
+from rollcall.backup.openstack.verify import domains, steps
+from rollcall.backup.openstack.verify.scratch import scratch_server
+from tests.openstack import samples, tenants
+from tests.openstack.samples import Export, locked, section
+from tests.openstack.test_as_it_runs import rest_on
+from tests.openstack.test_differences import SPARE
+from tests.openstack.test_policy import GUEST, NETWORK
+from tests.openstack.test_values_that_act import give_disks
+from tests.real.machines.test_verify import differences, verify
+
+# By table and column, a wrong value.
+FLAWS = {
+    "instances": {
+        **dict.fromkeys(("uuid", "host", "node", "image_ref"), "other"),
+        **dict.fromkeys(("deleted", "vcpus", "memory_mb", "root_gb", "ephemeral_gb"), "7"),
+        "vm_state": "soft-delete",
+        "power_state": "4",
+        "task_state": "deleting",
+        "config_drive": "",
+        "launched_at": "",
+    },
+    "instance_extra": {"deleted": "7", "flavor": "{}", "numa_topology": "{}"},
+    "instance_system_metadata": {"key": "other", "value": "bios", "deleted": "7"},
+    "instance_info_caches": {"network_info": "[]", "deleted": "7"},
+    "block_device_mapping": {
+        "volume_id": "other",
+        "deleted": "7",
+        "device_name": "/dev/vdz",
+        "disk_bus": "ide",
+        "volume_size": "7",
+        "attachment_id": "other",
+        "connection_info": '{"data": {"hosts": ["old"], "ports": ["6789"]}}',
+    },
+    "instance_mappings": {"instance_uuid": "other", "cell_id": "", "queued_for_delete": "1"},
+    "compute_nodes": {"hypervisor_hostname": "other"},
+    "allocations": {"consumer_id": "other", "resource_provider_id": "77"},
+    "volumes": {"deleted": "1", "status": "available", "attach_status": "detached", "_name_id": "other"},
+    "volume_attachment": {
+        **dict.fromkeys(("volume_id", "instance_uuid", "attached_host"), "other"),
+        "deleted": "1",
+        "attach_mode": "ro",
+        "attach_status": "detached",
+    },
+}
+KINDS = {kind.table: kind for kind in TABLES}
+
+
+@pytest.fixture(scope="module")
+def shared_server():
+    with scratch_server() as server:
+        yield server
+
+
+@pytest.fixture
+def server(shared_server):
+    shared_server.execute([samples.dump_text()], "the dump")
+    return shared_server
+
+
+def rows(server, query):
+    return [line.split("\t") for line in server.execute([query], "a query").splitlines()[1:]]
+
+
+def apply_repair(server, export, out):
+    write_repair(export.folder, [server.dump()], out, isolated=export.isolated)
+    server.execute([IS_VERIFIED, (out / "repair.sql").read_text()], "the repair")
+    return (out / "report.txt").read_text()
+
+
+@pytest.fixture(scope="module")
+def repaired(shared_server, tmp_path_factory):
+    export = Export("complete", (folder := tmp_path_factory.mktemp("flaws")) / "export")
+    rest_on(export, "pioneer", export.one("vms", name="pioneer")["image"], firmware="uefi", ephemeral_gb="2")
+    give_disks(export, "pioneer", eph0="ephemeral_1_40d1d2c", config="")
+    shared_server.execute([samples.dump_text()], "the dump")
+    apply_repair(shared_server, export, folder / "out")
+    return Evidence(export.folder), Databases([shared_server.dump()], TABLES)
+
+
+def objections(evidence, databases):
+    work = Work(evidence, databases, Gone(None))
+    return [*steps._lock_what_differs(work)[1], *domains.beyond_a_lock(work)]
+
+
+@pytest.mark.parametrize(("table", "column"), [(table, column) for table in FLAWS for column in FLAWS[table]])
+def test_a_wrong_value_in_a_shown_column_of_nova_or_cinder_is_found(repaired, table, column):
+    evidence, databases = repaired[0], copy.deepcopy(repaired[1])
+    assert not objections(evidence, databases)
+    (service,) = (
+        it
+        for it, name, own, how in policy.entries()
+        if name == table and column in own and isinstance(how, policy.Shown)
+    )
+    for database in databases.all(service):
+        flaw = {column.lstrip("_"): FLAWS[table][column]}
+        flawed = [msgspec.structs.replace(row, **flaw) for row in database.rows(KINDS[table])]
+        database.batches[table] = [zstandard.compress(msgspec.msgpack.encode(flawed))]
+    assert objections(evidence, databases)
+
+
+@pytest.mark.parametrize("power", ["stopped", "running"])
+def test_a_vm_that_is_locked_for_a_leftover_is_put_in_error_once_it_has_been_started(tmp_path, power):
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    vm = export.vm("dozer")  # A volume has left it.
+    write_repair(export.folder, [samples.DUMP], out)
+    assert vm in locked((out / "report.txt").read_text())
+    export.change("vms", {"vm": vm}, power=power)
+    is_listed = vm in "".join(verify(export.folder, [samples.DUMP], out).locked)
+    is_in_error = any(vm in line and "'error'" in line for line in (out / "verified.sql").read_text().splitlines())
+    assert is_listed == is_in_error == (power == "running")
+
+
+def test_a_vm_that_turns_up_after_the_repair_is_a_difference(tmp_path):
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    samples.repair_approved(export, samples.DUMP, out)
+    like = export.one("vms", name="steady")
+    export.change("vms", {"vm": (deleted := export.vm("doomed"))}, **like | {"vm": deleted})
+    export.add("vms", **like | {"vm": "newer"})
+    destroyed, lacking = differences(export.folder, [samples.DUMP], out)
+    assert deleted in destroyed and "would destroy" in destroyed and "VM newer" in lacking
+
+
+def test_a_floating_ip_in_no_subnet_is_a_difference(tmp_path):
+    cloud, out = tenants.Tenants(tmp_path / "export"), tmp_path / "out"
+    cloud.in_ovn("NAT", tenants.IDS["made"])["external_ip"] = "192.0.2.222"
+    cloud.save()
+    write_repair(cloud.folder, [tenants.DUMP], out, northbound=cloud.copy)
+    assert "The subnet of floating IP 192.0.2.222 is missing" in (out / "report.txt").read_text()
+    (line,) = differences(cloud.folder, [tenants.DUMP], out, cloud.copy)
+    assert tenants.IDS["made"] in line and "192.0.2.222" in line
+
+
+def test_groups_of_volumes_and_shares_with_everyone_are_withheld_and_can_be_put_back(server, tmp_path):
+    def state():
+        groups = rows(server, f"SELECT group_id, consistencygroup_id FROM cinder.volumes WHERE id = '{SPARE}'")
+        return groups, rows(server, "SELECT target_project FROM neutron.networkrbacs ORDER BY 1")
+
+    export = Export("complete", tmp_path / "export")
+    export.change("vms", {"vm": next(row["vm"] for row in export.rows("vms") if "brien" in row["name"])}, project=GUEST)
+    scene = f"""SET foreign_key_checks = 0;
+        INSERT INTO cinder.groups (id) VALUES ('g'); INSERT INTO cinder.consistencygroups (id) VALUES ('c');
+        UPDATE cinder.volumes SET group_id = 'g', consistencygroup_id = 'c' WHERE id = '{SPARE}';
+        INSERT INTO neutron.networkrbacs VALUES ('share', '{NETWORK}', 'owner', '*', 'access_as_shared')"""
+    server.execute([scene], "the scene")
+    before = state()
+    apply_repair(server, export, tmp_path / "out")
+    assert state() == ([["NULL", "NULL"]], [[GUEST], ["withheld-share"]])
+    server.execute([(tmp_path / "out/restore-flags.sql").read_text()], "the flags")
+    assert state() == before
+
+
+def test_a_pool_offers_no_range_that_may_be_taken_and_a_spare_port_waits_for_every_host(server, tmp_path):
+    def offered():
+        prefixes = rows(server, "SELECT cidr FROM neutron.subnetpoolprefixes WHERE subnetpool_id = 'pool'")
+        return {cidr for (cidr,) in prefixes}, bool(
+            rows(server, "SELECT id FROM neutron.ports WHERE id = 'spare' AND device_id = ''")
+        )
+
+    complete, dark, out = Export("complete", tmp_path / "complete"), Export("dark", tmp_path / "dark"), tmp_path / "out"
+    network = complete.one("ports", vm=complete.vm("pioneer"))["network"]
+    newer, free = complete.one("subnets", network=network)["cidrs"].split()[0], "10.64.0.0/24"
+    scene = f"""USE neutron;
+        INSERT INTO standardattributes (id, resource_type) VALUES (900, 'subnetpools'), (901, 'ports');
+        INSERT INTO subnetpools (id, ip_version, default_prefixlen, min_prefixlen, max_prefixlen, standard_attr_id)
+            VALUES ('pool', 4, 28, 24, 32, 900);
+        INSERT INTO subnetpoolprefixes VALUES ('{newer}', 'pool'), ('{free}', 'pool');
+        INSERT INTO ports VALUES ('p', 'spare', '', '{NETWORK}', 'fa:16:3e:00:00:01', 1, 'DOWN', '', '', 901, 'none')"""
+    server.execute([scene], "the scene")
+    for export, wanted in ((dark, (set(), False)), *[(complete, ({free}, True))] * 2):
+        assert newer in "".join(section(apply_repair(server, export, out), "Prefixes withheld"))
+        assert offered() == wanted
+    server.execute([f"UPDATE neutron.subnets SET subnetpool_id = 'pool' WHERE cidr = '{newer}'"], "onboarding it")
+    apply_repair(server, complete, out)
+    assert offered()[0] == {free, newer} and rows(server, "SELECT id FROM neutron.subnetpools") == [["pool"]]
+
+    guest = complete.one("ips", port=complete.one("ports", vm=complete.vm("pioneer"))["port"])
+    complete.add("ips", **guest | {"ip": "10.64.0.9"})  # In a subnet that has no DHCP.
+    complete.isolate("@unrestored")
+    apply_repair(server, complete, out)
+    assert offered()[0] == {newer}
