@@ -9,21 +9,26 @@ import contextlib
 import fcntl
 import marshal
 import os
+import re
 import select
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from io import BufferedRandom
 
 NEVER_STARTED = -1000  # Not a status that a process can have.
+QEMU = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
+OTHER_MONITOR = re.compile("firecracker|cloud-hypervisor|crosvm|lkvm|VBoxHeadless|VirtualBoxVM|vmware-vmx")
 _COMPLAINT_BYTES = 400
 _LOOK_EVERY_S = 0.02
+_SEEK_GUESTS_EVERY_S = 0.2
 # Service managers often leave these out of the path, and most tools that we need live there.
 _ADMIN_FOLDERS = ":/usr/sbin:/sbin"
 
-Ending = tuple[int | None, bytes, str]  # The status (None if it was cut short), the output, and what went wrong.
+# The status (None if it was cut short), the output, what went wrong, and whether it has left a process running.
+Ending = tuple[int | None, bytes, str, bool]
 
 
 class _CutShort(Exception):
@@ -53,34 +58,39 @@ def keep(command: Sequence[str], timeout_s: float, given: bytes, max_bytes: int,
                 stderr=pipe,
                 env=environment,
                 start_new_session=True,
-                preexec_fn=(lambda: arm(os.getpid())) if acting else None,  # Not safe among the agent's threads.
+                preexec_fn=(lambda: arm(-os.getpid())) if acting else None,  # Not safe among the agent's threads.
             )
         except OSError as error:
-            return NEVER_STARTED, b"", f"cannot run {name}: {error.strerror}"
+            return NEVER_STARTED, b"", f"cannot run {name}: {error.strerror}", False
         with process:
             try:
-                arm(process.pid)
-                output, complaint = _drain(process, timeout_s, max_bytes, acting)
+                arm(-process.pid)
+                output, complaint = _drain(process, timeout_s, max_bytes, arm if acting else None)
             except BaseException as error:
-                _end_session(process.pid)
+                if runs_on := acting and _has_guest(process.pid):  # Nothing tells which of the rest the guest needs.
+                    process.kill()
+                    _let_go(pipe.fileno() for pipe in (process.stdout, process.stderr) if pipe)
+                else:
+                    _end_session(process.pid)
                 if isinstance(error, _CutShort):
-                    return None, b"", f"{name} {error}"
+                    return None, b"", f"{name} {error}", runs_on
                 raise
+            runs_on = acting and bool(_members(process.pid))
     said = " ".join(complaint.decode(errors="replace").split())
-    return process.returncode, output, f"{name} ended with status {process.returncode}: {said}"
+    return process.returncode, output, f"{name} ended with status {process.returncode}: {said}", runs_on
 
 
 @contextlib.contextmanager
 def _tripwire() -> Iterator[Callable[[int], None]]:
-    """Once it is armed, the kernel kills that process group if this process dies within the block.
+    """Once it is armed, the kernel kills that process, or with a minus its group, if this one dies within the block.
 
     Death closes both ends of a pipe, and whichever goes first signals the owner of the other.
     """
     ends = os.pipe()
 
-    def arm(group: int) -> None:
+    def arm(owner: int) -> None:
         for end in ends:
-            fcntl.fcntl(end, fcntl.F_SETOWN, -group)
+            fcntl.fcntl(end, fcntl.F_SETOWN, owner)
             fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
             fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
@@ -93,19 +103,25 @@ def _tripwire() -> Iterator[Callable[[int], None]]:
             os.close(end)
 
 
-def _drain(process: subprocess.Popen[bytes], timeout_s: float, max_bytes: int, acting: bool) -> tuple[bytes, bytes]:
+def _drain(
+    process: subprocess.Popen[bytes], timeout_s: float, max_bytes: int, arm: Callable[[int], None] | None
+) -> tuple[bytes, bytes]:
     """Like `communicate`, which would let a runaway script fill the memory of a hypervisor.
 
     It does not reap the process, so that no other session can be given its number meanwhile.
+    `arm` is the tripwire of a program that acts.
     """
     deadline, pause_s = time.monotonic() + timeout_s, _LOOK_EVERY_S / 32
     output, complaint = bytearray(), bytearray()
     pipes = {pipe.fileno(): kept for pipe, kept in ((process.stdout, output), (process.stderr, complaint)) if pipe}
-    poller = select.poll()
+    poller, seek_at = select.poll(), 0.0
     for descriptor in pipes:
         poller.register(descriptor, select.POLLIN)
     while True:
         is_late = time.monotonic() > deadline
+        if arm and time.monotonic() > seek_at:
+            arm(process.pid if _has_guest(process.pid) else -process.pid)
+            seek_at = time.monotonic() + _SEEK_GUESTS_EVERY_S
         ended = os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         if ended and ended.si_code != os.CLD_EXITED:
             raise _CutShort(f"was killed by signal {ended.si_status}")
@@ -122,18 +138,46 @@ def _drain(process: subprocess.Popen[bytes], timeout_s: float, max_bytes: int, a
         del complaint[:-_COMPLAINT_BYTES]
         if len(output) > max_bytes:
             raise _CutShort(f"printed more than {max_bytes >> 20} MiB")
-        if ended and acting and not ended.si_status:
-            for descriptor in pipes:  # A guest that it left running has these, and would die writing to nobody.
-                subprocess.Popen(["cat"], stdin=descriptor, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        if ended and arm:
+            _let_go(pipes)
             break
         if is_late and (pipes or not ended):
             raise _CutShort(f"did not finish within {timeout_s:g} s")
     return bytes(output), bytes(complaint)
 
 
+def _let_go(pipes: Iterable[int]) -> None:
+    """A guest that was left running has these, and would die writing to nobody."""
+    for descriptor in pipes:
+        subprocess.Popen(["cat"], stdin=descriptor, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def has_kvm_machine(pid: int) -> bool:
+    """Whatever the program's name."""
+    with contextlib.suppress(OSError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with contextlib.suppress(OSError):
+                if os.readlink(f"/proc/{pid}/fd/{number}").startswith("anon_inode:kvm-vcpu"):
+                    return True
+    return False
+
+
+def _has_guest(session: int) -> bool:
+    for pid in _members(session):
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", errors="replace") as file:
+            program = os.path.basename(file.read().partition("\0")[0])
+            if QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or has_kvm_machine(pid):
+                return True
+    return False
+
+
+def _members(session: int) -> list[int]:
+    return [int(name) for name in os.listdir("/proc") if name.isdecimal() and _runs_in(name, session)]
+
+
 def _end_session(session: int) -> None:
     """Returns once none of it can act. A daemon has left the session, but `timeout` has only left the group."""
-    while members := [int(name) for name in os.listdir("/proc") if name.isdecimal() and _runs_in(name, session)]:
+    while members := _members(session):
         for pid in members:
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 os.kill(pid, signal.SIGKILL)

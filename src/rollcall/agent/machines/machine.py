@@ -1,5 +1,6 @@
 """Joins a machine's sources into one collector and one actuator."""
 
+import contextlib
 import time
 from collections.abc import Sequence
 from itertools import chain
@@ -42,7 +43,6 @@ class Machine:
         self._lost_events = False
         self._due_at = self._acted_at = 0.0
         self.unnoticed_s = DUE_SHARE * min(described.poll_s, LONGEST_COUNTED_POLL_S)
-        self._migrating: list[str] = []
         self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
         self._gaps_s = [described.gap_s(source) for source in described.sources]
@@ -77,7 +77,6 @@ class Machine:
             ended = time.monotonic()
             self._due_at = ended + max(DUE_SHARE * self._described.poll_s, ended - began)  # A slow system rests.
         self._readings = dict(zip(self._sources, readings, strict=True))
-        self._migrating = [vm for reading in readings for vm in _managed_migrations(reading.tables)]
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
         gap_s = max(self._gaps_s)
         unseen_s = max(0, *(own_s - each.recalls_s for each, own_s in zip(readings, self._gaps_s, strict=False)))
@@ -121,34 +120,65 @@ class Machine:
         return any(row in seen.get(table, ()) for table in rows for row in rows[table])
 
     def _act_on_legacy(self, action: Action, scripts: list[Source]) -> None:
-        if action == "hold" and (migrating := self._migrating or self._leaving_unreported()):
-            # Nova and neutron wire the port on the destination once the guest has moved.
-            raise ActionFailed(
-                f"VM {migrating[0]} is migrating, and holding the daemons now would cut it off the network; "
-                "hold them when it has arrived"
-            )
         if action == "hold" and not scripts and (named := self._named_by_sources()):
             raise ActionFailed(
                 f"a source reports {named[0]}, and none can hold it; stop it, or give the source an `act` script with "
                 "`hold` and `unhold` among its `actions`"
             )
+        if action == "hold":
+            self._hold(scripts)
+            return
         if action == "restart":  # First, so that a script's `unhold` wakes none of these.
             self._legacy.restart()
         for script in scripts:
             script.act(_for_sources(action), {})
-        if action == "hold":
-            self._legacy.hold()
-        elif action == "unhold":
+        if action == "unhold":
             self._legacy.unhold()
+
+    def _hold(self, scripts: list[Source]) -> None:
+        """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
+        free = self._legacy.survey()[0]
+        scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
+        if free or scripts:
+            self._check_hold()
+        for script in scripts:
+            script.act("hold", {})
+        self._legacy.hold()
+        try:
+            if free or scripted:
+                self._check_hold()
+        except ActionFailed:  # Those that were held before stay held.
+            Legacy(free).unhold()
+            for script in (each for each in scripted if each.offers("unhold", {})):
+                script.act("unhold", {})
+            raise
+
+    def _check_hold(self) -> None:
+        """A daemon may lead a migration through each phase, or wire the port once the guest has moved."""
+        if migrating := [vm for source in self._sources for vm in self._migrating(source)] or self._leaving():
+            raise ActionFailed(
+                f"VM {migrating[0]} is migrating, and holding the daemons now could leave it paused or cut off; "
+                "hold them when it has arrived"
+            )
+        for source in self._sources:
+            source.check_hold()
+
+    def _migrating(self, source: Source) -> list[str]:
+        """As of now, or else of the last scan."""
+        reading = self._readings.get(source, Reading(self._host))
+        with contextlib.suppress(Blind, OSError, BadInput, ValueError):
+            reading = self._read(source) if self._described.kind == "hypervisor" else reading
+        vms = fields_of(reading.tables, "vms")
+        return [vm["vm"] for vm in vms if vm["power"].startswith("migrating") and "leftover" not in vm]
 
     def _named_by_sources(self) -> list[str]:
         """Old daemons that are not among the processes which the agent can hold."""
         named = {name for reading in self._readings.values() for name in reading.legacy}
         return sorted(named.difference(*self._legacy.survey()))
 
-    def _leaving_unreported(self) -> list[str]:
+    def _leaving(self) -> list[str]:
         """A storage or network agent holds the hypervisor's daemons too, if the machine has both roles."""
-        if self._described.kind == "hypervisor" or "nova-compute" not in self._legacy.survey()[0]:
+        if self._described.kind == "hypervisor":
             return []
         return [guest.uuid for guest in qemu.running() if guest.destination()]
 
@@ -186,11 +216,3 @@ def _parts(readings: list[Reading]) -> Parts:
     registrar = COLUMNS["subnets"].index("registrar")
     ranked = sorted(chain(*parts["subnets"]), key=lambda row: (row[registrar], row))
     return parts | {"subnets": [list({row[0]: row for row in ranked}.values())]}
-
-
-def _managed_migrations(whole: Tables) -> list[str]:
-    return [
-        vm["vm"]
-        for vm in fields_of(whole, "vms")
-        if vm["power"].startswith("migrating") and vm.get("manager") == "nova" and "leftover" not in vm
-    ]

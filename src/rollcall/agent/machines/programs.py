@@ -22,8 +22,9 @@ _acting_on: ContextVar[str | None] = ContextVar("acting_on", default=None)
 class ProgramFailed(Blind):
     """`status` is None if the program was cut short, and 127 if it never started."""
 
-    def __init__(self, message: str, status: int | None = None) -> None:
+    def __init__(self, message: str, status: int | None = None, runs_on: bool = False) -> None:
         super().__init__(message)
+        self.runs_on = runs_on  # Something that it started is still running, and may yet act.
         self.started = status != keeper.NEVER_STARTED
         self.status = status if self.started else 127
 
@@ -32,9 +33,9 @@ def run(command: Sequence[str], timeout_s: float, given: bytes = b"") -> bytes:
     """Return the output of a program that ended well."""
     job = (containers.tool(command), timeout_s, given, MAX_OUTPUT_BYTES)
     host = _acting_on.get()
-    status, output, trouble = keeper.keep(*job) if host is None else _keep_apart(host, marshal.dumps(job))
+    status, output, trouble, runs_on = keeper.keep(*job) if host is None else _keep_apart(host, marshal.dumps(job))
     if status != 0:
-        raise ProgramFailed(trouble, status)
+        raise ProgramFailed(trouble, status, runs_on)
     return output
 
 
@@ -69,9 +70,9 @@ def _keep_apart(host: str, job: bytes) -> keeper.Ending:
         try:
             status = subprocess.call(command, stdin=stdin, stdout=answer, start_new_session=True)
         except OSError as error:
-            return keeper.NEVER_STARTED, b"", f"cannot run {command[0]}: {error.strerror}"
+            return keeper.NEVER_STARTED, b"", f"cannot run {command[0]}: {error.strerror}", False
         if status:
-            return None, b"", f"the process that kept the program ended with status {status}"
+            return None, b"", f"the process that kept the program ended with status {status}", False
         answer.seek(0)
         ending: keeper.Ending = marshal.load(answer)
         return ending

@@ -119,6 +119,8 @@ class Script(Source):
         except ProgramFailed as error:
             if error.status == REFUSED_STATUS or not error.started:
                 raise ActionFailed(str(error)) from error
+            if error.runs_on:
+                raise TimeoutError(f"{error}, but what it started runs on") from error
             raise
 
     def _parse(self, output: bytes) -> Reading:

@@ -70,6 +70,10 @@ class Source(ABC):
         """Add to its last reading the doubts about what old daemons that are not `free` have left half done."""
         return
 
+    def check_hold(self) -> None:
+        """Raises `ActionFailed` if pausing the old daemons would harm a guest in a way that no row shows."""
+        return
+
     def offers(self, action: Action, rows: Tables) -> bool:
         return False
 

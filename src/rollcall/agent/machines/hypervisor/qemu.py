@@ -8,13 +8,12 @@ from pathlib import Path
 
 import psutil
 
-from rollcall.agent.machines import processes
+from rollcall.agent.machines import keeper, processes
 from rollcall.agent.machines.hypervisor import options, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk, behind_links, is_local_file, shared_mounts
 from rollcall.agent.machines.hypervisor.domain import Domain
 
-_PROGRAM = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
-_OTHER_PROGRAM = re.compile("firecracker|cloud-hypervisor|crosvm|lkvm|VBoxHeadless|VirtualBoxVM|vmware-vmx")
+_KVM = Path("/dev/kvm")
 _MIGRATION_PORTS = range(49152, 49216)  # libvirt's default.
 _START_S = 1.1  # The kernel gives the time of its own start in whole seconds, and a process's counts from that.
 
@@ -68,8 +67,13 @@ class Guest:
         return bool(self.uuid) and any("id=charmonitor" in word for word in self.arguments)
 
 
+def _is_monitor(process: processes.Process) -> bool:
+    is_known = keeper.QEMU.fullmatch(process.program) or keeper.OTHER_MONITOR.fullmatch(process.program)
+    return bool(is_known) or (_KVM.is_char_device() and keeper.has_kvm_machine(process.pid))
+
+
 def running() -> list[Guest]:
-    found = processes.find(lambda each: _PROGRAM.fullmatch(each.program) or _OTHER_PROGRAM.fullmatch(each.program))
+    found = processes.find(_is_monitor)
     guests = [Guest(each.pid, each.arguments) for each in found]
     # libvirt starts QEMU with no machine to ask what it can do.
     return [guest for guest in guests if guest.option("machine").partition(",")[0] != "none"]
@@ -78,7 +82,7 @@ def running() -> list[Guest]:
 def as_domain(guest: Guest, host: str) -> Domain:
     """A guest that someone started without libvirt. A monitor can add devices that its options lack, so those are
     checked against what the process has open."""
-    if _OTHER_PROGRAM.fullmatch(program := os.path.basename(guest.arguments[0])):
+    if not keeper.QEMU.fullmatch(program := os.path.basename(guest.arguments[0])):
         found = options.of_another_program(program, guest.arguments[1:])
     else:
         found = options.hardware(guest.arguments[1:], guest.file_as_at_start)
