@@ -17,7 +17,8 @@ from rollcall.replica.queries import census
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import unbinding, unplaced, unseen
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.grants.grounds import Promised, blind_to_guests, is_open_to_all
+from rollcall.replica.rules.grants.grounds import Promised, is_open_to_all
+from rollcall.replica.rules.grants.holders import blind_to_guests
 from rollcall.replica.rules.moves import traced, traces
 from rollcall.replica.rules.verdicts import left_out, unsure, verdicts
 from rollcall.replica.rules.world import World

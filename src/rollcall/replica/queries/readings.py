@@ -21,7 +21,7 @@ from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.conflicts.troubles import rows_for_holder
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants.holders import volume_kind
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
 
@@ -214,7 +214,7 @@ def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Cl
 def declared_multiattach(world: World, volume: str) -> str:
     """That column's value by the operator's word, if no machine has overruled it."""
     word = world.state.operator.volume_kinds.get(volume)
-    return str(word == "multi").lower() if word and proofs.volume_kind(world, volume) == word else ""
+    return str(word == "multi").lower() if word and volume_kind(world, volume) == word else ""
 
 
 def _placed(reading: Reading) -> Reading:

@@ -16,7 +16,8 @@ from rollcall.replica.queries import conflicts, leftovers
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts.troubles import power_of
-from rollcall.replica.rules.grants import grounds, proofs
+from rollcall.replica.rules.grants import grounds
+from rollcall.replica.rules.grants.holders import volume_kind
 from rollcall.replica.rules.verdicts import unsure, verdicts
 
 Move = tuple[Changing, Claim]
@@ -214,7 +215,7 @@ class Steps:
             next_step = "Restore that host, or retire it if it is gone for good."
             raise Refused(message, code="host-unreachable", next_step=next_step)
         vms = {claim.row.vm for claims in sides.values() for claim in claims}
-        if len(vms) > 1 and proofs.volume_kind(self._world, volume) != "single":
+        if len(vms) > 1 and volume_kind(self._world, volume) != "single":
             message = f"No machine shows that volume {volume} is single-attach, so its VMs may all need it."
             next_step = (
                 "Check its type in the system that made it, or ask the VMs' owners, and say so with "

@@ -56,7 +56,7 @@ def _in_order(rows: Iterable[Claim[IpRow]]) -> list[Claim[IpRow]]:
 
 def _mentioned(world: World, binding: IpRow) -> Iterator[Claim[IpRow]]:
     claims, spaces, (name, ip, port) = world.claims, world.spaces, binding[:3]
-    subnet = _subnet(world, binding)
+    subnet = subnet_of(world, binding)
     yield from claims.find("ips", (name, ip)) + spaces.elsewhere((name, ip))
     for other in spaces.likely_holders(subnet, ip):
         rows = (claim for claim in claims.find("ips", (other, ip)) if claim.role != "binding")
@@ -77,13 +77,13 @@ def _objection(world: World, binding: IpRow, rows: list[Claim[IpRow]]) -> str:
             return f"port {claim.row.port} left {claim.source.host} with {ip}, and is on its way to a host"
     if (port,) in world.troubles_of("ports", (port,)).found["ports"]:
         return f"port {port} is in conflict, or may be on its way to a host"
-    networks = world.spaces.networks(_subnet(world, binding)) if world.state.backup.meets_made_up_ids else ()
+    networks = world.spaces.networks(subnet_of(world, binding)) if world.state.backup.meets_made_up_ids else ()
     if hosts := _blind_hosts(world, binding) or unseen.hosts_that_may_use(world, binding, networks):
         return f"{min(hosts)} cannot see whether it has {ip}"
     return ""
 
 
-def _subnet(world: World, binding: IpRow) -> Subnet:
+def subnet_of(world: World, binding: IpRow) -> Subnet:
     """One that nobody describes may be on any network."""
     name, anything = binding.subnet, "::/0" if ":" in binding.ip else "0.0.0.0/0"
     return world.topology.subnet(name) or Subnet(SubnetRow(name, "", anything, "", "", ""), "", (), "", False)
@@ -116,7 +116,7 @@ def _blind_hosts(world: World, binding: IpRow) -> set[str]:
         vms = (row for port in ports for row in world.state.map.unsure_vms.get(port.row.vm, ()))
         return {port.source.host for port in ports} & blind | {row[1] for row in vms if "ips" in unsure_of(row)}
     blind = {host for host in blind if topology.hosts[host].kind == "hypervisor" and topology.answers(host)}
-    if blind and (subnet := _subnet(world, binding)).row.network:
+    if blind and (subnet := subnet_of(world, binding)).row.network:
         subnets = [subnet, *(topology.subnet(each.name) for each in world.spaces.neighbours(subnet))]
         blind &= {host for each in subnets for host in world.cover.reach(each).missing}
     return blind

@@ -20,6 +20,7 @@ from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.grants import starts
+from rollcall.replica.rules.grants.holders import blind_to_guests
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import unsure
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
@@ -69,11 +70,6 @@ def is_open_to_all(world: World, export: ExportRow) -> bool:
     """An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client."""
     volumes = world.claims.current("volumes", export[:1]) if export.host == export.client else []
     return any(unpack_attributes(claim.row.attributes).get("exports") == "volatile" for claim in volumes)
-
-
-def blind_to_guests(world: World) -> list[str]:
-    """The hosts that have a VM whose attachments they cannot all see."""
-    return sorted(host for host, tables in world.topology.unsure_guests.by_owner.items() if "attachments" in tables)
 
 
 def on_multiattach(world: World, volume: str) -> Witnesses:

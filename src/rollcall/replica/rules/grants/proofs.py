@@ -9,7 +9,7 @@ from rollcall.model.commands import command
 from rollcall.model.protocol.agent import MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
-from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
+from rollcall.model.rows import IpRow, SubnetRow, VmRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
 from rollcall.replica.facts.fleet import pending, ranges
@@ -23,7 +23,7 @@ from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import owners, room
+from rollcall.replica.rules.grants import holders, owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume
@@ -320,8 +320,8 @@ def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job, place: int = 0) 
     return not (is_named or _may_yet_take(world, subnet, ip, job))
 
 
-def _promised(code: str, what: str, holders: list[Holder], next_step: str) -> Obstacle:
-    if held := [each.request.request for each in holders if isinstance(each, Reservation)]:
+def _promised(code: str, what: str, promised: list[Holder], next_step: str) -> Obstacle:
+    if held := [each.request.request for each in promised if isinstance(each, Reservation)]:
         return Obstacle(code, f"{what} is reserved by request {held[0]}", next_step)
     return Obstacle(code, f"{what} is being given to another VM", next_step, passing=True)
 
@@ -410,7 +410,7 @@ def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
     row = verdict.shown[0].row
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
-    kind = volume_kind(world, volume)
+    kind = holders.volume_kind(world, volume)
     if kind == "multi" or not (obstacle := _other_holder(world, job, volume, verdict)):
         return str(row.host)
     if kind == "unknown" and volume_kinds.is_listed_as_multi(verdict.backup):
@@ -420,21 +420,17 @@ def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
     return obstacle
 
 
-def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
-    """A silent host may have let go of the volume, which may then have been retyped."""
-    key = world.claims.names.own("volumes", (volume,))
-    served = [claim.row for claim in world.claims.current("volumes", key)]
-    attached = [claim.row for claim in world.claims.current("attachments", key) if claim.source.reachable]
-    word = world.state.operator.volume_kinds.get(key[0])
-    return volume_kinds.kind(served, attached, world.backup.find("volumes", key), word)
-
-
 def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle | None:
     if owners.may_have(request, owning):
         return None
     message = f"Volume {volume} belongs to project {' or '.join(owning)}"
     next_step = "Choose another volume. To give its data to another project, name its owner with --volume-project."
     return Obstacle("volume-of-other-project", message, next_step)
+
+
+def check_owners(world: World, request: Provision) -> Obstacle | None:
+    found = (_check_owner(request, volume, owners.of_volume(world, volume)) for volume in request.all_volumes)
+    return next(filter(None, found), None)
 
 
 def _another_volume(volume: str) -> str:
@@ -529,10 +525,34 @@ def subnets_of(world: World, request: Provision) -> list[Subnet]:
     return found if len(found) == len(request.all_ports) else []
 
 
+def lost_proof(world: World, subnet: Subnet, ip: str, proof: str, asked: int = 0) -> Obstacle | None:
+    """Why a granted address is no longer known to be free. A host that has answered may fall silent."""
+    if not isinstance(found := supply(world, subnet, asked, ip), Obstacle):
+        return None
+    if found.call != ():
+        return found if proof == "attested" else None
+
+    def has_vouched(host: str) -> bool:
+        since = max(asked - 1, world.state.map.excused.get(host, 0))
+        return _answered_since(world, host, since) and "ips" not in world.topology.unsure.get(host, ())
+
+    return None if found.hosts and all(map(has_vouched, found.hosts)) else found
+
+
+def _as_granted(job: Job) -> Provision:
+    """A request that named no project was granted its volume's."""
+    ordered = (VmRow._make(row).project for _, order in job.orders for row in order.rows.get("vms", ()))
+    return replace(job.request, project=next(ordered, job.request.project))
+
+
 def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
     """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
     subnets = subnets_of(world, job.request)
     if not (subnets and all(is_unnamed(world, subnets[at], ip, job, at) for at, ip in enumerate(job.ips))):
+        return False
+    if any(lost_proof(world, *each, job.asked) for each in zip(subnets, job.ips, job.proofs, strict=False)):
+        return False
+    if check_owners(world, _as_granted(job)):
         return False
     nodes = (storage_node(world, job, volume) for volume in job.request.all_volumes)
     if any(isinstance(node, Obstacle) and node.call == () for node in nodes):
@@ -565,13 +585,13 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     retired, asked = world.topology.map.retired, [port.ip for port in request.all_ports]
     known, volumes = subnets_of(world, request), request.all_volumes
     subnets = [each._replace(registrar="") if each.registrar in retired else each for each in known]
-    owning = {volume: owners.of_volume(world, volume) for volume in volumes}
-    project = owners.project_for(request, next(filter(None, owning.values()), []))
+    owning = (owners.of_volume(world, volume) for volume in volumes)
+    project = owners.project_for(request, next(filter(None, owning), []))
     nodes = [storage_node(world, job, volume) for volume in volumes]
     supplies = [supply(world, subnet, job.asked, ip) for subnet, ip in zip(known, asked, strict=True)]
     found = [
         _check_distinct(world, volumes),
-        *(_check_owner(replace(request, project=project), volume, owning[volume]) for volume in volumes),
+        check_owners(world, replace(request, project=project)),
         *(check_address(world, known[at], ip, job, at) for at, ip in enumerate(asked) if ip),
         check_host(world, known, request.host, job) if request.host else None,
         *(answering(world, node, "storage node", job.asked) if isinstance(node, str) else node for node in nodes),
@@ -582,7 +602,7 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     if obstacles := [item for item in found if isinstance(item, Obstacle)]:
         return obstacles
     rows = [verdicts.judge(world, "volumes", (volume,)).shown[0].row for volume in volumes]
-    served = [Served(row.host, row.volume, volume_kind(world, row.volume) == "multi") for row in rows]
+    served = [Served(row.host, row.volume, holders.volume_kind(world, row.volume) == "multi") for row in rows]
     return Grant(subnets, [each for each in supplies if isinstance(each, Supply)], served, project)
 
 

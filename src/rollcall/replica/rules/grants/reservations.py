@@ -7,9 +7,11 @@ cancel, and then a roll call of every hypervisor.
 from typing import NamedTuple
 
 from rollcall.model.ids import mac_for
+from rollcall.model.made_up import attribute
 from rollcall.model.request_ids import further_ports, has_derived_vm, port_for
 from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, PortRow
+from rollcall.model.tables import make_row
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.facts.news import may_meet
 from rollcall.replica.facts.requests import outcomes
@@ -18,7 +20,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import join
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import holders, proofs
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -141,26 +143,40 @@ def objection(world: World, held: Reservation) -> str:
         is_bound = any(each.row.port == port for each in world.claims.current("ips", (subnet.name, ip)))
         if not is_bound and world.topology.registrars.get(subnet.name):
             return f"{subnet.registrar} does not bind {ip} to its port"
-    if world.claims.find("vms", (request.vm,)):  # Its own rows would fail those checks.
-        return _rival(world, held)
-    found: list[object] = [proofs.check_host(world, subnets, held.host, job)]
-    found += [proofs.check_address(world, subnets[at], ip, job, at) for at, ip in enumerate(held.ips)]
-    found += [proofs.storage_node(world, job, volume) for volume in request.all_volumes]
-    return next((each.message for each in found if isinstance(each, proofs.Obstacle) and each.call == ()), "")
+    for volume in request.all_volumes if not held.built else ():
+        if node := _not_exporting(world, volume, held.host):
+            return f"{node} does not export volume {volume} to {held.host}"
+    found: list[object] = [proofs.check_owners(world, request)]
+    found += [proofs.lost_proof(world, *each) for each in zip(subnets, held.ips, held.proofs, strict=True)]
+    if is_defined := bool(world.claims.find("vms", (request.vm,))):  # Its own rows would fail a grant's checks.
+        host = proofs.check_host(world, subnets, held.host, job)
+        found.append(None if host and host.code == "no-room" and world.claims.current("vms", (request.vm,)) else host)
+    else:
+        found.append(proofs.check_host(world, subnets, held.host, job))
+        found += [proofs.check_address(world, subnets[at], ip, job, at) for at, ip in enumerate(held.ips)]
+    nodes = [proofs.storage_node(world, job, volume) for volume in request.all_volumes]
+    found += [each for each in nodes if not is_defined or getattr(each, "code", "") == "volume-unknown"]
+    obstacles = (each.message for each in found if isinstance(each, proofs.Obstacle) and each.call == ())
+    return next(obstacles, "") or (_rival(world, held) if is_defined else "")
+
+
+def _not_exporting(world: World, volume: str, host: str) -> str:
+    """Its node, if that would list an export to a client which has yet to open the volume, and does not."""
+    key = world.claims.names.own("volumes", (volume,))
+    exports = [each.row for each in world.claims.current("exports", key)]
+    if any(row.client == row.host or host in world.topology.hosts_named(row.client) for row in exports):
+        return ""
+    served = (each.row for each in world.claims.current("volumes", key))
+    return next((row.host for row in served if attribute(row, "exports") in ("", "volatile")), "")
 
 
 def _rival(world: World, held: Reservation) -> str:
-    vm, claims = held.request.vm, world.claims
-    own = {*port_ids(held.request), *(each.row.port for each in claims.children_of("ports", vm))}
-    for key in held.addresses:
-        for each in claims.current("ips", key) + world.spaces.rivals(key):
-            if each.role == "claim" and each.row.port not in own:
-                return f"Port {each.row.port} on {each.source.host} has {key[1]}"
-    for volume in held.volume_ids:
-        for row in (each.row for each in claims.current("attachments", (volume,))):
-            if row.vm != vm and proofs.volume_kind(world, volume) != "multi":
-                return f"VM {row.vm} on {row.host} has volume {volume}"
-    return ""
+    vm, ports = held.request.vm, dict(zip(held.ips, port_ids(held.request), strict=True))
+    rows = (make_row("ips", {"subnet": name, "ip": ip, "port": ports[ip]}) for name, ip in held.addresses)
+    others = [holders.of_address(world, IpRow._make(row), vm) for row in rows]
+    others += [holders.of_volume(world, volume, vm) for volume in held.volume_ids]
+    why = next((holder.why for found in others for holder in found), "")
+    return why[:1].upper() + why[1:]
 
 
 def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] | None:
