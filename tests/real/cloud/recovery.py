@@ -105,7 +105,7 @@ class Operator:
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
         )
 
-    def hand_back(self, *options, repair=None):
+    def hand_back(self, *options, repair=None, without=()):
         arguments = (
             "handback",
             f"--repair={repair}" if repair else "--no-compare",
@@ -118,7 +118,7 @@ class Operator:
             while wait([command], 0.2).not_done:
                 marks |= self.cloud.start_killed_daemons()
         answer = command.result()
-        assert marks.keys() == set(self.cloud.daemons)
+        assert marks.keys() == {(node, program) for node, program in self.cloud.daemons if node.name not in without}
         self.cloud.wait_until_at_work(marks)
         return answer
 

@@ -230,6 +230,35 @@ class Agent(Record, frozen=True):
     agent_type: str
     configurations: str = ""
     admin_state_up: str = ""
+    id: str = ""
+    heartbeat_timestamp: str = ""
+
+
+class RouterHost(Record, frozen=True, rename={"hosted": "router_id", "agent": "l3_agent_id"}):
+    table = "routerl3agentbindings"
+    hosted: str
+    agent: str
+    binding_index: str
+
+
+class DhcpHost(RouterHost, frozen=True, rename={"hosted": "network_id", "agent": "dhcp_agent_id"}):
+    table = "networkdhcpagentbindings"
+    hosted: str
+    agent: str
+
+
+class Endpoint(Record, frozen=True):
+    table = "ml2_vxlan_endpoints"
+    ip_address: str
+    host: str
+
+
+class GreEndpoint(Endpoint, frozen=True):
+    table = "ml2_gre_endpoints"
+
+
+class GeneveEndpoint(Endpoint, frozen=True):
+    table = "ml2_geneve_endpoints"
 
 
 class Server(Record, frozen=True):
@@ -338,6 +367,7 @@ class Port(Record, frozen=True):
     device_id: str
     device_owner: str = ""
     admin_state_up: str = ""
+    status: str = ""
 
 
 class Binding(Record, frozen=True):
@@ -544,5 +574,8 @@ OF_SERVICE: dict[str, tuple[type[Record], ...]] = {
     "cinder": (Attachment, Volume, Service, VolumeType, VolumeNote, Transfer, Snapshot),
 }
 TABLES = [
-    kind for base in (Record, SoftDeleted, NetworkShare) for kind in base.__subclasses__() if kind is not SoftDeleted
+    kind
+    for base in (Record, SoftDeleted, NetworkShare, RouterHost, Endpoint)
+    for kind in base.__subclasses__()
+    if kind is not SoftDeleted
 ]

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from rollcall.model import made_up
 from rollcall.model.tables import COLUMNS, VALUE_SEPARATOR, Key, gathered, row_fields
@@ -17,6 +18,7 @@ from rollcall.replica.rules.world import World
 Rows = list[dict[str, str]]
 _ROUTER_DEVICES = ("qr-", "qg-", "sg-", "fg-")  # As neutron names them.
 _ON_ROUTER = re.compile(f"device{VALUE_SEPARATOR}(?:{'|'.join(_ROUTER_DEVICES)})")
+_IS_TUNNEL = re.compile(f"via{VALUE_SEPARATOR}tunnel")
 _SHOWN = ("flows", "ovn")  # What shows a port's addresses while its VM runs.
 
 
@@ -39,20 +41,28 @@ class _Current:
 
     def where(self, **tests: Callable[[str], object]) -> Rows:
         """Each test is for a column, or for the packed `attributes`."""
-        kept = np.arange(len(self._rows))
+        rows = self._columns.rows(self._table, self._rows[self._passing(tests)])
+        return [row_fields(self._table, row) for row in rows]
+
+    def values_where(self, column: str, **tests: Callable[[str], object]) -> list[str]:
+        texts, places = self._values(column)
+        return sorted({texts[place] for place in np.unique(places[self._passing(tests)])})
+
+    def _passing(self, tests: dict[str, Callable[[str], object]]) -> NDArray[np.intp]:
+        kept: NDArray[np.intp] = np.arange(len(self._rows))
         for column, test in tests.items():
             texts, places = self._values(column)
             kept = kept[np.fromiter(map(bool, map(test, texts)), np.bool_)[places[kept]]]
             if not len(kept):
                 break
-        return [row_fields(self._table, row) for row in self._columns.rows(self._table, self._rows[kept])]
+        return kept
 
     def mentioning(self, word: str) -> Rows:
         return self.where(attributes=lambda text: word in text)
 
 
 def unshown(world: World) -> dict[str, Rows]:
-    ips, ports = _Current(world, "ips"), _Current(world, "ports")
+    ips, ports, links = _Current(world, "ips"), _Current(world, "ports"), _Current(world, "links")
     return {
         "ips": _other_words(world),
         "exports": _exports_to_no_vm(world),
@@ -62,6 +72,8 @@ def unshown(world: World) -> dict[str, Rows]:
         "routers": _on_routers(ips),
         "dhcp": _held_as(ips, "role", "dhcp"),
         "metadata": _held_as(ips, "owner", "network:distributed"),
+        "tunnel_ends": [{"peer": peer} for peer in links.values_where("peer", attributes=_IS_TUNNEL.search)],
+        "tunnel_hosts": [{"host": host} for host in links.values_where("host", attributes=_IS_TUNNEL.search)],
     }
 
 

@@ -11,7 +11,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair import understood
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.networks import Networks
-from rollcall.backup.openstack.repair.work import Work
+from rollcall.backup.openstack.repair.work import MARK, Work
 
 UNBOUND = schema.Binding("", "", "unbound", "normal", "", "", "ACTIVE")
 _OF_SWITCH = ("datapath_type", "bridge_name", "ovs_create_tap")
@@ -28,7 +28,7 @@ class SwitchAgent(msgspec.Struct, frozen=True):
 
 class Bindings:
     def __init__(self, work: Work, networks: Networks) -> None:
-        self.networks, self.sql = networks, networks.sql
+        self.networks, self.sql, self._evidence = networks, networks.sql, work.evidence
         database = work.databases.one("neutron")
         self._rows: dict[str, list[schema.Binding]] = defaultdict(list)
         self._active: dict[str, schema.Binding] = {}
@@ -39,7 +39,7 @@ class Bindings:
         self._agents = {
             agent.host: msgspec.json.decode(agent.configurations or "{}", type=SwitchAgent)
             for agent in database.rows(schema.Agent)
-            if agent.agent_type == "Open vSwitch agent"
+            if agent.agent_type == "Open vSwitch agent" and MARK not in agent.configurations  # Or it has yet to report.
         }
         used = set(database.column(schema.BindingLevel, "driver")) | ({"openvswitch"} if self._agents else set())
         self._drivers = sorted(used.intersection(DRIVERS))
@@ -75,6 +75,26 @@ class Bindings:
 
     def bind(self, row: schema.Port, fact: Fact, host: str) -> schema.Binding:
         """Only for a port that has no obstacles."""
+        if fact["network_type"] and self._evidence.is_in_use(fact):
+            self._activate(row, fact)
+        return self._bind(row, fact, host)
+
+    def bind_service(self, row: schema.Port, fact: Fact, host: str) -> bool:
+        """For the port of a router or DHCP server that runs there. Returns whether it could be written."""
+        if not self.is_bound_to(row.id, host):
+            is_placed = fact["network_type"] or len(self.networks.by_id[row.network_id].segments) == 1
+            if self._drivers != ["openvswitch"] or not is_placed:
+                return False
+            self._bind(row, fact, host)
+        self._activate(row, fact)
+        return True
+
+    def _activate(self, row: schema.Port, fact: Fact) -> None:
+        """l2population builds the other hosts' tunnels from the active ports, before this one's agent says so."""
+        if row.status not in ("", "ACTIVE") and fact["cut_off"] != "true" and self._drivers == ["openvswitch"]:
+            self.sql.update("ports", {"id": row.id}, {"status": "ACTIVE"})
+
+    def _bind(self, row: schema.Port, fact: Fact, host: str) -> schema.Binding:
         old = self.of(row.id)
         profile = msgspec.json.decode(old.profile or "{}", type=dict[str, object])
         was_moving = profile.pop("migrating_to", None) is not None or len(self._rows.get(row.id, ())) > 1

@@ -15,7 +15,7 @@ def compare_dhcp(work: Work, networks: Networks) -> None:
     ports = (port for port in neutron.rows(schema.Port) if port.device_owner == "network:dhcp")
     servers = {port.id for port in ports if port.device_id != "reserved_dhcp_port"}
     hosts = {fact["openstack_host"] or host: fact for host, fact in evidence.hosts.items()}
-    sure = {host for host, fact in hosts.items() if _is_sure(fact)}
+    sure = {host for host, fact in hosts.items() if is_sure(fact)}
     host_of = {row.port_id: row.host for row in neutron.rows(schema.Binding) if row.port_id in servers}
     served_by: dict[str, set[str]] = defaultdict(set)  # In the dump. A server has an address in each of its subnets.
     for address in neutron.rows(schema.IpAllocation):
@@ -76,7 +76,7 @@ def _compare_ovn(work: Work, networks: Networks) -> None:
         reporter = evidence.hosts.get(space["source"].removeprefix("agent:"), Fact())
         if not (row.id in served and row.enable_dhcp == "1" and range_.version == 4):
             continue
-        if not (space.live and _is_sure(reporter) and str(range_) in space.as_reported("cidrs").split()):
+        if not (space.live and is_sure(reporter) and str(range_) in space.as_reported("cidrs").split()):
             continue
         has_options = any(each.endswith(f"={range_}") for each in space.as_reported("neutron_subnets").split())
         held = evidence.metadata.get(space["subnet"], ())
@@ -84,7 +84,7 @@ def _compare_ovn(work: Work, networks: Networks) -> None:
             _switch_off(work, networks, row)
 
 
-def _is_sure(host: Fact) -> bool:
+def is_sure(host: Fact) -> bool:
     return host.live and not {"ips", "ports"} & set(host["unsure"].split())
 
 

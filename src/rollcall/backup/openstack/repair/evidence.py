@@ -86,6 +86,8 @@ class Unshown(msgspec.Struct, frozen=True):
     routers: list[dict[str, str]] = []
     dhcp: list[dict[str, str]] = []
     metadata: list[dict[str, str]] = []
+    tunnel_ends: list[dict[str, str]] = []
+    tunnel_hosts: list[dict[str, str]] = []
 
 
 class Evidence:
@@ -117,6 +119,8 @@ class Evidence:
         answering = (each for each in unshown.unseen_leases if self.hosts.get(each["host"], Fact()).live)
         self._unseen_leases = _group(map(Fact, answering), "mac")
         self.on_routers = list(map(Fact, unshown.routers))  # The addresses that routers have now.
+        self.tunnel_ends = {each["peer"] for each in unshown.tunnel_ends}  # The far ones.
+        self.tunnel_hosts = {each["host"] for each in unshown.tunnel_hosts}  # Those that have any.
         self.ports_by_vm = _group((port for port in self.ports.values() if port.reported), "vm")
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
         self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]

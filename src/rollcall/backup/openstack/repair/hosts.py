@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import filterfalse
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.conversion import LIBVIRT_TYPES, NETWORK_NODE_AGENTS
+from rollcall.backup.openstack.dump.conversion import LIBVIRT_TYPES
 from rollcall.backup.openstack.dump.databases import Database
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import NEW
@@ -16,7 +16,6 @@ CROWDED = "Withheld by Rollcall: a VM here may hold cores, pages or cards that n
 NEWER = "Withheld by Rollcall: run `nova-manage placement heal_allocations` before enabling it"
 # The columns of a compute node that may not be null, and that nova-compute fills in.
 _MEASURED = ("vcpus", "memory_mb", "local_gb", "vcpus_used", "memory_mb_used", "local_gb_used", "hypervisor_version")
-DHCP_AGENT, L3_AGENT = NETWORK_NODE_AGENTS
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,16 +112,3 @@ class Hypervisors:
         elif state == "live" and service.disabled_reason == REASON:
             self.work.change(Topic.LIFTED, f"host {service.host}")
             self.work.writer(cell).update("services", where, {"disabled": 0, "disabled_reason": None})
-
-
-def enable_agents(work: Work) -> None:
-    """neutron tells a disabled DHCP or L3 agent that it has nothing to serve, and the agent removes all that it has."""
-    evidence, neutron = work.evidence, work.databases.one("neutron")
-    serving = {(host, DHCP_AGENT) for servers in evidence.dhcp_servers.values() for host, _ in servers}
-    serving |= {(each["host"], L3_AGENT) for each in evidence.on_routers}
-    serving |= {(evidence.hosts.get(host, Fact())["openstack_host"], kind) for host, kind in serving}
-    for agent in neutron.rows(schema.Agent):
-        if agent.admin_state_up == "0" and (agent.host, agent.agent_type) in serving:
-            work.change(Topic.CORRECTED, f"the {agent.agent_type} on {agent.host} is enabled, since it is at work")
-            key = {"host": agent.host, "agent_type": agent.agent_type}
-            work.writer(neutron).update("agents", key, {"admin_state_up": 1})

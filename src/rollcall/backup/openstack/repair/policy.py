@@ -212,12 +212,16 @@ _NEUTRON: _Tables = {
     "ovn_revision_numbers": {FIXED: "resource_uuid resource_type", RENEWED: "revision_number"},
     "ovn_hash_ring": {RENEWED: "node_uuid group_name hostname"},
     "agents": {
-        HOSTS: "admin_state_up",
+        HOSTS: "admin_state_up configurations heartbeat_timestamp load",
         FIXED: "agent_type binary topic host",
-        RENEWED: "configurations started_at heartbeat_timestamp load availability_zone resource_versions "
-        "resources_synced",
+        RENEWED: "started_at availability_zone resource_versions resources_synced",
         LABEL: "description",
     },
+    "routerl3agentbindings": {HOSTS: "router_id l3_agent_id binding_index"},
+    "networkdhcpagentbindings": {HOSTS: "network_id dhcp_agent_id binding_index"},
+    "ml2_vxlan_endpoints": {HOSTS: "ip_address host", FIXED: "udp_port"},
+    "ml2_gre_endpoints": {HOSTS: "ip_address host"},
+    "ml2_geneve_endpoints": {HOSTS: "ip_address host"},
     "networks": {
         NETWORKS: "mtu",
         LINKS: "admin_state_up",
@@ -266,10 +270,10 @@ _NEUTRON: _Tables = {
     "ipallocations": {ADDRESSES: "network_id subnet_id ip_address port_id"},
     "allowedaddresspairs": {ADDRESSES: "port_id ip_address mac_address"},
     "ports": {
-        PORTS: "mac_address device_id device_owner",
+        PORTS: "mac_address device_id device_owner status",
         LINKS: "admin_state_up",
         FIXED: "project_id network_id",
-        RENEWED: "status ip_allocation",
+        RENEWED: "ip_allocation",
         LABEL: "name",
     },
     "ml2_port_bindings": {PORTS: "port_id host vif_type vnic_type profile vif_details status"},
@@ -313,8 +317,7 @@ _NEUTRON: _Tables = {
     **_whole(Shown("routers' conntrack helpers and NDP proxies", ()), "conntrack_helpers ndp_proxies"),
     **_whole(Shown("local IPs", ()), "local_ips"),
     **_whole(FOR_LATER, "externalnetworks securitygroupdefaultrules"),
-    # The scheduler moves a DHCP server or a router whenever it likes.
-    **_whole(RENEWED, "networkdhcpagentbindings routerl3agentbindings ml2_vxlan_endpoints provisioningblocks"),
+    **_whole(RENEWED, "provisioningblocks"),
     **_whole(FIXED, "network_subnet_lock providerresourceassociations"),
 }
 _CINDER: _Tables = {

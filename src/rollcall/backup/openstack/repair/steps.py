@@ -18,11 +18,12 @@ from rollcall.backup.openstack.ovn.recorded import Recorded
 from rollcall.backup.openstack.ovn.running import Running
 from rollcall.backup.openstack.repair import ovn, safeguards, sql, unread
 from rollcall.backup.openstack.repair.addresses import Addresses
+from rollcall.backup.openstack.repair.agents import Agents
 from rollcall.backup.openstack.repair.dhcp import compare_dhcp
 from rollcall.backup.openstack.repair.dhcp_options import repair_options
 from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.backup.openstack.repair.gone import Gone
-from rollcall.backup.openstack.repair.hosts import Hypervisors, enable_agents
+from rollcall.backup.openstack.repair.hosts import Hypervisors
 from rollcall.backup.openstack.repair.isolation import require_isolation
 from rollcall.backup.openstack.repair.locks import Locks
 from rollcall.backup.openstack.repair.network_cache import repair_caches
@@ -36,9 +37,11 @@ from rollcall.backup.openstack.repair.ports import Ports
 from rollcall.backup.openstack.repair.report import report_lines
 from rollcall.backup.openstack.repair.routers import compare_routers
 from rollcall.backup.openstack.repair.safe_values import give_safe_values
+from rollcall.backup.openstack.repair.scheduling import repair_schedules
 from rollcall.backup.openstack.repair.segments import Segments
 from rollcall.backup.openstack.repair.servers import Servers
 from rollcall.backup.openstack.repair.subnet_pools import withhold_prefixes
+from rollcall.backup.openstack.repair.tunnels import repair_tunnels
 from rollcall.backup.openstack.repair.unconfirmed import note_unconfirmed
 from rollcall.backup.openstack.repair.volumes import Volumes
 from rollcall.backup.openstack.repair.work import Topic, Work
@@ -179,7 +182,10 @@ def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Reco
         ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, recorded))
     else:
         ports = _follow_hosts(work, revision)
-    enable_agents(work)
+    agents = Agents(work)
+    agents.enable()
+    repair_schedules(ports, agents)
+    repair_tunnels(work, agents)
     segments.withhold()
     compare_routers(work, ports.addresses)
     ports.addresses.withhold()
