@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from rollcall.agent.core import memory
 from rollcall.agent.core.effects import Act, Look, Save, Send
 from rollcall.model.actions import subject
-from rollcall.model.machine import AGAIN, UNCERTAIN, UNSTARTED, ActionFailed
+from rollcall.model.machine import AGAIN, NO_TRACE, UNCERTAIN, UNSTARTED, ActionFailed
 from rollcall.model.protocol.agent import Declined, Order, Ping, Position, Report
 from rollcall.model.request_ids import MADE_WITH
 from rollcall.model.signed import Approval, sign
@@ -43,6 +43,8 @@ def started(machine=None, **more):
 
 
 def fate(outcome):
+    if outcome.reason.startswith(NO_TRACE):
+        return "no trace"
     return "done" if outcome.done else "uncertain" if outcome.reason.startswith(UNCERTAIN) else "failed"
 
 
@@ -83,7 +85,8 @@ def test_a_step_is_done_only_if_its_whole_result_shows(action, target, steps, er
         ([({}, {"vms": NEW["vms"], "ports": NEW["ports"]})], BROKE, "uncertain"),
         ([({}, NEW), (NEW, {}, "migrated")], BROKE, "uncertain"),
         ([({}, NEW), (NEW, {}, "migrated")], None, "done"),
-        ([({}, {"ports": NEW["ports"]}), ({"ports": NEW["ports"]}, {}, "deleted")], BROKE, "failed"),
+        ([({}, {"ports": NEW["ports"]}), ({"ports": NEW["ports"]}, {}, "deleted")], BROKE, "no trace"),
+        ([], ActionFailed("no"), "failed"),
         ([], None, "uncertain"),
     ],
 )

@@ -233,8 +233,10 @@ def test_a_vm_that_was_defined_but_has_never_run_is_not_created():
     assert_in_doubt(desk, request)
 
 
-def left_stopped_by_a_killed_agent():
+def left_stopped_by_a_killed_agent(**about):
     desk = cloud()
+    if about:
+        desk.report("a", rows(hosts=[host_row("a") | about]), rows(hosts=[host_row("a")]))
     request = desk.ask("web", host="a", ip=IP)
     order = begin(desk, "a")
     stopped = [tuple("stopped" if cell == "running" else cell for cell in order.rows["vms"][0])]
@@ -243,8 +245,9 @@ def left_stopped_by_a_killed_agent():
     return desk, request
 
 
-def test_a_whole_vm_that_was_stopped_while_its_agent_was_down_exists():
-    assert said(*left_stopped_by_a_killed_agent()) == f"created {IP}"
+def test_a_whole_vm_that_was_stopped_while_its_agent_was_down_exists_if_its_machine_marks_unstarted_ones():
+    assert said(*left_stopped_by_a_killed_agent(migrations="overlap")) == f"created {IP}"
+    assert_in_doubt(*left_stopped_by_a_killed_agent())
 
 
 def begun_under_libvirt(is_defined):

@@ -121,7 +121,7 @@ class Reader:
 
 def outcome(world, request):
     """None if the caller must ask again. Like the API after a write, these three do not bring the rows up to date."""
-    answer = provisions.answer(world, request)
+    answer = provisions.to_tell(world, request)
     return answer if answer.outcome != "uncertain" else outcomes.outcome(world.state, request)
 
 

@@ -1,10 +1,11 @@
 """What each action touches. The planner shows these rows to the operator; the agent compares them with a fresh scan."""
 
 from collections.abc import Callable, Iterable, Mapping
+from operator import not_
 
 from rollcall.model.made_up import attribute
 from rollcall.model.signed import Changing
-from rollcall.model.tables import Row, Tables
+from rollcall.model.tables import COLUMNS, Row, Tables
 
 # find(table, column number, value) gives one host's current rows that have the value in that column.
 Find = Callable[[str, int, str], Iterable[Row]]
@@ -18,6 +19,42 @@ LINK_DOWN = "link_down"  # An attribute of a port. It keeps its addresses, but h
 
 def is_link_down(port: Row) -> bool:
     return attribute(port, LINK_DOWN) == "true"
+
+
+def _power(vm: Row) -> str:
+    return vm[COLUMNS["vms"].index("power")]
+
+
+def has_run(vm: Row) -> bool:
+    """Whether this row proves it. A guest is paused before its first instruction, and a change may give only an id."""
+    return _power(vm) not in ("stopped", "paused", "")
+
+
+def _is_on(vms: list[Row]) -> bool:
+    return any(_power(vm) not in ("stopped", "") for vm in vms)
+
+
+# What each action leaves behind: by table, a test of the rows that its machine then has for each thing that it names.
+_RESULTS: dict[str, dict[str, Callable[[list[Row]], bool]]] = {
+    "create": {"vms": _is_on, "ports": bool, "ips": bool, "attachments": bool},
+    "bind": {"ips": bool},
+    "export": {"exports": bool},
+    "start": {"vms": _is_on},
+    "stop": {"vms": lambda vms: set(map(_power, vms)) == {"stopped"}},
+    "link-down": {"ports": lambda ports: set(map(is_link_down, ports)) == {True}},
+    "link-up": {"ports": lambda ports: set(map(is_link_down, ports)) == {False}},
+    "delete": dict.fromkeys(("vms", "ports", "ips", "attachments"), not_),
+    "unplug": dict.fromkeys(("ports", "ips"), not_),
+    "detach": {"attachments": not_},
+    "unassign": {"ips": not_},
+    "unbind": {"ips": not_},
+    "unexport": {"exports": not_},
+}
+
+
+def shows_result(action: str, table: str, rows: list[Row]) -> bool:
+    """`rows` are those of one thing. An action leaves its further tables as they are."""
+    return table not in _RESULTS[action] or _RESULTS[action][table](rows)
 
 
 def subject(action: Changing, target: Mapping[str, list[Row]], find: Find) -> Tables:

@@ -3,18 +3,18 @@
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from rollcall.model.actions import is_link_down
+from rollcall.model.actions import shows_result
 from rollcall.model.made_up import as_reported, attribute
 from rollcall.model.signed import Approval, is_leftover
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, row_key
 
-_POWER = COLUMNS["vms"].index("power")
 # The actions that others must allow for, each with the tables whose rows it adds, changes or removes.
 CHANGED = {
     "create": ("vms", "ips", "attachments"),
     "start": ("vms",),
     "stop": ("vms",),
     "link-down": ("ports",),
+    "link-up": ("ports",),
     "delete": ("vms", "ports", "ips", "attachments"),
     "unplug": ("ports", "ips"),
     "detach": ("attachments",),
@@ -30,7 +30,7 @@ class Pending(NamedTuple):
 
     @property
     def vm(self) -> str:
-        """Of a create."""
+        """Only a create names the VM of an address."""
         return attribute(self.row, "vm") if self.table == "ips" else self.row[COLUMNS[self.table].index("vm")]
 
     def is_about(self, table: str, row: Row) -> bool:
@@ -42,11 +42,7 @@ class Pending(NamedTuple):
         """Until its result shows among its host's `rows`, or the thing has gone. Time proves nothing."""
         if not (here := [row for row in rows if self.is_about(self.table, row)]):
             return self.action == "create" or self.table in unsure
-        if self.action == "start":
-            return here[0][_POWER] in ("stopped", "")
-        if self.action == "stop":
-            return here[0][_POWER] != "stopped"
-        return not is_link_down(here[0]) if self.action == "link-down" else self.action != "create"
+        return not shows_result(self.action, self.table, here)
 
 
 def of_create(rows: Tables) -> list[Pending]:

@@ -2,9 +2,10 @@
 
 A create's intent is on disk before it runs, and its outcome follows. So a later process can say what became of it.
 The store must save the intent too. It then checks the grant again, and knows of the create whatever befalls this disk.
-A plan's step is on disk before it runs too. See `pending`.
+What an action may change is on disk before it runs too. See `pending` and `permits`.
 """
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -13,14 +14,14 @@ from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.effects import Act, Effect, Judged, Now
 from rollcall.agent.core.fence import Fence, Trust
 from rollcall.agent.core.memory import MAX_CREATES, MAX_ID_BYTES
-from rollcall.agent.core.orders import Approvals, check_creating, for_actuator, is_creating
-from rollcall.agent.core.outcomes import Attempt
+from rollcall.agent.core.orders import Approvals, check_creating, for_actuator, is_creating, to_add
+from rollcall.agent.core.outcomes import Attempt, concerned
 from rollcall.agent.core.pending import PendingSteps
 from rollcall.agent.core.permits import Permits
 from rollcall.agent.core.rows import Rows
 from rollcall.agent.core.session import TOO_SLOW, Session
 from rollcall.model.errors import RollcallError
-from rollcall.model.machine import UNCERTAIN, Scan
+from rollcall.model.machine import NO_TRACE, UNCERTAIN, Scan
 from rollcall.model.pending import of_create
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
 from rollcall.model.signed import ON_DAEMONS, is_permit
@@ -43,6 +44,7 @@ class _Job:
     noted: bool = False  # Its intent is in the memory.
     told_in: int = 0  # The report that takes its intent to the store,
     gaps: int = 0  # and the session's `gaps` at that time.
+    foreseen: bool = False  # Of a create that has had leave: `pending` has been told.
     attempt: Attempt | None = None
 
     @property
@@ -55,7 +57,7 @@ class _Job:
 class Commands:
     def __init__(self, host: str, fence: Fence, approvals: Approvals, audit: Audit, effects: list[Effect]) -> None:
         self._host, self._fence, self._approvals, self._audit, self._effects = host, fence, approvals, audit, effects
-        self._permits = Permits(host, fence.operator)
+        self._permits = Permits(host, fence)
         self.pending = PendingSteps(fence)
         self._session: Session | None = None  # The one that it obeys.
         self._store = ""
@@ -82,13 +84,23 @@ class Commands:
         job = next(iter(self._waiting.values()), None)
         return job.command.order.resource if job and job.noted and not (job.told_in or job.command.order.again) else ""
 
-    def prepare_create(self, now: Now) -> None:
+    def prepare_create(self, rows: Rows, now: Now) -> None:
         """Only the create that is next, since a crash leaves in doubt each one whose intent the store has."""
         while not self._running and (job := next(iter(self._waiting.values()), None)) and job.lacks_leave:
             is_hopeless = job.session.lapsed_renewals or job.session.has_long_lapsed(now.steady)
             if job.revision > self._fence.synced or not (is_hopeless and self._lapses(job, now)):
                 self._ask_leave(job)
                 return
+        if (job := next(iter(self._waiting.values()), None)) and job.noted and not (job.lacks_leave or job.foreseen):
+            self._foresee_create(job, rows)
+
+    def _foresee_create(self, job: _Job, rows: Rows) -> None:
+        """A script may hand its order on, and end. libvirt's create ends with its program, which is waited for."""
+        job.foreseen = True
+        with suppress(RollcallError):  # `start_next` will say why.
+            if "overlap" not in rows.says("migrations"):
+                self.pending.take(job.command.order.id, of_create(to_add(job.command.order, self._host)))
+                job.revision = self._fence.revision
 
     def _ask_leave(self, job: _Job) -> None:
         id, session = job.command.order.id, job.session
@@ -164,6 +176,7 @@ class Commands:
             self._reject(link, sender, command, "busy", now)
         else:
             self.pending.take(order.id, self._approvals.foresee(order))
+            self._permits.foresee(order)
             self._waiting[order.id] = _Job(command, sender, session, self._fence.revision)
         return None
 
@@ -183,19 +196,22 @@ class Commands:
             if self._lapses(job, now):
                 continue
             del self._waiting[order.id]
+            is_over = False
             try:
                 if is_creating(order):
                     given = check_creating(order, self._host, rows)
                 elif order.approval and is_permit(order.approval):
-                    self._permits.spend(order.approval, order.action, self._store, job.session.generation, now.unix)
+                    is_over = not self._permits.spend(
+                        order.approval, order.action, self._store, job.session.generation, rows, now.unix
+                    )
                     given = {}
                 else:
                     given = self._approvals.spend(order, job.session.generation, rows, now.unix)
             except RollcallError as error:
                 self._refuse(job, f"{error.code}: {error.message}", now)
                 continue
-            if given or order.action in ON_DAEMONS:
-                self._running, job.attempt = job, Attempt(order, given)
+            if given or (order.action in ON_DAEMONS and not is_over):
+                self._running, job.attempt = job, Attempt(order, given, concerned(order, given, rows))
                 return Act(order.action, for_actuator(order, given, rows))
             self._effects.append(Judged(job.session.link, order, True, "already done"))
             self._conclude(job, Outcome(order.id, True))
@@ -216,7 +232,8 @@ class Commands:
             self._effects.append(Judged(job.session.link, job.command.order, True, error))
 
     def watch(self, scan: Scan) -> None:
-        """Every scan after an action, even one that proves nothing else."""
+        """Every scan, even one that proves nothing else."""
+        self._permits.legacy = scan.legacy
         if self._running and self._running.attempt:
             self._running.attempt.watch(scan)
 
@@ -224,9 +241,10 @@ class Commands:
         """Give the last action its outcome, now that a scan shows its result."""
         job, self._running = self._running, None
         if job and job.attempt:
-            self._conclude(job, outcome := job.attempt.outcome(rows))
-            if job.attempt.may_yet_create(outcome):
-                self.pending.add(of_create(job.attempt.rows))
+            outcome, order = job.attempt.outcome(rows), job.command.order
+            if order.action == "create" and _may_yet_act(outcome):
+                self.pending.add(of_create(order.rows))
+            self._conclude(job, outcome)
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:
         memory = self._fence.memory
@@ -280,7 +298,8 @@ class Commands:
     def _record(self, job: _Job, outcome: Outcome | None) -> None:
         """Replace its intent by what is known now. None: it never ran."""
         id, is_uncertain = job.command.order.id, bool(outcome and outcome.reason.startswith(UNCERTAIN))
-        self.pending.end(id, is_done=bool(outcome and outcome.done), is_uncertain=is_uncertain)
+        self.pending.end(id, is_done=bool(outcome and outcome.done), is_uncertain=_may_yet_act(outcome))
+        self._permits.end(id, has_run=job.attempt is not None)
         if not job.noted or id not in self._fence.creates or is_uncertain:
             return
         self._fence.note_create(id, made=True if outcome and outcome.done else None)
@@ -289,6 +308,10 @@ class Commands:
     def _tell_again(self, session: Session, outcome: Outcome) -> None:
         if not session.is_telling(outcome.command):
             session.outcomes[outcome.command] = outcome
+
+
+def _may_yet_act(outcome: Outcome | None) -> bool:
+    return bool(outcome and outcome.reason.startswith(UNCERTAIN) and not outcome.reason.startswith(NO_TRACE))
 
 
 def _fingerprint(order: Order) -> int:

@@ -337,7 +337,7 @@ class AgentCore:
     def _saw(self, scan: Scan, now: Now) -> None:
         was_blind, self.blind = self.blind, ""
         self._commands.settle(self.inventory.rows)
-        self.pending.review(self.inventory.rows)
+        self.pending.review(self.inventory.rows, scan.changes)
         for line in self.lines.values():
             session = line.session
             if was_blind and line.is_up:
@@ -414,7 +414,7 @@ class AgentCore:
 
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
-        self._commands.prepare_create(now)
+        self._commands.prepare_create(self.inventory.rows, now)
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes

@@ -7,7 +7,7 @@ from enum import Enum, auto
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
-from rollcall.agent.core.memory import Memory
+from rollcall.agent.core.memory import MAX_PERMITS, Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import MAX_NOTES, Declined, Position, Welcome
 from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, sign, verify
@@ -137,6 +137,14 @@ class Fence:
             self._remember(
                 replace(self.memory, creates=tuple(each for each in self.memory.creates if each[0] != order))
             )
+
+    @property
+    def permits(self) -> tuple[str, ...]:
+        return self.memory.permits if self.memory else ()
+
+    def note_permits(self, marks: list[str]) -> None:
+        if self.memory:
+            self._remember(replace(self.memory, permits=tuple(marks[-MAX_PERMITS:])))
 
     def keep(self, notes: dict[str, str]) -> bool:
         """Returns whether that changes anything."""

@@ -21,7 +21,7 @@ PAGE_BYTES = 4096
 SLOT_BYTES = 2 * PAGE_BYTES
 _HEADER = re.compile(rb"rollcall-agent/(?:1|2 ([0-9]{1,19}))\n")
 _CHECKSUM_BYTES = 8
-MAX_CREATES, MAX_ID_BYTES = 24, 100  # So that they fit in a page.
+MAX_CREATES, MAX_ID_BYTES, MAX_PERMITS = 24, 100, 8  # So that they fit in a page.
 
 
 class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -35,6 +35,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     signed: Signed | None = None  # The generation, to show to a store that has been replaced.
     notes: tuple[tuple[str, str], ...] = ()  # See `Keep`. They have a file of their own, since no page could hold them.
     pending: tuple[Pending, ...] = ()  # So have these.
+    permits: tuple[str, ...] = ()  # Hashes of this generation's last hand-backs that may have released its daemons.
 
 
 class Page(NamedTuple):

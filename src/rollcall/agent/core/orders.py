@@ -68,13 +68,20 @@ def _key(step: Approval) -> tuple[str, int, str, str]:
     return step.plan, step.step, step.action, step.resource
 
 
-def check_creating(order: Order, host: str, rows: Rows) -> Tables:
-    """Return the rows that are still to be added (none if all are there), or raise the reason why they may not be."""
+def to_add(order: Order, host: str) -> Tables:
+    """Raises if the order is not well formed."""
     wanted = {table: found for table, found in order.rows.items() if found}
     _check_shape(wanted)
     # Not every machine can see whether a volume may be shared, so the order may quote its row. It is not added.
-    quoted = wanted.pop("volumes", []) if order.action != "bind" else []
+    if order.action != "bind":
+        wanted.pop("volumes", None)
     _check_own(order.action, wanted, host)
+    return wanted
+
+
+def check_creating(order: Order, host: str, rows: Rows) -> Tables:
+    """Return the rows that are still to be added (none if all are there), or raise the reason why they may not be."""
+    wanted, quoted = to_add(order, host), order.rows.get("volumes", [])
     missing = {table: [row for row in found if not rows.has_as_ordered(table, row)] for table, found in wanted.items()}
     if not any(missing.values()):
         return {}

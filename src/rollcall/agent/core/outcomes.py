@@ -1,92 +1,108 @@
 """What became of an action: done, failed with nothing changed, or uncertain.
 
-The actuator's word counts unless the next scan contradicts it. Where it broke off, the scan must show the whole result
-or none of it. Anything between is uncertain.
+Whatever the actuator says, an action is done only once the scans have shown its whole result. It has failed if the
+actuator says so, or if it broke off and nothing has changed. Anything between is uncertain.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from rollcall.agent.core.orders import is_creating
-from rollcall.agent.core.rows import Rows, identity
-from rollcall.model.actions import ON_LINKS, is_link_down
-from rollcall.model.machine import UNCERTAIN, Scan, Why
+from rollcall.agent.core.rows import Identity, Rows, identity
+from rollcall.model.actions import shows_result
+from rollcall.model.machine import NO_TRACE, UNCERTAIN, UNSTARTED, Scan, Why
+from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
-from rollcall.model.tables import COLUMNS, Tables
+from rollcall.model.rows import VmRow, VolumeRow, may_hide_clients
+from rollcall.model.signed import ON_DAEMONS
+from rollcall.model.tables import COLUMNS, Row, Tables
 
-_POWER = COLUMNS["vms"].index("power")
-_FREEING = ("delete", "detach", "unplug")  # A plan's next steps remove what these have freed.
+
+def concerned(order: Order, given: Tables, rows: Rows) -> set[str]:
+    """Before an action: the VM that it makes, or those on this machine whose rows it changes."""
+    if is_creating(order):
+        return {vm[0] for vm in given.get("vms", ())}
+    ports = [*given.get("ports", ())]
+    if order.action == "unassign":
+        ports += (port for ip in given.get("ips", ()) for port in rows.find("ports", 0, ip[2]))
+    parts = {"vms": given.get("vms", []), "ports": ports, "attachments": given.get("attachments", [])}
+    named = {row[COLUMNS[table].index("vm")] for table, found in parts.items() for row in found}
+    return {vm for vm in named if rows.find("vms", 0, vm)}
 
 
 @dataclass(slots=True)
 class Attempt:
     order: Order
     rows: Tables  # What the actuator was given.
+    vms: set[str] = field(default_factory=set)  # See `concerned`.
     error: str = ""
-    certain: bool = True  # The actuator returned, or said that it changed nothing.
+    certain: bool = True  # The actuator returned, or said itself how far it got.
     left: Why | None = None  # Why the VM that it concerns left this host meanwhile, if it did.
     lost_events: bool = False
+    legacy: list[str] = field(default_factory=list)  # By the last scan.
+    passed: dict[Identity, list[Row]] = field(default_factory=dict)  # Of a create: its rows that changes have named.
 
     def watch(self, scan: Scan) -> None:
-        self.lost_events |= scan.lost_events
-        vms = self._vms()
-        for change in scan.changes if vms else ():
+        self.lost_events, self.legacy = self.lost_events or scan.lost_events, scan.legacy
+        made = {identity(*each) for each in self._given()} if self.order.action == "create" else set()
+        for change in scan.changes if self.vms else ():
             gone, back = ({row[0] for row in side.get("vms", ())} for side in (change.removed, change.added))
-            if vms & (gone - back) and self.left != "migrated":
+            if self.vms & (gone if change.why == "migrated" else gone - back) and self.left != "migrated":
                 self.left = change.why
+            for table, rows in (*change.removed.items(), *change.added.items()) if made else ():
+                for row in (row for row in rows if identity(table, row) in made):
+                    self.passed.setdefault(identity(table, row), []).append(row)
 
     def outcome(self, rows: Rows) -> Outcome:
         id = self.order.id
         if self.certain and self.error:
             return Outcome(id, False, self.error)
-        if not self._is_contradicted(rows) if self.certain else self._is_complete(rows):
+        if self.order.action != "create" and self._has_left(rows):
+            return Outcome(id, False, f"{UNCERTAIN}its VM has left this host meanwhile, or is leaving")
+        if self._is_complete(rows):
             return Outcome(id, True)
         if self.certain:
             return Outcome(id, False, f"{UNCERTAIN}it ended well, but the machine does not show its result")
-        if self._is_untouched(rows) or self.error.startswith(UNCERTAIN):
+        if self.error.startswith(UNCERTAIN):
             return Outcome(id, False, self.error)
+        if self._is_untouched(rows):
+            return Outcome(id, False, NO_TRACE * (self.order.action == "create") + self.error)
         return Outcome(id, False, f"{UNCERTAIN}it broke off, perhaps half done ({self.error})")
 
-    def may_yet_create(self, outcome: Outcome) -> bool:
-        """The machine has taken the order, and its VM has not come and gone."""
-        is_taken = (self.certain or self.error.startswith(UNCERTAIN)) and outcome.reason.startswith(UNCERTAIN)
-        return self.order.action == "create" and is_taken and self.left is None
+    def _given(self) -> list[tuple[str, Row]]:
+        return [(table, row) for table, found in self.rows.items() for row in found]
 
-    def _vms(self) -> set[str]:
-        named = ((table, COLUMNS[table].index("vm")) for table in ("vms", "ports", "attachments"))
-        return {row[column] for table, column in named for row in self.rows.get(table, ())} - {""}
-
-    def _standing(self, rows: Rows) -> list[bool]:
-        """For each row, whether the thing is on the machine, in whatever state."""
-        return [rows.has_identity(identity(table, row)) for table, found in self.rows.items() for row in found]
-
-    def _unchanged(self, rows: Rows) -> list[bool]:
-        return [rows.has(table, row) for table, found in self.rows.items() for row in found]
-
-    def _is_contradicted(self, rows: Rows) -> bool:
-        if self.order.action in ("start", *ON_LINKS):
-            return not self._is_complete(rows)
-        if self.order.action != "create":
-            return self.order.action in _FREEING and any(self._standing(rows))
-        vms = (rows.find("vms", 0, vm) for vm in self._vms())
-        ips = ([row for row in rows.find("ips", 1, ip[1]) if row[2] == ip[2]] for ip in self.rows.get("ips", ()))
-        return self.left is None and not self.lost_events and not (all(vms) and all(ips))
+    def _has_left(self, rows: Rows) -> bool:
+        """Rows that went with their VM were not removed, and a definition that it left behind was not stopped."""
+        if not self.vms or any(attribute(vm, "leftover") for vm in self.rows.get("vms", ())):
+            return False
+        here = [VmRow._make(row) for vm in self.vms for row in rows.find("vms", 0, vm)]
+        if self.left == "migrated" or any(vm.power == "migrating-out" for vm in here):
+            return True
+        if self.order.action == "delete":
+            return not (here or self.certain) and self.lost_events and self.left is None
+        return not here
 
     def _is_complete(self, rows: Rows) -> bool:
-        if is_creating(self.order):
-            return all(rows.has_as_ordered(table, row) for table, found in self.rows.items() for row in found)
-        here = [row for vm in self._vms() for row in rows.find("vms", 0, vm)]
-        if self.order.action in ("stop", "start"):
-            return {row[_POWER] == "stopped" for row in here} == {self.order.action == "stop"}
-        if self.order.action in ON_LINKS:
-            ports = (row for port in self.rows.get("ports", ()) for row in rows.find("ports", 0, port[0]))
-            return set(map(is_link_down, ports)) == {self.order.action == "link-down"}
-        # Rows that went with a migrating VM were not removed.
-        elsewhere = self.left == "migrated" or (self.lost_events and self.left is None)
-        took_them = self._vms() and not here and (elsewhere or self.order.action != "delete")
-        return bool(self.rows) and not took_them and not any(self._standing(rows))
+        action = self.order.action
+        if action in ON_DAEMONS:
+            return self.certain and not (self.legacy if action == "hold" else action == "unhold" and rows.says("held"))
+        if action == "export" and _hides_its_clients(self.rows["exports"][0], rows) and self.certain:
+            return True
+        return all(shows_result(action, table, self._states(table, row, rows)) for table, row in self._given())
+
+    def _states(self, table: str, row: Row, rows: Rows) -> list[Row]:
+        found = rows.with_identity(identity(table, row)) + self.passed.get(identity(table, row), []) * self.certain
+        if table != "vms" or self.order.action not in ("create", "start"):
+            return found
+        # A start that broke off may leave its guest paused, before its first instruction.
+        begun = (vm for vm in found if not attribute(vm, UNSTARTED))
+        return [vm for vm in begun if self.certain or VmRow._make(vm).power != "paused"]
 
     def _is_untouched(self, rows: Rows) -> bool:
         if not is_creating(self.order):
-            return bool(self.rows) and all(self._unchanged(rows))
-        unseen = self.order.action == "create" and (self.lost_events or self.left is not None)
-        return not unseen and not any(self._standing(rows))
+            return bool(self.rows) and all(rows.has(*each) for each in self._given())
+        return self.left is None and not any(rows.has_identity(identity(*each)) for each in self._given())
+
+
+def _hides_its_clients(export: Row, rows: Rows) -> bool:
+    return any(may_hide_clients(VolumeRow._make(volume)) for volume in rows.find("volumes", 0, export[0]))

@@ -6,7 +6,7 @@ from itertools import chain
 from rollcall.agent.core.fence import Fence
 from rollcall.agent.core.rows import Rows
 from rollcall.model import blocks
-from rollcall.model.made_up import attribute
+from rollcall.model.machine import Change
 from rollcall.model.pending import Pending
 from rollcall.model.tables import Tables
 
@@ -41,17 +41,19 @@ class PendingSteps:
         self.recall(pending)
         self.revision = self._fence.revision = self._fence.revision + 1
 
-    def review(self, rows: Rows) -> None:
-        """After each good scan."""
-        if over := {each for each in self.uncertain if not _stands(each, rows)}:
+    def review(self, rows: Rows, changes: list[Change]) -> None:
+        """After each good scan. A VM that was deleted gets no further part."""
+        removed = (row[0] for each in changes if each.why == "deleted" for row in each.removed.get("vms", ()))
+        deleted = {vm for vm in removed if not rows.find("vms", 0, vm)} if self.uncertain else set()
+        over = {each for each in self.uncertain if each.action == "create" and each.vm in deleted}
+        if over := over | {each for each in self.uncertain if not _stands(each, rows)}:
             self.uncertain -= over
             self.revision = self._fence.revision = self._fence.revision + 1
 
 
 def _stands(pending: Pending, rows: Rows) -> bool:
-    unsure = [table for host in rows.tables["hosts"] for table in attribute(host, "unsure").split()]
     column = 1 if pending.table == "ips" else 0
-    return pending.stands(rows.find(pending.table, column, pending.row[column]), unsure)
+    return pending.stands(rows.find(pending.table, column, pending.row[column]), rows.says("unsure"))
 
 
 def for_report(pending: Iterable[Pending]) -> dict[str, list[bytes]]:

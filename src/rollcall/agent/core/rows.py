@@ -5,6 +5,7 @@ from itertools import repeat
 
 from xxhash import xxh3_64_intdigest, xxh3_128_intdigest
 
+from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import EMPTY_DIGEST
 from rollcall.model.request_ids import MADE_WITH
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields
@@ -58,10 +59,17 @@ class Rows:
         here = self.find(table, column, row[column]) if table in ("vms", "ports", "ips") else ()
         return any(make_row(table, row_fields(table, each) | {"unseen": ""}) in forms for each in here)
 
+    def says(self, name: str) -> list[str]:
+        """The words of this attribute of the machine's own row."""
+        return [word for host in self.tables["hosts"] for word in attribute(host, name).split()]
+
     def has_identity(self, wanted: Identity) -> bool:
+        return bool(self.with_identity(wanted))
+
+    def with_identity(self, wanted: Identity) -> list[Row]:
         table, leading = wanted
         column = _IDENTITY.get(table, (1, 0))[1]
-        return any(row[: len(leading)] == leading for row in self.find(table, column, leading[column]))
+        return [row for row in self.find(table, column, leading[column]) if row[: len(leading)] == leading]
 
     def find(self, table: str, column: int, value: str) -> list[Row]:
         rows = self.tables[table]

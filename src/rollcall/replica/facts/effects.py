@@ -281,6 +281,7 @@ class Doubted(Message, frozen=True):
     vm: str
     phase: Phase
     why: str
+    shows_by: float | None = None
 
 
 class Succeeded(Message, frozen=True):

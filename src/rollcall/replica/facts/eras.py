@@ -3,8 +3,9 @@
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet import pending, sessions
 from rollcall.replica.facts.gaps import Inquiry
+from rollcall.replica.facts.requests import unreported
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State
 
@@ -20,6 +21,7 @@ def begin(facts: Facts, nonce: bytes) -> None:
     gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else None
     gaps.era, gaps.cold = era_name(nonce), state.index
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
+    _keep_doubts(facts)
     _end_jobs(state)
     suspension.begin(facts)
     for name in list(state.fleet.gateways):
@@ -30,6 +32,14 @@ def _inquiry(state: State) -> Inquiry:
     """Half must speak, as in `suspension`. Those that spoke before the last cold start must speak again."""
     hosts = {source.host for source in state.fleet.sources.values() if source.last_report and not source.retired}
     return Inquiry([state.epoch.last_generation], hosts, len(hosts) // 2, suspension.has_words(state))
+
+
+def _keep_doubts(facts: Facts) -> None:
+    """A create that was uncertain stays so, even if its agent has lost its record."""
+    for job in facts.state.requests.jobs.values():
+        if job.phase is Phase.UNCERTAIN and job.shows_by is None and not pending.is_deleted(facts, job.request.vm):
+            for source in facts.topology.sources.get(job.host, ()):
+                pending.note(facts, source, (p for p in unreported.ordered(job) if not unreported.is_named(facts, p)))
 
 
 def _end_jobs(state: State) -> None:

@@ -18,6 +18,9 @@ class Run(msgspec.Struct):
     unheard: list[int] = []  # Sent to a session that ended before it said what it had done.
     began: int = 0  # The index at which it was applied.
     subjects: dict[int, list[Subject]] = {}  # Of each step that was sent and is not done.
+    # Only until a snapshot of 0.5.0 or earlier is loaded. See `pending.take_from_plans`.
+    uncertain: list[Signed] = []
+    uncertain_since: int = 0
 
     def step(self, place: int) -> Approval:
         return contents(self.approvals[place], Approval)

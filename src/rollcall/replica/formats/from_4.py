@@ -6,9 +6,7 @@ import msgspec
 
 from rollcall.model.machine import DEFAULT_GAP_S
 from rollcall.model.made_up import attribute
-from rollcall.model.pending import of_step
 from rollcall.model.request_ids import era_name
-from rollcall.model.signed import Approval, Signed, contents
 from rollcall.replica.facts.moves.state import Missing, Moves
 from rollcall.replica.facts.requests import released
 from rollcall.replica.facts.requests.state import ERA_ENDED
@@ -59,7 +57,6 @@ def migrate(old: bytes, moves: Moves) -> bytes:
 def _migrate_state(state: dict[str, Any]) -> None:
     _complete_map(state)
     _end_jobs(state)
-    _move_uncertain_steps(state)
     for name in _DROPPED.split():
         del state[name]
     for source in state["sources"].values():
@@ -118,15 +115,6 @@ def _end_jobs(state: dict[str, Any]) -> None:
     for record in state["created"].values():
         del record[_CREATED_FIELDS:]
     state["choices"] = {}
-
-
-def _move_uncertain_steps(state: dict[str, Any]) -> None:
-    """From their plans to their hosts, whose first reports end those that are over."""
-    for run in state["runs"].values():
-        del run["uncertain_since"]
-        for step in (contents(each, Approval) for each in msgspec.convert(run.pop("uncertain"), list[Signed])):
-            for source in (source for source in state["sources"].values() if source["host"] == step.host):
-                source.setdefault("pending", []).extend(of_step(step))
 
 
 def _name_the_era(state: dict[str, Any]) -> None:

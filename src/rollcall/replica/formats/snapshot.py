@@ -20,6 +20,7 @@ from rollcall.replica import native
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup.joins import Joins
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.missing import Missing
 from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.origins import Origins
@@ -128,4 +129,5 @@ def _load(file: BinaryIO) -> World:
         world.claims.touched[table].update(keys)
     for table, numbers in header.troubled_rows.items():
         world.claims.note_rows(table, np.frombuffer(numbers, "<u4"))
+    pending.take_from_plans(world)
     return world

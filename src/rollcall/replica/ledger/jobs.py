@@ -39,6 +39,7 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
             job.enter(Phase.WAITING)
         case effects.Doubted():
             job.enter(effect.phase, effect.why)
+            job.shows_by = effect.shows_by
         case effects.Succeeded():
             outcomes.succeed(facts, job, effect.host, effect.ips)
         case effects.Failed():

@@ -75,7 +75,7 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
         run.unheard = [other for other in run.unheard if other != place]
     elif outcome.reason.startswith(UNCERTAIN):
         run.unheard.append(place)
-        pending.note(source, of_step(run.step(place)))
+        pending.note(facts, source, of_step(run.step(place)))
         message = f"Step {place + 1} may yet take effect on {source.host}: {outcome.reason[len(UNCERTAIN) : 300]}."
         problem = Problem(code="step-uncertain", message=message, next_step="Wait, then draft the plan again.")
         run.progress.problem = run.progress.problem or problem

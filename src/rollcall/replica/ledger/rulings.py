@@ -4,7 +4,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.requests import reservations
+from rollcall.replica.facts.requests import reservations, unreported
 from rollcall.replica.ledger import backup, decisions, handback, hosts, jobs, order, plans, resources, standby, trimming
 
 
@@ -46,6 +46,7 @@ def _record(facts: Facts, effect: effects.Effect) -> None:
         trimming.record(facts, effect)
     elif isinstance(effect, effects.Proved):
         state.evidence.proved = effect.round
+        unreported.note_proof(state, effect.round)
     elif isinstance(effect, effects.Called):
         sessions.call(facts, effect.hosts)
     elif isinstance(effect, effects.Audited):

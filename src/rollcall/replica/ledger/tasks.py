@@ -5,12 +5,15 @@ whether it took effect and after which it never can.
 """
 
 from rollcall.model.machine import UNCERTAIN
+from rollcall.model.pending import of_step
 from rollcall.model.protocol.agent import Outcome, Report
+from rollcall.model.signed import Approval, contents
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source, Task
-from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.requests import outcomes, unreported
 from rollcall.replica.facts.requests.state import Said
 from rollcall.replica.ledger import handback, jobs, plans
 
@@ -26,6 +29,8 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
             continue
         source.tasks.remove(task)
         if task.plan:
+            if restarted and not outcome and task.order.approval:  # This agent's disk may be new, or old.
+                pending.note(facts, source, of_step(contents(task.order.approval, Approval)))
             outcome = outcome or _forgotten(task, restarted)
             plans.settle(facts, source, task, outcome)
         elif not task.vm:
@@ -50,18 +55,20 @@ def _note(facts: Facts, task: Task, said: Said) -> None:
         outcomes.succeed(facts, job, job.host, job.ips)
         return
     if order.action != "create" and outcome and (outcome.done or outcome.reason.startswith(UNCERTAIN)):
-        what = "binding of" if order.action == "bind" else "export of volume"
-        job.left = list(dict.fromkeys([*job.left, f"the {what} {order.resource} on {job.orders[0][0]}"]))
+        job.left = list(dict.fromkeys([*job.left, outcomes.leftover(order.action, order.resource, job.orders[0][0])]))
     job.said, facts.state.requests.due[task.vm] = said, None
 
 
 def abandon(facts: Facts, source: Source) -> None:
-    """The source is retired, so nothing will ever settle its orders."""
+    """The source is retired, so nothing will ever settle its orders. A VM that it made may have left it."""
+    unreported.keep(facts, (each for each in source.pending if each.action == "create"))
     problem = Problem(code=outcomes.LOST, message=f"{source.host} was retired before it said what it had done.")
     for task in source.tasks:
         if task.plan:
             plans.abandon(facts, task, problem)
         elif task.vm:
+            if task.intent == "saved":
+                unreported.keep(facts, unreported.ordered(facts.state.requests.jobs[task.vm]))
             jobs.record(
                 facts, effects.Failed(task.vm, problem) if task.order.action == "create" else effects.Requeued(task.vm)
             )

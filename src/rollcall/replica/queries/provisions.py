@@ -36,8 +36,20 @@ def answer(world: World, request: Provision) -> Provisioned:
         told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}
         return uncertain(request, replace(obstacle.problem(), **told))
     if outcomes.is_of_another_era(state, request):
-        return outcomes.not_created(request, outcomes.LAPSED)
+        return outcomes.not_created(request, made.with_leftovers(world, job, outcomes.LAPSED))
     return uncertain(request, Problem(code="unanswered", message="The request has not been begun.", next_step=_AGAIN))
+
+
+def is_unsaved(world: World, request: Provision, found: Provisioned) -> bool:
+    return found.outcome == "created" and not outcomes.outcome(world.state, request)
+
+
+def to_tell(world: World, request: Provision) -> Provisioned:
+    """A caller hears `created` only once that is saved."""
+    if not is_unsaved(world, request, found := answer(world, request)):
+        return found
+    message = "Its VM has been reported, but that outcome is not saved yet."
+    return uncertain(request, Problem(code="unanswered", message=message, next_step=_AGAIN))
 
 
 def uncertain(request: Provision, problem: Problem) -> Provisioned:

@@ -377,7 +377,8 @@ class StoreService:
         return request
 
     async def _unless_of_this_era(self, request: requests.Provision) -> views.Provisioned | None:
-        """The answer to an id of another era. It needs no entry, so its sender can be told that nothing was done."""
+        """The answer to an id of another era. It needs no entry, so its sender can be told that nothing was done. But
+        `created` is saved before it is told, since later reports may show less."""
         node = self._node
         if era_of(request.request) in ("", node.world.state.gaps.era if node.status.serving else ""):
             return None
@@ -385,7 +386,8 @@ class StoreService:
             world = await self._world()
         except Unavailable as error:
             return provisions.uncertain(request, views.Problem.of(error))
-        return provisions.answer(world, request) if outcomes.is_of_another_era(world.state, request) else None
+        answer = provisions.answer(world, request) if outcomes.is_of_another_era(world.state, request) else None
+        return None if answer and provisions.is_unsaved(world, request, answer) else answer
 
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
         node = self._node
@@ -401,9 +403,9 @@ class StoreService:
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
-        answer = provisions.answer(node.world, request)
+        answer = provisions.to_tell(node.world, request)
         if answer.outcome == "reserved":  # A cancel can end that, so it needs a quorum's word like any read.
-            return provisions.answer(await self._world(), request)
+            return provisions.to_tell(await self._world(), request)
         return answer
 
     async def reservations(self) -> list[views.ReservationView]:

@@ -17,6 +17,7 @@ from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.plans.last_calls import LastCall
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.plans import Run
 from rollcall.replica.rules import customers
@@ -59,7 +60,7 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
         found = _prove(world, run, call, grounds, place, ruling)
         if isinstance(found, Source):
             call.waits_since = None
-            subjects = customers.touched(world, (step := run.step(place)).rows)
+            subjects = customers.touched(world, (step := _as_named_now(world, run.step(place))).rows)
             sent.append(_guarded(world, step, effects.StepSent(run.progress.plan, place, found.id, subjects)))
             continue
         if sent:  # They go first, as if this step had not been looked at yet.
@@ -75,6 +76,10 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
         ruling.effects.append(effects.PlanLapsed(run.progress.plan, f"Step {place + 1} {fate}: {found}."))
         break
     return sent
+
+
+def _as_named_now(world: World, step: Approval) -> Approval:
+    return replace(step, rows=pending.renamed(world, step.rows), kept=pending.renamed(world, step.kept))
 
 
 def _guarded(world: World, step: Approval, effect: effects.StepSent) -> Ruling:
@@ -93,7 +98,7 @@ def _recall(world: World, run: Run, since: int) -> list[effects.SessionEnded]:
     def is_stale(source: Source, step: Approval) -> bool:
         if source.quiet:
             return True
-        witnesses = grounds.witnesses(step)
+        witnesses = grounds.witnesses(step := _as_named_now(world, step))
         return bool((step.kept and witnesses.windows.missing) or grounds.objection(step, witnesses, repeated=True))
 
     for host in dict.fromkeys(run.under_way.values()):
@@ -134,7 +139,7 @@ def _prove(
     world: World, run: Run, call: LastCall, grounds: Grounds, place: int, ruling: Ruling
 ) -> Source | _Late | str:
     """Where to send the step, or whom it waits for, or why it lapses."""
-    step = run.step(place)
+    step = _as_named_now(world, run.step(place))
     source = next((each for each in world.topology.sources.get(step.host, ()) if each.boot == step.boot), None)
     if not source or (source.reachable and not source.obeys):
         return f"the agent on {step.host} restarted, or takes no commands"

@@ -1,7 +1,8 @@
 """What follows each step of a provision. Its reservation stands until its order has ended.
 
 A create that may have made a VM is never tried again or refused. If its agent cannot say how it ended, the job is in
-*doubt* until the whole VM is reported, or the operator abandons it.
+*doubt* until the whole VM is reported, or the operator abandons it. One that broke off and left no trace is refused
+once a roll call of every hypervisor has shown that no VM of it has gone elsewhere.
 """
 
 from itertools import chain
@@ -9,13 +10,13 @@ from itertools import chain
 from msgspec.structs import replace
 
 from rollcall.model.ids import mac_for
-from rollcall.model.machine import UNCERTAIN
+from rollcall.model.machine import NO_TRACE, UNCERTAIN
 from rollcall.model.protocol.agent import Order
 from rollcall.model.request_ids import MADE_WITH, era_of
 from rollcall.model.signed import Creating
 from rollcall.model.tables import Tables, make_row
 from rollcall.model.views import Problem
-from rollcall.replica.facts import effects, news
+from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
@@ -26,6 +27,7 @@ from rollcall.replica.rules.grants import made, owners, proofs, repeats
 from rollcall.replica.rules.world import World
 
 MAX_TAKEN = 8
+_CLOCK_SLACK_S = 2.0  # The ledger's clock moves once a second.
 _RESTARTED = "the agent on {} has restarted, and no roll call of every hypervisor has shown that it made nothing"
 
 
@@ -48,7 +50,11 @@ def _volume_ids(world: World, job: Job) -> list[str]:
 
 
 def refuse(world: World, job: Job, problem: Problem) -> Ruling:
-    return _guarded(world, job, _finds_its_port(world, job) or [effects.Failed(job.request.vm, problem)])
+    return _guarded(world, job, _finds_its_port(world, job) or [_failed(world, job, problem)])
+
+
+def _failed(world: World, job: Job, problem: Problem) -> Effect:
+    return effects.Failed(job.request.vm, made.with_leftovers(world, job, problem))
 
 
 def reserve(world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling:
@@ -171,6 +177,10 @@ def _settle(world: World, job: Job, said: Said) -> list[Effect]:
 def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
     """A roll call can settle one of the agent's predecessor, whose programs have all ended by now."""
     outcome, source = said.outcome, world.state.fleet.sources[said.source]
+    if outcome and outcome.reason.startswith(NO_TRACE) and not job.orders[0][1].again:
+        why, job = _would_not(job, outcome.reason.removeprefix(NO_TRACE)), replace(job, phase=Phase.UNCERTAIN)
+        wait_s = source.holding.gap_s and source.holding.gap_s + _CLOCK_SLACK_S
+        return [effects.Doubted(job.request.vm, job.phase, why, clock.now(world.state) + wait_s), *_confirm(world, job)]
     if job.create_unheard and (not (outcome or said.forgotten) or made.would_show(world, source)):
         return _doubt(world, job, Phase.UNHEARD, _RESTARTED.format(job.host))
     if outcome and outcome.reason.startswith(UNCERTAIN):
@@ -181,7 +191,7 @@ def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
 
 
 def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
-    (host, order), outcome = job.orders[0], said.outcome
+    order, outcome = job.orders[0][1], said.outcome
     if outcome and outcome.done and proofs.still_holds(world, job):
         return _issue(world, job, job.orders[1:])
     if not outcome or outcome.done or (said.unfit and not outcome.reason.startswith(UNCERTAIN)):
@@ -189,9 +199,17 @@ def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
     is_named = any(port.ip == order.resource for port in job.request.all_ports)
     if order.action == "bind" and not is_named and len(job.taken) < MAX_TAKEN:
         return _requeue(world, job, ip_is_taken=True)
-    message = f"{host} would not {order.action} {order.resource}: {outcome.reason[:300]}. No VM was created."
-    problem = Problem(code=f"{order.action}-failed", message=message, next_step="Mend that, and send a new request.")
-    return refuse(world, job, problem).effects
+    return refuse(world, job, _failure(order.action, _would_not(job, outcome.reason))).effects
+
+
+def _would_not(job: Job, reason: str) -> str:
+    host, order = job.orders[0]
+    return f"{host} would not {order.action} {order.resource}: {reason[:300]}"
+
+
+def _failure(action: str, why: str) -> Problem:
+    next_step = "Mend that, and send a new request."
+    return Problem(code=f"{action}-failed", message=f"{why}. No VM was created.", next_step=next_step)
 
 
 def _doubt(world: World, job: Job, phase: Phase, why: str) -> list[Effect]:
@@ -201,8 +219,9 @@ def _doubt(world: World, job: Job, phase: Phase, why: str) -> list[Effect]:
 
 def _finds_its_port(world: World, job: Job) -> list[Effect]:
     """Puts the job in doubt if a create that seemed to have made nothing has made that."""
-    why = "an agent had no record of its create, but its port has been reported"
-    return _doubt(world, job, Phase.UNCERTAIN, why) if job.create_unheard and made.has_trace(world, job) else []
+    told = "an agent had no record of its create" if job.create_unheard else "its create seemed to have failed"
+    why, was_begun = f"{told}, but its port has been reported", job.create_unheard or job.had_leave
+    return _doubt(world, job, Phase.UNCERTAIN, why) if was_begun and made.has_trace(world, job) else []
 
 
 def _confirm(world: World, job: Job) -> list[Effect]:
@@ -216,7 +235,13 @@ def _confirm(world: World, job: Job) -> list[Effect]:
     return _requeue(world, job) if step == "requeue" else []
 
 
-def end_doubt(world: World, job: Job) -> Ruling | None:
+def end_doubt(world: World, job: Job, landed: int = 0) -> Ruling | None:
+    """`landed` is a log position at which the job's `shows_by` had passed."""
+    if job.shows_by is not None and not made.whole(world, job):
+        if not (landed and made.all_have_answered(world, landed)):
+            return None
+        if job.phase is Phase.UNCERTAIN and made.is_nowhere(world, job):
+            return refuse(world, job, _failure("create", job.doubt))
     if job.phase is Phase.ENDED:
         is_decided = made.whole(world, job) or repeats.is_reused(world, job) or not repeats.may_have_a_vm(world, job)
         return resolve(world, job) if is_decided else None
@@ -228,5 +253,5 @@ def resolve(world: World, job: Job) -> Ruling:
     if found := made.whole(world, job):
         return _guarded(world, job, [effects.Succeeded(job.request.vm, *found)])
     if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.had_leave or job.create_unheard):
-        return _guarded(world, job, [effects.Failed(job.request.vm, outcomes.LAPSED)])
+        return _guarded(world, job, [_failed(world, job, outcomes.LAPSED)])
     return _guarded(world, job, [effects.Dismissed(job.request.vm, repeats.is_reused(world, job))])

@@ -8,6 +8,7 @@ from random import Random
 from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, gathered, unpack_attributes
 from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve, resolve
+from rollcall.replica.facts import clock
 from rollcall.replica.facts.effects import Granted, Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
@@ -64,6 +65,7 @@ class Draft:
     sweeps_from: int | None = None  # Where its search for an address began, until that ends.
     found: list[str] = field(default_factory=list)  # Meanwhile, the addresses of the ports before that one.
     placed_at: float = 0  # When it was first seen with a host.
+    landed: int = 0  # See `end_doubt`.
 
 
 @dataclass(slots=True)
@@ -163,6 +165,8 @@ class Placement:
         self._backlog, self._planned_at = backlog, now
 
     def plan(self, world: World, now: float, calls: Calls) -> list[Ruling]:
+        for index, _ in world.state.requests.unreported[-1:]:
+            calls.everyone = max(calls.everyone, index)
         if jobs := world.state.requests.jobs:
             self._note_backlog(world, now)
         if len(jobs) > FEW_JOBS and now < self._next_plan_at:
@@ -178,10 +182,13 @@ class Placement:
             if looks and job.in_doubt and now >= draft.look_at:
                 looks -= 1
                 draft.look_at, draft.calls = now + max(LOOK_AGAIN_S, PAUSE_PER_LOOK_S * len(jobs)), None
-                planned += filter(None, [end_doubt(world, job)])
+                if not draft.landed and job.shows_by is not None and clock.now(world.state) >= job.shows_by:
+                    draft.landed = world.state.index
+                planned += filter(None, [end_doubt(world, job, draft.landed)])
             elif looks and job.phase is Phase.WAITING and self._is_due(world, job, draft, now):
                 looks -= 1
                 planned += self._look_at(world, job, draft, now, calls)
+            calls.everyone = max(calls.everyone, draft.landed or -1)
             if not job.orders and draft.calls:
                 calls.everyone = max(calls.everyone, draft.calls.everyone)
         self._next_plan_at = now + PAUSE_PER_JOB_S * len(jobs) if looks else now
@@ -256,6 +263,8 @@ class Placement:
 
     def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling | None:
         """None if this plan has given the host's room to others. The next will know whether they got it."""
+        if obstacle := made.misspelt(world, job.request, host):
+            return refuse(world, job, obstacle.problem())
         guests = [*self._guests.get(host, ()), job.request]
         if guests[1:]:
             vcpus, ram_mb = room.free(world, world.topology.sources[host][0])

@@ -1,6 +1,7 @@
 """Taking a request in, and saving its one outcome."""
 
 import sys
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -14,8 +15,8 @@ from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.deeds import Deed, Subject
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.requests import given, released, terms
-from rollcall.replica.facts.requests.state import Created, Job
+from rollcall.replica.facts.requests import given, released, terms, unreported
+from rollcall.replica.facts.requests.state import Created, Job, Phase
 from rollcall.replica.facts.state import State
 
 MAX_CREATED = 100_000
@@ -28,6 +29,7 @@ LAPSED = Problem(
 )
 CANCELLED = Problem(code="cancelled", message="The reservation was cancelled, and no host had its VM.")
 HANDED_OVER = Problem(code="handed-back", message="The cloud was handed back, and this reservation with it.")
+_TIDY = "`rollcall plan leftovers` removes what does not lapse by itself."
 # By problem. Any other is a refusal.
 _OUTCOMES: dict[str, Outcome] = dict.fromkeys((LOST, ABANDONED, HANDED_OVER.code, *released.UNDECIDED), "uncertain")
 _OUTCOMES |= {LAPSED.code: "lapsed", CANCELLED.code: "cancelled"}
@@ -103,6 +105,8 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
     state, request, id = facts.state, entry.request, entry.request.request
     job = new_job(state, request, state.index, sys.intern(entry.who))
     is_current = not 0 < entry.judged_at < state.gaps.cold
+    if entry.found and is_current and _save_found(facts, job, *entry.found):
+        return
     if id in state.requests.open_terms:
         if (held := state.requests.reservations.get(id)) and held.is_noted:
             facts.effects.finished.append(id)
@@ -126,6 +130,20 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
             sessions.call(facts, entry.choice.call)
 
 
+def _save_found(facts: Facts, job: Job, host: str, ips: list[str]) -> bool:
+    """The first to reach the log is its outcome."""
+    state, request = facts.state, job.request
+    if (own := job_of(state, request)) and own.phase is Phase.ENDED and not terms.is_reused(state, request):
+        succeed(facts, own, host, ips)
+        return True
+    is_known = terms.first(state, request) or terms.is_reused(state, request) or terms.is_forgotten(state, request)
+    if is_known or request.vm in state.requests.jobs or request.vm in state.requests.created:
+        return False
+    save_success(facts, job, host, ips)
+    _note_deed(facts, job)
+    return True
+
+
 def _vm_exists(facts: Facts, vm: str) -> Problem:
     """The same whether the first request is under way or done."""
     known, held = facts.state.requests, (each.request.request for each in facts.reserved.for_vm.get(vm, ()))
@@ -144,6 +162,7 @@ def dismiss(facts: Facts, job: Job) -> None:
 
 def succeed(facts: Facts, job: Job, host: str, ips: list[str]) -> None:
     _remove(facts, job)
+    unreported.keep(facts, unreported.ordered(job))
     save_success(facts, job, host, ips)
     _note_deed(facts, job)
 
@@ -173,11 +192,21 @@ def fail(facts: Facts, job: Job, problem: Problem) -> None:
 
 
 def save_failure(facts: Facts, job: Job, problem: Problem) -> None:
-    if job.left:
-        evidence = [*problem.evidence, *(f"It leaves {each}." for each in job.left)]
-        next_step = f"{problem.next_step} `rollcall plan leftovers` removes what does not lapse by itself.".lstrip()
-        problem = replace(problem, evidence=evidence, next_step=next_step)
-    _conclude(facts, job, problem)
+    _conclude(facts, job, leaving(problem, job.left))
+
+
+def leftover(action: str, resource: str, host: str) -> str:
+    return f"the {'binding of' if action == 'bind' else 'export of volume'} {resource} on {host}"
+
+
+def leaving(problem: Problem, surely: list[str], perhaps: Sequence[str] = ()) -> Problem:
+    told = [f"It leaves {each}." for each in surely] + [
+        f"It may leave {each}." for each in perhaps if each not in surely
+    ]
+    if not told:
+        return problem
+    next_step = f"{problem.next_step.removesuffix(_TIDY).rstrip()} {_TIDY}".lstrip()
+    return replace(problem, evidence=list(dict.fromkeys([*problem.evidence, *told])), next_step=next_step)
 
 
 def give_up(facts: Facts, job: Job) -> None:

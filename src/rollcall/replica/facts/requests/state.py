@@ -4,6 +4,7 @@ from enum import Enum
 
 import msgspec
 
+from rollcall.model.pending import Pending
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.requests import Provision
 from rollcall.model.views import Problem
@@ -77,6 +78,7 @@ class Job(msgspec.Struct):
     choice: Choice | None = None  # Until its first grant.
     said: Said | None = None  # Of its first order, until the leader has decided what follows.
     further_ports: list[str] = []
+    shows_by: float | None = None  # Its create left no trace. By this time of `clock`, any VM of it is on a host.
 
     @property
     def ports(self) -> list[str]:
@@ -150,3 +152,4 @@ class Requests(msgspec.Struct):
     created_terms: dict[str, bytes] = {}
     refused_terms: dict[str, bytes] = {}
     spent_ids: dict[int, bytes] = {}  # Six bytes for each id that is no longer kept. See `terms`.
+    unreported: list[tuple[int, Pending]] = []  # Each with the log position at which its job ended.

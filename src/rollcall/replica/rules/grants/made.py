@@ -1,15 +1,20 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
+import re
 from operator import contains
 from typing import Literal
+from uuid import UUID
 
+from rollcall.model.actions import has_run
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.request_ids import OUR_PORT, era_of, made_with
+from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, VmRow
 from rollcall.model.tables import row_key, unpack_attributes
-from rollcall.replica.facts.fleet import ranges
+from rollcall.model.views import Problem
+from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.requests import released
+from rollcall.replica.facts.requests import outcomes, released, unreported
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.ordered import is_ordered
@@ -73,7 +78,7 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
     can_order = isinstance(proofs.commandable(world, job.host, "hypervisor"), Source) and world.state.may_order
     if can_order and _awaits_start(world, job):
         return "order-again"
-    if not _is_nowhere(world, job):
+    if not is_nowhere(world, job):
         return ""
     agent = world.topology.agent(job.host) if job.had_leave else None
     if not (agent and would_show(world, agent)):
@@ -101,10 +106,14 @@ def _awaits_start(world: World, job: Job) -> bool:
     return all(verdicts.judge(world, table, key).state == "live" for table, key in keys)
 
 
-def _is_nowhere(world: World, job: Job) -> bool:
+def all_have_answered(world: World, after: int = 0) -> bool:
+    return world.cover.anywhere("hypervisor", table="vms").whole(after)
+
+
+def is_nowhere(world: World, job: Job) -> bool:
     if has_trace(world, job) or not world.state.reports_count or world.claims.find("vms", (job.request.vm,)):
         return False
-    return world.cover.anywhere("hypervisor", table="vms").whole()
+    return all_have_answered(world)
 
 
 def would_show(world: World, source: Source) -> bool:
@@ -112,27 +121,56 @@ def would_show(world: World, source: Source) -> bool:
     return _says(world, source, "migrations", "overlap")
 
 
+def misspelt(world: World, request: Provision, host: str) -> proofs.Obstacle | None:
+    """libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another."""
+    agent, digits = world.topology.agent(host), request.vm.replace("-", "")
+    if not (request.reserve and agent and would_show(world, agent) and re.fullmatch("[0-9a-fA-F]{32}", digits)):
+        return None
+    if (usual := str(UUID(digits))) == request.vm:
+        return None
+    return proofs.Obstacle("vm-id-invalid", f"{host} would report VM {request.vm} as {usual}", "Ask with that id.")
+
+
 def _says(world: World, source: Source, name: str, word: str) -> bool:
     row = world.state.map.reported_hosts.get(source.id)
     return row is not None and word in ranges.listed(row, name)
 
 
+def with_leftovers(world: World, job: Job, problem: Problem) -> Problem:
+    """With its bindings, and the order whose outcome an ended era never heard."""
+    bound = (each for port in job.ports for each in world.claims.bindings_to(port))
+    surely = [outcomes.leftover("bind", each.row.ip, each.source.host) for each in bound]
+    sent = job.orders[:1] if job.phase is Phase.ENDED else []
+    perhaps = [outcomes.leftover(each.action, each.resource, host) for host, each in sent if each.action != "create"]
+    return outcomes.leaving(problem, job.left + surely, perhaps)
+
+
+def unsaved(world: World, request: Provision) -> tuple[str, list[str]] | None:
+    """What `whole` finds for a request of another era. The leader looks for a chosen id's VM before it grants that."""
+    state = world.state
+    if job := outcomes.job_of(state, request):
+        return whole(world, job) if job.phase is Phase.ENDED else None
+    return whole(world, outcomes.new_job(state, request)) if outcomes.is_of_another_era(state, request) else None
+
+
 def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     """Its host and addresses, if it has had its ports, addresses and volumes, and has run.
 
-    One that a restarted agent finds stopped has been stopped since, unless its machine says that it never started.
-    Where a create starts its VM last, one that has run has had all its parts, even if no report of them is left.
+    One that a restarted agent finds stopped has been stopped since, if its machine would say that it never started.
+    Where a create starts its VM last, one that has run has had all its parts, even if no report of them is left. That
+    does not hold for a create that broke off, since anyone may have started what it left.
     """
     request, claims = job.request, world.claims
     if request.reserve:
         return reservations.built_unrecorded(world, request)
     is_earlier = job.phase is Phase.ENDED or not job.host  # What another era chose is known only from the reports.
     hosts = {claim.source.host for claim in claims.find("ports", (job.port,))}
-    finished = [each for each in _marked(world, job) if is_earlier and _says(world, each.source, "starts", "last")]
+    is_unbroken = is_earlier and not _lacks_a_part(world, job)
+    finished = [each for each in _marked(world, job) if is_unbroken and _says(world, each.source, "starts", "last")]
     seen = [each for each in claims.find("vms", (request.vm,)) if each.source.host in hosts or each in finished]
     seen = [each for each in seen if not _is_unstarted(each.row) and _may_be_as_asked(job, each.row)]
     was_away = is_earlier or job.create_unheard
-    ran = [each.source.host for each in seen if each.row.power != "stopped" or (was_away and not each.ending)]
+    ran = [each.source.host for each in seen if has_run(each.row) or (was_away and _was_stopped(world, each))]
     marked = [made_with(each.row.attributes)[1].split() for each in finished]
     had = [
         [ip for ips in marked for ip in ips[place : place + 1]]
@@ -147,6 +185,14 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     if not is_earlier or _is_released(job):
         return None
     return request.host or ran[0], [asked.ip or ips[0] for asked, ips in zip(request.all_ports, had, strict=True)]
+
+
+def _lacks_a_part(world: World, job: Job) -> bool:
+    return any(each.vm == job.request.vm and not unreported.is_named(world, each) for each in pending.creates(world))
+
+
+def _was_stopped(world: World, copy: Claim[VmRow]) -> bool:
+    return copy.row.power == "stopped" and not copy.ending and would_show(world, copy.source)
 
 
 def _is_own(address: Claim[IpRow]) -> bool:

@@ -6,6 +6,7 @@ cancel, and then a roll call of every hypervisor.
 
 from typing import NamedTuple
 
+from rollcall.model.actions import has_run
 from rollcall.model.ids import mac_for
 from rollcall.model.made_up import attribute
 from rollcall.model.request_ids import further_ports, has_derived_vm, port_for
@@ -23,8 +24,6 @@ from rollcall.replica.rules.cover.cover import join
 from rollcall.replica.rules.grants import holders, proofs
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
-
-_NOT_STARTED = ("stopped", "paused")  # Its builder may yet remove it, and try again elsewhere.
 
 
 class Wait(NamedTuple):
@@ -56,10 +55,12 @@ def _has_a_card(world: World, request: Provision) -> bool:
 
 
 def host_of_vm(world: World, held: Reservation) -> str:
-    """Where its VM has run, or is at all if its caller has finished. After a restore, two may have one VM id."""
+    """Where its VM has run, or still is at the roll call after a cancel: until then its builder may remove it, and try
+    again elsewhere. After a restore, two may have one VM id."""
     vm, known = held.request.vm, world.state.requests
     copies = world.claims.find("vms", (vm,))
-    found = [each for each in copies if each.row.power not in _NOT_STARTED or (held.cancelled and not each.ending)]
+    is_final = bool(copies and held.cancelled) and not cancel_waits(world, held)
+    found = [each for each in copies if has_run(each.row) or (is_final and not each.ending)]
     if not found or vm in known.created or vm in known.jobs:
         return ""
     is_rivalled = len(world.reserved.for_vm[vm]) > 1
@@ -182,11 +183,7 @@ def _rival(world: World, held: Reservation) -> str:
 def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] | None:
     """The host and addresses of a VM that took its whole reservation in a lost history, so that no copy is left.
     Until every hypervisor has answered, one may be."""
-    ran = [
-        each
-        for each in world.claims.find("vms", (request.vm,))
-        if each.row.power not in _NOT_STARTED or not each.ending
-    ]
+    ran = [each for each in world.claims.find("vms", (request.vm,)) if has_run(each.row) or not each.ending]
     if not (ran and (has_derived_vm(request) or _has_a_card(world, request))):
         return None
     if absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round <= world.state.gaps.cold:
