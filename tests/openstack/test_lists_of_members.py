@@ -5,7 +5,7 @@ import re
 import pytest
 
 from rollcall.backup.openstack.repair.work import derived_id
-from tests.openstack.samples import dump_text
+from tests.openstack.samples import Export, dump_text
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, groups_of
 from tests.openstack.test_routers import with_row
@@ -100,13 +100,26 @@ def test_a_list_that_lacks_members_is_not_taken_for_a_smaller_groups(complete, r
     assert statements(script, "DELETE FROM `neutron`.`securitygroupportbindings`", port["port"], "'left'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rule-outlasts-a-deleted-member.md")
-def test_a_rule_that_a_repair_made_for_an_unseen_member_ends_once_no_port_has_that_address(complete, repair):
+@pytest.mark.parametrize("is_member", [True, False], ids=["for-a-member", "its-owners"])
+def test_a_rule_that_a_repair_made_for_an_unseen_member_ends_once_no_port_has_that_address(
+    complete, repair, tmp_path, is_member
+):
     port, project = complete.one("ports", vm=complete.vm("steady")), complete.one("vms", name="steady")["project"]
-    group, free = derived_id("earlier"), "198.51.100.29"
-    complete.change("ports", {"port": port["port"]}, firewall=f"{port['firewall']} ingress,4,,,,{free}")
+    blind, free = Export("complete", tmp_path / "blind"), "198.51.100.29"
+    listed, plain = (
+        port["firewall"].replace("4,,,,@self", f"4,,,,@self+{free}"),
+        f"{port['firewall']} ingress,4,,,,{free}",
+    )
+    blind.forget_roster()
+    blind.change("ports", {"port": port["port"]}, firewall=listed if is_member else plain)
+    (group,) = groups_of(repair(blind)[0], port["port"])
+
+    complete.change("ports", {"port": port["port"]}, firewall=plain)
     rule = f"'{project}','{derived_id(group)}','{group}',NULL,'ingress','IPv4',NULL,NULL,NULL,'{free}/32',901,NULL"
     text = with_row(dump_text(), "securitygroups", f"'{project}','{group}','recovered',900,1")
     text = with_row(text, "securitygrouprules", rule)
     script, _ = repair(complete, with_row(text, "securitygroupportbindings", f"'{port['port']}','{group}'"))
-    assert statements(script, "DELETE FROM `neutron`.`securitygroupportbindings`", port["port"], group)
+    changes = statements(script, "`neutron`.`securitygroupportbindings`", port["port"])
+    assert [line.startswith("DELETE") and group in line for line in changes] == [True] * is_member
+    if is_member:  # `verify` repairs the result again, while the host still has the rule.
+        assert not groups_of(repair(complete, text)[0], port["port"])

@@ -105,3 +105,17 @@ def test_a_newer_network_with_two_segments_stops_the_repair(complete, repair):
     port = next(each for each in complete.rows("ports", owner="", state="live") if each["network"] != NETWORK)
     complete.change("ports", {"port": port["port"]}, **FAR)
     assert f"which network {port['network']} does not have" in complaints(repair, complete)
+
+
+@pytest.mark.parametrize("lister", ["net1", "far"])
+def test_a_gateway_is_taken_only_from_a_server_of_the_subnets_own_segment(complete, repair, lister):
+    complete.change("subnets", BLUE, gateways="198.51.100.29", source=f"agent:{lister}")
+    assert ("keeps gateway 198.51.100.1" in complaints(repair, complete, on_segments())) == (lister == "far")
+    script, _ = repair(complete, on_segments(), isolated=["@unrestored"])
+    assert bool(statements(script, "`gateway_ip` = '198.51.100.29'")) == (lister == "net1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/routed-gateway-from-another-segment.md")
+def test_a_gateway_that_only_another_segments_server_confirms_is_not_served_on_the_dumps_word(complete, repair):
+    complete.change("subnets", BLUE, source="agent:far")
+    assert V4_ID in complaints(repair, complete, on_segments())

@@ -1,10 +1,12 @@
 """Values of the dump, and guesses, that would destroy data, end a VM or give something twice."""
 
 import json
+import os
 
 import pytest
 
-from rollcall.backup.openstack import write_repair
+from rollcall.backup.openstack import convert, write_repair
+from rollcall.client.standby import written_at
 from tests.openstack import tenants
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.tenants import IDS, Tenants
@@ -111,3 +113,35 @@ def test_a_router_with_no_interface_gets_no_source_nat_that_ovn_lacks(tmp_path, 
     write_repair(cloud.folder, [tenants.DUMP], tmp_path / "out", northbound=cloud.copy)
     assert statements((tmp_path / "out/repair.sql").read_text(), "`enable_snat` = 0", IDS["inner"])
     assert bool(statements(undo(tmp_path), "`enable_snat` = 1", IDS["inner"])) != has_rules_for_all
+
+
+def test_the_ports_of_a_vm_that_stays_as_in_the_dump_are_named(complete, repair):
+    complete.forget_roster()
+    complete.change("vms", {"vm": (vm := complete.vm("steady"))}, power="stopped")
+    _, report = repair(complete)
+    assert vm in locked(report) and complete.one("ports", vm=vm)["port"] in "".join(section(report, "Kept as"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/owners-locks-are-lost.md")
+def test_a_vm_that_its_owner_locked_after_the_dump_is_locked(complete, repair):
+    """The dump and the export are the same as if it had not."""
+    assert statements(repair(complete)[0], "`instances`", "locked_by", "'owner'")
+
+
+def test_converted_tables_are_as_old_as_their_dump(tmp_path):
+    (dump := tmp_path / "dump.sql").write_text(dump_text())
+    os.utime(dump, (1e9, 1e9))
+    convert([dump], tmp_path / "backup")
+    assert written_at([tmp_path / "backup"]) == 1e9
+
+
+def test_the_script_stops_at_an_unfinished_restore_of_any_database(complete, repair):
+    (guard,) = statements(repair(complete)[0], "rollcall_unfinished_restore")
+    assert all(f"'{name}'" in guard for name in ("nova", "nova_api", "placement", "neutron", "cinder"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ovn-hides-defaults-and-deletions.md")
+def test_neutrons_default_dns_server_does_not_become_a_subnets_own(tmp_path):
+    cloud = Tenants(tmp_path / "export")
+    write_repair(cloud.folder, [tenants.DUMP], tmp_path / "out", northbound=cloud.copy)
+    assert not statements((tmp_path / "out/repair.sql").read_text(), "INTO `neutron`.`dnsnameservers`", "192.0.2.53")

@@ -68,6 +68,7 @@ def restore(
     aside: Annotated[
         bool, typer.Option("--aside", help="Load under other names. A later restore then only renames the tables.")
     ] = False,
+    unchecked: UncheckedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Load a mysqldump into a server that lacks its databases, many tables at a time."""
@@ -77,9 +78,11 @@ def restore(
 
     server = Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
     if aside:
-        restored = load_aside(files, server, connections, only or ())
+        restored = load_aside(files, server, connections, only or (), unchecked=unchecked)
     else:
-        restored = move_into_place(files, server, only or ()) or steps.restore(files, server, connections, only or ())
+        restored = move_into_place(files, server, only or ()) or steps.restore(
+            files, server, connections, only or (), unchecked=unchecked
+        )
     if as_json:
         print_json(restored)
         return
@@ -106,10 +109,12 @@ def dump(
     """Turn what mariadb-backup has made, as for Kolla, into a dump. It needs that version of MariaDB."""
     from rollcall.backup.openstack.verify.physical import write_dump
 
-    write_dump(backups, out)
+    broken = write_dump(backups, out)
     if as_json:
-        print_json({"out": str(out)})
+        print_json({"out": str(out), "left_out": broken})
     else:
+        for view in broken:
+            say(f"Left out the view {view}, which the server cannot open.", color="yellow")
         say(f"Wrote {out}. Use it wherever a dump is asked for.")
 
 

@@ -1,6 +1,8 @@
 """`verify` disagrees with a repair that is wrong or out of date, and what a repair withholds comes back. On MariaDB."""
 
 import copy
+import re
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -136,7 +138,7 @@ def test_a_vm_that_turns_up_after_the_repair_is_a_difference(tmp_path):
     assert deleted in destroyed and "would destroy" in destroyed and "VM newer" in lacking
 
 
-def test_a_floating_ip_in_no_subnet_is_a_difference(tmp_path):
+def test_a_floating_ip_in_no_subnet_is_a_difference_until_it_is_mended_as_the_manual_says(tmp_path):
     cloud, out = tenants.Tenants(tmp_path / "export"), tmp_path / "out"
     cloud.in_ovn("NAT", tenants.IDS["made"])["external_ip"] = "192.0.2.222"
     cloud.save()
@@ -144,6 +146,12 @@ def test_a_floating_ip_in_no_subnet_is_a_difference(tmp_path):
     assert "The subnet of floating IP 192.0.2.222 is missing" in (out / "report.txt").read_text()
     (line,) = differences(cloud.folder, [tenants.DUMP], out, cloud.copy)
     assert tenants.IDS["made"] in line and "192.0.2.222" in line
+
+    manual = (Path(__file__).parents[3] / "docs/openstack.md").read_text().partition("### A missing range")[2]
+    advice = "".join(re.findall(r"(?m)^    .*\n", manual.partition("\n#")[0])).replace("203.0.113.10", "192.0.2.222")
+    advice = advice.replace("NETWORK", tenants.IDS["uplink"]).replace("PORT", line.split()[-1])
+    (mend := tmp_path / "mend.sql").write_text(advice.replace("203.0.113.0/24", "192.0.2.192/26"))
+    assert not verify(cloud.folder, [tenants.DUMP], out, cloud.copy, mend).waiting
 
 
 def test_groups_of_volumes_and_shares_with_everyone_are_withheld_and_can_be_put_back(server, tmp_path):
@@ -194,3 +202,25 @@ def test_a_pool_offers_no_range_that_may_be_taken_and_a_spare_port_waits_for_eve
     complete.isolate("@unrestored")
     apply_repair(server, complete, out)
     assert offered()[0] == {newer}
+
+
+def test_a_wrong_value_in_a_shown_column_of_neutron_is_found(tmp_path):
+    """One run has them all, each in a row of its own. Each is given with the words that must name it."""
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    port = {vm["name"]: row["port"] for vm in export.rows("vms") for row in export.rows("ports", vm=vm["vm"])}
+    flaws = {
+        f"ports SET mac_address = 'fa:16:3e:00:00:07' WHERE id = '{port['steady']}'": "fa:16:3e:00:00:07",
+        f"ports SET device_id = 'other' WHERE id = '{port['mover']}'": "device_id=other",
+        f"ml2_port_bindings SET vif_type = 'unbound' WHERE port_id = '{port['holder']}'": "vif_type=unbound",
+        f"ml2_port_bindings SET host = 'hv7' WHERE port_id = '{port['sleeper']}'": "host=hv7",
+        f"portsecuritybindings SET port_security_enabled = 0 WHERE port_id = '{port['traveller']}'": "_enabled=0",
+        f"networks SET mtu = 777 WHERE id = '{NETWORK}'": "mtu=777",
+        f"networksegments SET segmentation_id = 777 WHERE network_id = '{NETWORK}'": "segmentation_id=777",
+        "subnets SET gateway_ip = '198.51.100.29' WHERE cidr = '198.51.100.0/27'": "gateway_ip=198.51.100.29",
+        "subnets SET enable_dhcp = 0 WHERE cidr = '203.0.113.0/28'": "enable_dhcp=0",
+        "securitygrouprules SET remote_group_id = NULL WHERE ethertype = 'IPv4'": "(ingress,4,,,,)",
+    }
+    write_repair(export.folder, [samples.DUMP], out)
+    (mend := tmp_path / "mend.sql").write_text(";\n".join(f"UPDATE neutron.{flaw}" for flaw in flaws))
+    differences(export.folder, [samples.DUMP], out, mend=mend)
+    assert not [words for words in flaws.values() if words not in (out / "differences.txt").read_text()]

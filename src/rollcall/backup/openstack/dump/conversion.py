@@ -108,6 +108,9 @@ def convert(
         for name in (*(f"{table}.csv" for table in tables), UNFINISHED_MARK):
             (out / name).unlink(missing_ok=True)
         raise
+    dumped_at = min(file.stat().st_mtime for file in files)  # A standby takes the tables' date for the backup's.
+    for table in tables:
+        os.utime(out / f"{table}.csv", (dumped_at, dumped_at))
     sync(out)
     (out / UNFINISHED_MARK).unlink()
     return Converted(rows, [*notes, *cloud.notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])

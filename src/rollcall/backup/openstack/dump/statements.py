@@ -20,6 +20,7 @@ from rollcall.model.errors import BadInput
 
 CHUNK = 1 << 20
 MAX_STATEMENT = 64 << 20  # mysqldump starts a new INSERT after 16 MiB at most, unless one row is longer.
+SERVERS_OWN = ("mysql", "sys")
 _OF_RESOURCES = {schema.Instance.table, schema.Port.table, schema.IpAllocation.table, schema.Volume.table}
 _KNOWN = {kind.table for kind in schema.TABLES}
 
@@ -31,7 +32,10 @@ _COMMENTS = re.compile(rf"(?:\s++|--[^\n]*+|/\*M?!999999[^\n]*+|{_REMARK})*+")
 # With --force the tool goes on after an error, and ends as usual. Tablespaces are no part of the data.
 _FAILURE = re.compile(rf"^{_TOOL}(?:Error|Got err|Couldn't|\[ERROR)(?![^\n]*tablespaces)", re.MULTILINE)
 _OF_SYSTEM = "(?:SELECT|GRANT|REVOKE|INSTALL|UNINSTALL|TRUNCATE) "  # mariadb-dump --system writes these.
-_OTHER_SQL = re.compile(rf"/\*|{_OF_SYSTEM}|(?i:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH)|\Z")
+_OTHER_SQL = re.compile(
+    rf"/\*|{_OF_SYSTEM}|DO SETVAL\(|(?i:SET|DROP|CREATE|ALTER|LOCK|UNLOCK|COMMIT|START|STOP|CHANGE|FLUSH)|\Z"
+)
+_HAS_OWN_ROWS = re.compile(r"^\) ENGINE=(?:InnoDB|MyISAM|Aria)\b", re.MULTILINE)
 _FILLING = re.compile(r"(?:LOCK TABLES|/\*!40000 ALTER TABLE) `(.+)` (?:WRITE|DISABLE KEYS)")
 _FILLED = re.compile(r"UNLOCK TABLES|/\*!40000 ALTER TABLE `.+` ENABLE KEYS")
 # Older tools write a stand-in table for each view, in a comment for version 5.0.1.
@@ -141,15 +145,17 @@ def read_dump(path: Path, wanted: Mapping[str, Wanted], *, unchecked: bool = Fal
     return (each for each in _read(path, wanted, unchecked) if isinstance(each, Statement))
 
 
-def read_pieces(path: Path) -> Iterator[Piece]:
+def read_pieces(path: Path, *, unchecked: bool = False) -> Iterator[Piece]:
     """Yield every statement. As above, only the end shows that the dump is whole."""
-    return (each for each in _read(path, {}, unchecked=True) if isinstance(each, Piece))
+    return (each for each in _read(path, {}, unchecked, wants_all=not unchecked) if isinstance(each, Piece))
 
 
-def _read(path: Path, wanted: Mapping[str, Wanted], unchecked: bool) -> Iterator[Statement | Piece]:
+def _read(
+    path: Path, wanted: Mapping[str, Wanted], unchecked: bool, wants_all: bool = False
+) -> Iterator[Statement | Piece]:
     try:
         for name, text in texts(path):
-            yield from _Reader(name, wanted, unchecked).read(text)
+            yield from _Reader(name, wanted, unchecked, wants_all).read(text)
     except EOFError:
         raise _cut_off(path) from None
     except DAMAGE as error:
@@ -165,10 +171,11 @@ def _cut_off(path: Path) -> BadInput:
 
 
 class _Reader:
-    def __init__(self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool) -> None:
+    def __init__(self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool, wants_all: bool) -> None:
         self.path = path
         self.wanted = wanted
         self.unchecked = unchecked
+        self.wants_all = wants_all  # Every table must have all of its rows.
         self.database = ""
         self.columns: dict[tuple[str, str], list[str]] = {}
         self.line = 1
@@ -200,6 +207,10 @@ class _Reader:
         if self._after_comments(rest) < len(rest) or self.is_open or self.awaits_last_comment:
             raise _cut_off(self.path)
 
+    @property
+    def _needs_every_row(self) -> bool:
+        return self.wants_all and self.database not in SERVERS_OWN
+
     def _after_comments(self, piece: str) -> int:
         comments = match.group() if (match := _COMMENTS.match(piece)) else ""
         if failure := _FAILURE.search(comments):
@@ -210,7 +221,8 @@ class _Reader:
             self.awaits_last_comment = True
         if named := _BANNER_DATABASE.search(comments):
             self.database = named[1]
-        if not self.unchecked and self.wanted.keys() & _FILTERED.findall(comments):
+        filtered = _FILTERED.findall(comments)
+        if filtered and (self._needs_every_row or (not self.unchecked and self.wanted.keys() & filtered)):
             raise self._partial("was made with --where, so it may lack rows")
         for table in _ANNOUNCED.findall(comments):
             self._announce(table)
@@ -226,6 +238,8 @@ class _Reader:
         elif create := _CREATE.match(piece, start):
             self._fill("")
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
+            if self._needs_every_row and _HAS_OWN_ROWS.search(piece):
+                self.unfilled.add((self.database, create[1]))
             if self._is_wanted(create[1], columns):
                 self.unfilled.add((self.database, create[1]))
                 yield Statement(self.database, create[1], (self.path, self.line))
@@ -269,6 +283,8 @@ class _Reader:
 
     def _close(self) -> None:
         self._fill("")
+        if self.wants_all and self.unfilled and (self.announces or not self.counts):
+            raise self._partial(f"defines the table {min(self.unfilled)[1]}, but leaves out its rows")
         if self.announces and self.unfilled:
             raise BadInput(
                 f"{self.path} defines the table {min(self.unfilled)[1]}, but leaves out its rows",
@@ -288,7 +304,8 @@ class _Reader:
             raise self._partial(f"seems to have been made with a LIMIT: {len(longest)} tables end after {most:,} rows")
 
     def _partial(self, problem: str) -> BadInput:
-        next_step = "Give a dump of every row. As a backup only, this one can be taken with --unchecked."
+        way = "If you meant that" if self.wants_all else "As a backup only"
+        next_step = f"Give a dump of every row. {way}, this one can be taken with --unchecked."
         return BadInput(f"{self.path} {problem}", next_step=next_step)
 
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
@@ -297,9 +314,9 @@ class _Reader:
     def _insert(self, insert: re.Match[str]) -> Iterator[Statement]:
         table, piece = insert[1], insert.string
         self.counts[self.database, table] += 1 + (piece.count("\n", insert.end()) or piece.count("),("))
+        self.unfilled.discard((self.database, table))
         if table not in self.wanted:
             return
-        self.unfilled.discard((self.database, table))
         columns = re.findall(_NAME, insert[2]) if insert[2] else self.columns.get((self.database, table))
         if not columns:
             raise self._bad(f"nothing names the columns of {table}: the dump lacks its CREATE TABLE")

@@ -398,6 +398,11 @@ class Networks:
         is_hearsay = len(self.by_id[subnet.network].segments) > 1 and bool(servers)
         if not is_hearsay:
             self._switch_on(subnet)
+        is_anothers = is_hearsay and not any(
+            f"agent:{host}" == space["source"] and ip in subnet for host, ip in servers
+        )
+        if is_anothers:
+            self.work.note(Topic.UNCONFIRMED, f"the gateway of {about}: only another segment's server is read")
         listed = space.as_reported("gateways").split()
         # Among several ranges, a gateway outside this one may be another's, or the router of a single port.
         is_alone = len(space.as_reported("cidrs").split()) == 1
@@ -406,7 +411,7 @@ class Networks:
         is_a_route = not subnet.gateway and all((subnet.id, ip) in self._next_hops for ip in named)
         if subnet.range.version == 6 or subnet.gateway in named or is_a_route:
             return
-        if len(named) == 1:
+        if len(named) == 1 and not is_anothers:
             self._change_gateway(subnet, named[0])
         elif named or (subnet.gateway and subnet.gateway not in listed):
             why = f"{about} keeps gateway {subnet.gateway or 'none'}, but they name {' and '.join(named) or 'none'}"

@@ -40,7 +40,8 @@ def require_the_dumped_database(work: Work) -> None:
     api = work.writer(work.databases.one("nova_api"))
     guard = api.table("rollcall_guard")
     work.script.about("Stop here unless these databases are the ones in the dump")
-    mark = condition({"table_schema": work.databases.one("nova_api").name, "table_name": UNFINISHED})
+    names = sorted({database.name for service in schema.OF_SERVICE for database in work.databases.all(service)})
+    mark = condition({"table_schema": names, "table_name": UNFINISHED})
     marks = f"information_schema.tables WHERE {mark}"
     work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_restore_has_not_finished INT NOT NULL)")
     work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF(COUNT(*), NULL, 1) FROM {marks}))")

@@ -28,6 +28,7 @@ _IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /e
 # The unspecified address, which no member has, stands for that.
 _FORWARDED = {4: "0.0.0.0", 6: "::"}
 _ANY = {4: "0.0.0.0/0", 6: "::/0"}
+_FOR_RULES, _FOR_A_MEMBER = "security group", "member"  # The ids of the groups that repairs make follow from these.
 
 
 class Rule(NamedTuple):
@@ -173,6 +174,8 @@ class Security:
         self._newer: dict[str, set[Range]] = defaultdict(set)  # The addresses of newer ports, by project.
         self._members_of: dict[tuple[str, bool], Members] = {}
         self._vacated: set[Range] = set()  # A host may go on listing a renumbered member's old address.
+        self._portless: set[Range] = set()  # Listed members that no port has, but an unseen one may.
+        self._outlived: dict[tuple[str, Range], set[Rule]] = defaultdict(set)  # Former rules for those, by project.
         self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
         self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
         self._resting: set[str] = set()  # Stopped VMs' ports. The dump may be newer than what their agents remember.
@@ -414,7 +417,11 @@ class Security:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._drop_former_pairs()
         self._enlist(stand_ins)
-        self._vacated = self._former_addresses() | self._free_but_listed()
+        self._vacated = self._former_addresses()
+        if self.work.evidence.has_blind_spot or any(self.work.evidence.is_in_use(fact) for _, fact, _ in self._unread):
+            self._portless = self._free_but_listed()
+        else:
+            self._drop_portless_members()
         for port, fact, server in self._unread:
             if self._is_filtered(fact) and (self._groups[port] or not fact["security_groups"]):
                 why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
@@ -448,8 +455,8 @@ class Security:
             if port in self._resting:
                 self._check_past_rules(port, fact, server, rules)
                 continue
-            if rules:
-                recovered = self._recovered(server.project, rules, is_stateless=view.is_stateless)
+            for kind, part in self._apart(rules):
+                recovered = self._recovered(server.project, part, is_stateless=view.is_stateless, kind=kind)
                 self._join(port, {recovered})
                 self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}{homes}")
             if not is_whole:
@@ -477,25 +484,47 @@ class Security:
         former = {each.ip for each in unclaimed if each.ip not in self._usable(each.port)}
         return set(map(_network, former.difference(*self.addresses.holders.values())))
 
-    def _free_but_listed(self) -> set[Range]:
+    def _apart(self, rules: list[Rule]) -> list[tuple[str, list[Rule]]]:
+        """The rules for each member that no port has get a group of their own, whose id tells a later repair so."""
+        parts = defaultdict(list)
+        for rule in rules:
+            is_portless = bool(rule.remote) and not rule.group and _network(rule.remote) in self._portless
+            parts[rule.remote * is_portless].append(rule)
+        return [(_FOR_A_MEMBER if member else _FOR_RULES, part) for member, part in sorted(parts.items())]
+
+    def _drop_portless_members(self) -> None:
         """A host may go on listing a deleted member. A rule for its address would admit whoever gets that next."""
-        evidence = self.work.evidence
-        if evidence.has_blind_spot or any(evidence.is_in_use(fact) for _, fact, _ in self._unread):
-            return set()
+        self._vacated |= (listed := self._free_but_listed())
+        for text in sorted(str(ip.network_address) for ip in listed):
+            self.work.note(Topic.LOST, f"A host lists {text} in a security group, but no port has it. It gets no rule.")
+        members = {
+            group: min(rules).remote.partition("/")[0]
+            for group, project in self._projects.items()
+            if is_derived(group) and (rules := sorted(self._rules[group]))
+            if group == _group_id(_FOR_A_MEMBER, project, rules, group in self._stateless)
+        }
+        free = self._free(set(members.values()))
+        for group, ip in sorted(members.items()):
+            if _network(ip) in free:
+                self._outlived[self._projects[group], _network(ip)] |= self._rules[group]
+                for port in sorted(self._ports[group]):
+                    self.work.change(Topic.LOST, f"Port {port} admits {ip} no more: that member has no port.")
+                    self._leave(port, {group})
+
+    def _free_but_listed(self) -> set[Range]:
         rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
-        listed = self.listed().union(*(rule.members for rule in rules if "self" in rule.members))
+        return self._free(self.listed().union(*(rule.members for rule in rules if "self" in rule.members)))
+
+    def _free(self, listed: set[str]) -> set[Range]:
         free = listed.difference(("self", "more"), *self.addresses.holders.values(), *self._pairs.values())
         if free:
             free.difference_update(self._taken, *map(self._usable, self._shown))
         ranges = {subnet.range for subnet in self.addresses.subnets.values()}
-        found = {
+        return {
             ip
             for ip in map(_network, free)
             if ip.num_addresses == 1 and any(ip.supernet(new_prefix=bits) in ranges for bits in range(ip.prefixlen))
         }
-        for text in sorted(str(ip.network_address) for ip in found):
-            self.work.note(Topic.LOST, f"A host lists {text} in a security group, but no port has it. It gets no rule.")
-        return found
 
     def _check_dormant(self) -> None:
         """A stopped VM gets its groups' rules as it starts. Only a running member shows that they stand."""
@@ -669,6 +698,7 @@ class Security:
         for rule in _parse(view.firewall):
             listed = _admitted(rule).ranges
             rest = {remote for remote in listed if not rule.is_within(each for each, its in given if its.has(remote))}
+            rest = {ip for ip in rest if not rule.is_within(self._outlived.get((view.project, ip), ()))}
             forwarded = listed & {_network(_FORWARDED[int(rule.version)])}
             gateways = listed & set[Range]().union(*self._gateways.values()) if forwarded and rule.members else ()
             unmet = [ip for ip in gateways if not rule.is_within(each for each, its in given if its.has_gateway(ip))]
@@ -744,9 +774,9 @@ class Security:
             fitting &= named
         return fitting.pop() if len(fitting) == 1 else ""
 
-    def _recovered(self, project: str, rules: list[Rule], *, is_stateless: bool = False) -> str:
+    def _recovered(self, project: str, rules: list[Rule], *, is_stateless: bool = False, kind: str = _FOR_RULES) -> str:
         """Ports that need the same rules share a group."""
-        group = derived_id("security group", project, *map(",".join, rules), *["stateless"] * is_stateless)
+        group = _group_id(kind, project, rules, is_stateless)
         while group in self._projects and self._rules[group] != set(rules):  # Its owner has changed it since.
             group = derived_id(group)
         if group in self._projects:
@@ -775,6 +805,10 @@ def _made_since_the_last_repair(work: Work) -> set[tuple[str, Rule]]:
     older = {row.id for row in neutron.rows(schema.Standard) if int(row.revision_number) >= LEAP * work.leaps}
     rules = (row for row in neutron.rows(schema.SecurityRule) if row.standard_attr_id not in older)
     return {(row.security_group_id, _from_dump(row, names)) for row in rules for names in (PROTOCOLS, _IN_IPTABLES)}
+
+
+def _group_id(kind: str, project: str, rules: list[Rule], is_stateless: bool) -> str:
+    return derived_id(kind, project, *map(",".join, rules), *["stateless"] * is_stateless)
 
 
 def _copy_of(group: str) -> str:

@@ -10,6 +10,9 @@ from rollcall.model.tables import gathered
 def note_unconfirmed(work: Work) -> None:
     if not work.northbound:  # That has every network, port and group. `OvnPorts` names the ports that it lacks.
         _of_neutron(work)
+    for vm in sorted(work.doubts.keys() - work.servers.keys()):  # Its host's word is not taken.
+        for port in work.evidence.ports_by_vm.get(vm, ()) if vm else ():
+            work.note(Topic.UNCONFIRMED, f"port {port['port']} of the locked VM {vm}")
     _of_shares(work)
     _of_cinder(work)
 

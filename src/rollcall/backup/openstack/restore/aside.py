@@ -14,14 +14,16 @@ from rollcall.model.errors import BadInput, Refused
 PREFIX = "rollcall_aside_"
 
 
-def load_aside(dumps: list[Path], server: Server, connections: int, only: Collection[str] = ()) -> Restored:
+def load_aside(
+    dumps: list[Path], server: Server, connections: int, only: Collection[str] = (), *, unchecked: bool = False
+) -> Restored:
     """Each database keeps the mark of an unfinished restore. Once all are whole, its comment says what they hold."""
     if not all(dump.is_file() for dump in dumps):
         raise BadInput("--aside takes only files, since it must know them again")
     if earlier := _aside(server):
         raise _unusable(earlier, "a dump is already loaded aside, or is being loaded")
     origin = _origin(dumps, only)
-    restored = restore(dumps, server, connections, only, PREFIX)
+    restored = restore(dumps, server, connections, only, PREFIX, unchecked=unchecked)
     seal = sql.literal(_seal(origin, _tables(server)))
     marks = (f"{sql.name(PREFIX + name)}.{UNFINISHED}" for name in restored.databases)
     server.execute((f"ALTER TABLE {mark} COMMENT {seal};\n" for mark in marks), "ending the load")

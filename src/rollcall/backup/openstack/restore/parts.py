@@ -9,12 +9,12 @@ from typing import IO
 
 import zstandard
 
-from rollcall.backup.openstack.dump.statements import Piece, read_pieces
+from rollcall.backup.openstack.dump.statements import SERVERS_OWN, Piece, read_pieces
 from rollcall.backup.openstack.repair import sql
 from rollcall.model.errors import BadInput
 
 PORTION_BYTES = 16 << 20
-SERVERS_OWN = ("mysql", "sys")
+_BEGIN, _END = "DELIMITER ;;\n", "DELIMITER ;\n"
 
 # A dump's opening and closing lines. Those around each table's definition are in lower case.
 _OF_SESSION = re.compile(r"/\*M?!(?:40\d{3}|50503|100616) SET (?!@saved_|character_set_client)")
@@ -29,6 +29,9 @@ _OF_ACCOUNTS = re.compile(  # And of plugins. `mariadb-dump --system` writes the
     r"(?:/\*M?!\d+ )?(?:(?:CREATE(?: OR REPLACE)?|ALTER|DROP|SET(?: DEFAULT)?) (?:USER|ROLE|SERVER)|GRANT|REVOKE"
     r"|(?:UN)?INSTALL|FLUSH|EXECUTE IMMEDIATE|SELECT COALESCE)\b"
 )
+# Of views, routines and events. These keep the dump's order, since a view may call a function.
+_STORED = re.compile(r"/\*!50(?:001|003|032|106) |DROP VIEW |ALTER DATABASE ")
+_STORED_NAME = re.compile(r"DROP (?:VIEW|FUNCTION|PROCEDURE|PACKAGE) IF EXISTS `((?:[^`]|``)+)`")
 _NEW_DATABASE = re.compile(r"CREATE DATABASE [^`]*`((?:[^`]|``)+)`")
 
 
@@ -55,10 +58,10 @@ class Parts:
         self.routines: dict[Path, list[str]] = {}  # A trigger must not fire for the dump's rows.
         self._spool, self._only, self._prefix = spool, only, prefix
 
-    def add(self, dump: Path) -> None:
+    def add(self, dump: Path, *, unchecked: bool = False) -> None:
         session: list[str] = []
         used, compressor = None, zstandard.ZstdCompressor(1)
-        for piece in read_pieces(dump):
+        for piece in read_pieces(dump, unchecked=unchecked):
             # MariaDB lacks MySQL's default collation.
             text = f"{piece.text if piece.table else piece.text.replace('utf8mb4_0900_ai_ci', 'utf8mb4_general_ci')};\n"
             scripts = self.definitions.setdefault(piece.path, []), self.routines.setdefault(piece.path, [])
@@ -76,10 +79,22 @@ class Parts:
                     self._add_rows(Portion(piece.path, name, piece.table, session), len(text), packed)
                 elif piece.in_routine or not (_NEW_DATABASE.match(text) or text.startswith("USE ")):
                     if self._prefix and (piece.in_routine or not text.startswith("CREATE TABLE ")):
-                        problem = f"{name} has a view, trigger or routine, and only tables can be moved into place"
+                        problem = f"{name} has a view, sequence, trigger or routine, and only tables can be moved"
                         raise BadInput(sql.one_line(problem), next_step="Skip --aside. The later restore will load it.")
-                    scripts[piece.in_routine].append(text)
+                    _append(scripts[piece.in_routine or bool(_STORED.match(text))], text)
         self._spool.flush()
+
+    def keep_only_triggers(self) -> None:
+        """For a server with no system tables, which stores no routine or event. A trigger that names one goes too."""
+        texts = (text for script in self.routines.values() for text in script)
+        names = "|".join(re.escape(name) for text in texts for name in _STORED_NAME.findall(text))
+
+        def is_kept(text: str) -> bool:
+            if not text.startswith(_BEGIN):
+                return not _STORED.match(text) or bool(_SETTING.match(text))
+            return "/*!50003 TRIGGER" in text and not (names and re.search(rf"(?i)(?<!\w)(?:{names})(?!\w)", text))
+
+        self.routines = {path: list(filter(is_kept, script)) for path, script in self.routines.items()}
 
     def script(self, portion: Portion) -> Iterator[str]:
         yield from (*portion.session, f"USE {sql.name(self._prefix + portion.database)};\n")
@@ -110,3 +125,11 @@ class Parts:
         last.size += size
         last.places.append((len(packed), self._spool.tell()))
         self._spool.write(packed)
+
+
+def _append(script: list[str], text: str) -> None:
+    """All of a routine's parts become one."""
+    if script[-1].startswith(_BEGIN) and not script[-1].endswith(_END):
+        script[-1] += text
+    else:
+        script.append(text)

@@ -26,14 +26,23 @@ class Restored:
 
 
 def restore(
-    dumps: Iterable[Path], server: Server, connections: int, only: Collection[str] = (), prefix: str = ""
+    dumps: Iterable[Path],
+    server: Server,
+    connections: int,
+    only: Collection[str] = (),
+    prefix: str = "",
+    *,
+    unchecked: bool = False,
+    routines: bool = True,
 ) -> Restored:
-    """With a `prefix` for their names, the databases stay marked as unfinished."""
+    """With a `prefix` for their names, the databases stay marked as unfinished. `unchecked` dumps may lack rows."""
     server.execute([], "logging in")
     with tempfile.TemporaryFile() as spool:
         parts = Parts(spool, only, prefix)
         for dump in dict.fromkeys(dumps):
-            parts.add(dump)
+            parts.add(dump, unchecked=unchecked)
+        if not routines:
+            parts.keep_only_triggers()
         if (lacking := sorted(set(only) - parts.databases.keys())) or not parts.databases:
             raise BadInput(sql.one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
         require_vacant(server, parts.databases)
@@ -45,7 +54,7 @@ def restore(
         with ThreadPoolExecutor(connections) as pool:
             list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
         for path, script in parts.routines.items():
-            _run(server, script, f"a trigger or routine of {path}")
+            _run(server, script, f"a view, trigger or routine of {path}")
         if not prefix:
             _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
     return Restored(list(parts.databases), sorted(parts.left_out))

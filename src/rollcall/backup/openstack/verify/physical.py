@@ -18,19 +18,23 @@ from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
 
-def write_dump(backups: Sequence[Path], out: Path) -> None:
-    """`backups` are a full one and then its increments, each a stream or a folder. None is changed."""
+def write_dump(backups: Sequence[Path], out: Path) -> list[str]:
+    """`backups` are a full one and then its increments, each a stream or a folder. None is changed.
+
+    Returns the views that are left out, since they were broken already."""
     if out.exists():
         raise BadInput(f"{out} exists already", next_step="Choose a new file.")
     try:
         with tempfile.NamedTemporaryFile(prefix=".rollcall-partial-", dir=out.parent) as partial_dump:
             with scratch_server(partial(_prepare, backups)) as scratch:
-                shutil.copyfile(scratch.dump(), partial_dump.name)
+                broken = scratch.broken_views()
+                shutil.copyfile(scratch.dump(*(f"--ignore-table={view}" for view in broken)), partial_dump.name)
             disk.sync(partial_dump.name)
             os.link(partial_dump.name, out)
         disk.sync(out.parent)
     except OSError as error:
         raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+    return list(map(one_line, broken))
 
 
 def _prepare(backups: Sequence[Path], data: Path) -> None:
