@@ -22,8 +22,7 @@ The comparison allows for both, or an unchanged cloud would gain a rule for the 
 **Cost.** A hybrid host runs `iptables-save`, `ip6tables-save` and `ipset save` every 30 s and when its ports change. The `ovn` source
 follows two more tables, whose first reading is one request. Under the hybrid firewall, a rule deleted from a group that rules name now stops the repair.
 
-**Limits.** A running port whose rules no agent could read gets the dump's, and the report names it. That takes an earlier agent, a silent `ovn` agent,
-another backend of iptables than neutron's, or over 16 KiB of rules. It is not refused: nothing shows a change, and the `noop` firewall looks the same.
+**Limits.** A running port whose rules no agent could read got the dump's. [A later fix](unread-firewall-reopens.md) locks its VM and refuses the repair.
 
 **Tests.** tests/real/cloud/test_hybrid_firewall.py is a whole recovery under neutron's `iptables_hybrid`. tests/real/machines/test_acls.py reads from real OVN
 the ACLs that neutron's code words. The repair under OVN is tested in tests/openstack/test_groups.py and tests/real/cloud/test_sql.py, with no neutron running.

@@ -24,7 +24,7 @@ The repair is refused, and names the network, where the machines do not tell:
 
 **Cost.** Those cases need an operator, where the repair was wrong in silence. An unchanged network needs none.
 
-**Not done.** A gateway is still read from one server's list, which may be another segment's and out of date. That comes from reading the code, and was not run.
+**Not done.** A gateway is still read from [one server's list](routed-gateway-from-another-segment.md).
 Where only `dnsmasq` reports a server, its address in such a subnet is withheld and listed, so neutron gives the server another.
 
 **Tests.** tests/openstack/test_routed_networks.py, of which 10 cases failed without the fix, and tests/real/cloud/test_routed_network.py on real neutron. Only the former has the refusals.

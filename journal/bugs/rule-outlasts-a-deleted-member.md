@@ -1,6 +1,6 @@
 # A rule for a deleted member's address outlasts the second repair
 
-**Found by** [the oracle](../openstack-oracle.md), seed 234, on 2025.2 under Open vSwitch. Open.
+**Found by** [the oracle](../openstack-oracle.md), seed 234, on 2025.2 under Open vSwitch. Fixed.
 
 **How it shows.** A host still lists an address that no port has among a security group's members. Another host is silent, so the address may be in use there,
 and the repair admits it by a rule in a `recovered-…` group. The second repair keeps that rule, and frees the address. Whoever gets it next is admitted.
@@ -8,7 +8,11 @@ The host admitted it before the loss too, but would have stopped at its agent's 
 
 **Cause.** After the first repair, the flows show a rule for one address, just like one that an owner made. Nothing records that it stood for a member.
 
-**What would end it.** Keep members' rules in a group of their own, with an id that says so. A later repair can then drop those whose address no port has,
-as `Security._free_but_listed` does when every host reports the first time.
+**Fix.** The rules for each listed member that no port has get a group of their own, whose id follows from them and says so. Once every host reports, a repair takes
+each port out of such a group if the address still has no port. The empty group stays: it tells `verify` that the host's remaining rule is not wanted.
 
-**Test.** The last in tests/openstack/test_lists_of_members.py.
+**What lost.** Dropping every rule that a repair made for one free address. That also drops an owner's rule for an address that is yet to be used.
+
+**Cost.** One more `recovered-…` group for each such member. Groups that 0.5.0 made have no such id, and keep their rules.
+
+**Test.** The last in tests/openstack/test_lists_of_members.py. It made up its group's id, and now takes it from a first repair. Seed 234 was not run again.

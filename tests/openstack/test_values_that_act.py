@@ -145,3 +145,9 @@ def test_neutrons_default_dns_server_does_not_become_a_subnets_own(tmp_path):
     cloud = Tenants(tmp_path / "export")
     write_repair(cloud.folder, [tenants.DUMP], tmp_path / "out", northbound=cloud.copy)
     assert not statements((tmp_path / "out/repair.sql").read_text(), "INTO `neutron`.`dnsnameservers`", "192.0.2.53")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-share-returns.md")
+def test_an_external_network_is_not_public_on_the_dumps_word(complete, repair):
+    text = with_row(dump_text(), "networkrbacs", f"'public','{NETWORK}','owner','*','access_as_external'")
+    assert statements(repair(complete, text)[0], "`networkrbacs` SET", "'public'")

@@ -1,0 +1,9 @@
+# OVN does not show which DNS servers are defaults, nor which floating IPs were deleted
+
+**Found by** a developer (a model), as [a limit of the repair](../repairing-from-ovn.md). Open.
+
+**How it shows.** neutron's default DNS servers become a subnet's own, and a deleted floating IP returns, dissociated. No traffic changes, and the report names each.
+
+**What failed.** Taking a subnet for unchanged if OVN has the dump's revision of it. In the real sample, a subnet whose servers were changed still has revision 0 in its `DHCP_Options`. A deleted floating IP and a dissociated one both leave nothing in OVN.
+
+**Test.** An expected failure in tests/openstack/test_values_that_act.py.

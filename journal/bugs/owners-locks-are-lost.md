@@ -1,0 +1,9 @@
+# A lock that an owner set after the dump is lost
+
+**Found by** a developer (a model), as a limit of the repair. Open.
+
+**Cause.** nova keeps a lock in its database alone. A cloud with such a lock and one without give the same dump and the same export.
+
+**Why it stays.** The only safe value is to lock every VM, which `--lock-all` does. As the default, it would make every owner's next request fail, in any cloud. Binary logs have the true locks.
+
+**Test.** An expected failure in tests/openstack/test_values_that_act.py.

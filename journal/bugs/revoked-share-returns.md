@@ -1,0 +1,15 @@
+# A network's share with every project came back
+
+**Found by** an independent tester (a model). Fixed.
+
+**How it showed.** After the dump, the share with `*` gave way to one with the network's only user. After the repair a project that had been shut out booted a VM there.
+
+**Cause.** The repair took a share in use to stand. neutron ends one with `*` whenever other shares cover its users.
+
+**Fix.** repair/shares.py withholds each share with `*` of a network or security group, and gives each project that is seen to use it a share of its own. An external network's share with a project that has no router there is withheld too.
+
+**Cost.** Other projects cannot join a shared network until the operator applies that line of `restore-flags.sql`.
+
+**Only named.** An external network's share with `*`, since withholding it would end floating IPs for new projects in an ordinary cloud. Also the shares of QoS policies, address groups, scopes and subnet pools. The report lists each.
+
+**Tests.** tests/openstack/test_policy.py, tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.

@@ -1,0 +1,11 @@
+# `verify` passed a running VM that nova then powered off
+
+**Found by** an independent tester (a model). Fixed.
+
+**How it showed.** A stopped VM was locked for a port that had left it. It was started before `verify`, which said nothing.
+
+**Cause.** `verify` skipped every locked VM. Only `ERROR` stops nova's own tasks, and that lock does not set it.
+
+**Fix.** A locked VM is skipped only if it is in `ERROR`, has no host, or differs by nothing but leftover ports and volumes. See also [what `verify` compares](../verifying-both-ways.md).
+
+**Test.** tests/real/machines/test_verify_both_ways.py.
