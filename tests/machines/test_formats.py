@@ -86,7 +86,7 @@ def test_a_watchers_address(watcher, address):
 
 def test_targets():
     login, path = ("192.0.2.11", "iqn.2004-10.org.example:hv1"), "/dev/cinder-volumes/volume-a"
-    first = Target(1, "iqn.2010-10.org.openstack:volume-a", [login], [path], ["ALL"])
+    first = Target(1, "iqn.2010-10.org.openstack:volume-a", [login], [path], ["ALL"], ["chap-user"])
     assert list(parse_targets(TARGETS)) == [first, Target(2, "other")]
     for damaged in (TARGETS[:200], "tgtadm: something else"):
         with pytest.raises(Blind):

@@ -70,7 +70,7 @@ class Pool(Source):
         self._own = {
             each.address for found in psutil.net_if_addrs().values() for each in found
         } - described.clients.keys()
-        names = msgspec.json.decode(self._probe(), type=dict[str, str])
+        names = self._listing()
         ids = {
             name.removeprefix(described.prefix): image
             for image, name in names.items()
@@ -89,8 +89,19 @@ class Pool(Source):
             reading.tables[table] = [row for _, rows in self._rows.values() for row in rows.get(table, ())]
         for volume, client in self._grants:
             reading.add("exports", {"volume": volume, "client": client})
+        self._add_unopened(reading, {volume: ids[volume] for volume in ids.keys() - self._ids.keys()})
         self._clients.describe(reading)
         return reading
+
+    def _listing(self) -> dict[str, str]:
+        return msgspec.json.decode(self._probe(), type=dict[str, str])
+
+    def _add_unopened(self, reading: Reading, ids: dict[str, str]) -> None:
+        """One that is still listed has not just been removed. Its watchers are not known, so it counts as in use."""
+        listed = self._listing() if ids else {}
+        for volume in sorted(volume for volume, image in ids.items() if image in listed):
+            reading.add("volumes", {"volume": volume, "backend": "rbd", "unseen": "multiattach project size_gb"})
+            reading.add("exports", {"volume": volume, "client": self._host, "cannot": "unexport"})
 
     def offers(self, action: Action, rows: Tables) -> bool:
         return action in self.actions and any(row[0] in self._ids for row in rows.get("exports", ()))

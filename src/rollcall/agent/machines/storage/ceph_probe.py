@@ -14,13 +14,15 @@ import rados
 import rbd
 
 THREADS = 8
+BY_NAME = "name:"  # In place of an id, which an image of format 1 lacks.
 
 
 def look(pool: rados.Ioctx, images: "list[str]") -> object:
     def describe(image: str) -> object:
+        which = {"name": image[len(BY_NAME) :]} if image.startswith(BY_NAME) else {"image_id": image}
         try:
             # Opened for writing, we would become a watcher ourselves. Locks are ignored: they outlive their owners.
-            with rbd.Image(pool, image_id=image, read_only=True) as opened:
+            with rbd.Image(pool, read_only=True, **which) as opened:
                 watchers = [watcher["addr"] for watcher in opened.watchers_list()]
                 snapshots = {snapshot["name"]: snapshot["size"] for snapshot in opened.list_snaps()}
                 return {"size": opened.size(), "watchers": watchers, "snapshots": snapshots}
@@ -32,7 +34,7 @@ def look(pool: rados.Ioctx, images: "list[str]") -> object:
 
 
 def listing(pool: rados.Ioctx) -> object:
-    return {image["id"]: image["name"] for image in rbd.RBD().list2(pool)}
+    return {image["id"] or BY_NAME + image["name"]: image["name"] for image in rbd.RBD().list2(pool)}
 
 
 def main() -> None:

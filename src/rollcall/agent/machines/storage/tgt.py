@@ -23,6 +23,7 @@ class Target:
     logins: list[tuple[str, str]] = field(default_factory=list)  # Address and initiator.
     paths: list[str] = field(default_factory=list)
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
+    accounts: list[str] = field(default_factory=list)  # A client must have the password of one, if there are any.
 
     @property
     def is_shared(self) -> bool:
@@ -42,6 +43,10 @@ def parse_targets(text: str) -> Iterator[Target]:
             raise Blind("tgtadm's output is cut short")
         number, _, name = details.partition("\n")[0].partition(": ")
         target, initiator = Target(int(number), name, allowed=acl.split()), ""
+        details, _, accounts = details.partition("    Account information:")
+        target.accounts = [
+            line.strip() for line in accounts.splitlines() if len(line.split()) == 1
+        ]  # Not outgoing ones.
         for line in details.splitlines():
             label, _, value = line.strip().partition(": ")
             if label == "Initiator":
@@ -111,11 +116,17 @@ class Targets(Source):
                 raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
             if own:
                 _check_unshared(own[0])
+                self._forget_last_client(own[0])
             number = own[0].number if own else self._new_target(volume, targets)
             for identity in identities:
                 self._change_access("bind", number, identity)
         else:
             self._unexport(own, client)
+
+    def _forget_last_client(self, target: Target) -> None:
+        """cinder makes up a password for each target, which no new VM has. One that admits nobody protects nothing."""
+        for account in () if target.allowed or target.logins else target.accounts:
+            self._admin("unbind", "account", f"--tid={target.number}", f"--user={account}")
 
     def _new_target(self, volume: str, targets: list[Target]) -> int:
         name = f"{self._described.iqn_prefix}{self._described.prefix}{volume}"
@@ -133,7 +144,8 @@ class Targets(Source):
 
     def _unexport(self, targets: list[Target], client: str) -> None:
         for target in targets:
-            if any(self._clients.name(*login) == client for login in target.logins):
+            entries = {entry for entry in target.allowed if client == self._admitted_by(entry)}
+            if any(self._clients.name(*login) == client or _rests_on(login, entries) for login in target.logins):
                 raise ActionFailed(f"{client} is logged in to {target.name}; detach the volume first")
             if client in map(self._admitted_by, target.allowed):
                 _check_unshared(target)
@@ -177,6 +189,11 @@ class Targets(Source):
     def _admin(self, operation: str, mode: str, *options: str) -> str:
         command = ["tgtadm", "--lld=iscsi", f"--op={operation}", f"--mode={mode}", *options]
         return run(command, self._described.timeout_s).decode()
+
+
+def _rests_on(login: tuple[str, str], entries: set[str]) -> bool:
+    """Whether one of them may have admitted it, whatever name `clients` gives to either."""
+    return not entries.isdisjoint(login) or any(map(_is_wildcard, entries))
 
 
 def _check_unshared(target: Target) -> None:
