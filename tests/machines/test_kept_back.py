@@ -9,6 +9,7 @@ from rollcall.agent.machines.hypervisor import networks
 from rollcall.agent.machines.network import dnsmasq
 from rollcall.agent.machines.network.addresses import mentioned_in
 from rollcall.agent.machines.processes import Process
+from rollcall.model.tables import make_row
 from tests.ledger.desk import Desk, host_row, rows
 from tests.machines.samples import one
 
@@ -77,3 +78,15 @@ def test_a_libvirt_network_keeps_whatever_its_definition_names_but_not_its_range
         <host mac='52:54:00:00:00:07' ip='10.1.0.77'/><bootp file='x' server='10.1.0.8'/></dhcp></ip></network>"""
     )
     assert set(networks.addresses_named_by(network)) == {"10.1.0.53", "10.1.0.2", "10.1.0.77", "10.1.0.8"}
+
+
+@pytest.mark.parametrize("client", ["web#1", "web #1", "a\x1fb,c\x1fd", "a\u2028#b", 'a"#'])
+def test_no_client_id_hides_its_ports_address(client):
+    line = f"fa:16:3e:00:00:4d,id:{client},host,10.1.0.77 # A comment.\n# 10.1.0.78\n"
+    ((ip, about),) = dnsmasq.host_entries(line)
+    assert make_row("ips", {"subnet": "s", "ip": ip} | about)[1] == "10.1.0.77"
+
+
+def test_an_options_text_hides_no_address_and_keeps_back_no_span(server):
+    kept = one(server("--dhcp-option=66,a#b,10.1.0.8", "--dhcp-option=67,10.1.0.9..10.1.0.250"), "subnets")["kept_back"]
+    assert set(kept.split()) == {"10.1.0.53", "10.1.0.7", "10.1.0.8", "10.1.0.9", "10.1.0.250"}

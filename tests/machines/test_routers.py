@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rollcall.agent.machines.network import routers, service_ports
+from rollcall.agent.machines.network import namespaces, routers, service_ports
 from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.programs import ProgramFailed
 from rollcall.agent.machines.source import Reading, fields_of
@@ -81,14 +81,13 @@ def test_routers_take_turns_and_a_changed_one_goes_first(savers, monkeypatch):
 
 
 @pytest.mark.parametrize("active", [True, False])
-def test_a_redundant_routers_lists_go_with_a_port_that_the_repair_compares(savers, monkeypatch, tmp_path, active):
+def test_a_redundant_routers_lists_go_with_a_port_that_the_repair_compares(savers, monkeypatch, active):
     def ip(command, _):
-        own = {"ha-1": ["169.254.192.5"], "qg-1": ["203.0.113.2"] * active} if "qrouter-1" in command else {}
+        own = {"ha-1": ["169.254.192.5"], "qg-1": ["203.0.113.2"] * active} if "--net=/qrouter-1" in command else {}
         return json.dumps([{"ifname": name, "addr_info": [{"local": each} for each in own[name]]} for name in own])
 
-    (tmp_path / "qrouter-1").touch()
-    monkeypatch.setattr(service_ports, "_NAMESPACES", tmp_path)
-    monkeypatch.setattr(service_ports, "run", ip)
+    monkeypatch.setattr(namespaces, "named", lambda: [namespaces.Namespace("qrouter-1", "/qrouter-1")])
+    monkeypatch.setattr(namespaces, "run", ip)
     monkeypatch.setattr(service_ports.witnesses, "add_surroundings", lambda *_, **__: None)
     plugs = [Plug(name, "br-int", True, 1, 7, name, "", "", "n", {}) for name in ("ha-1", "qg-1")]
     service_ports.add_switch(reading := Reading("net1"), SwitchView(plugs=plugs), 60)

@@ -12,7 +12,9 @@ from rollcall.model import dhcp
 from rollcall.model.addresses import canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
-from rollcall.model.tables import spread
+from rollcall.model.tables import MAX_FIELD_BYTES, RESERVED_CHARACTERS, spread
+
+_RESERVED = re.compile(f"[{RESERVED_CHARACTERS}]")
 
 
 def addresses_in(words: Iterable[str]) -> Iterator[str]:
@@ -31,12 +33,22 @@ def own_addresses_in(words: Iterable[str]) -> Iterator[str]:
     return addresses_in(word.partition("/")[0] for word in words)
 
 
-def mentioned_in(texts: Iterable[str]) -> Iterator[str]:
-    """Each address in settings of any syntax, but for ranges with a prefix length. `FIRST..LAST` is `FIRST-LAST`."""
-    for word in (word for text in texts for word in re.findall(r"[\w:./]+", text)):
+def mentioned_in(texts: Iterable[str], *, with_spans: bool = True) -> Iterator[str]:
+    """Each address in settings of any syntax, but for ranges with a prefix length. `FIRST..LAST` is `FIRST-LAST`.
+
+    A tenant's text gives no spans, or it could keep back all of a shared subnet.
+    """
+    for word in (word for text in texts for word in re.findall(r"[\w:./]+", text) if "." in word or ":" in word):
         ends = list(addresses_in(word.split("..")))
-        if ends and pool_ends(kept := "-".join(ends)):
-            yield kept
+        if with_spans and len(ends) == 2 and pool_ends(span := "-".join(ends)):
+            yield span
+        else:  # Perhaps as in `NAME:ADDRESS` or `ADDRESS:PORT`.
+            yield from ends or addresses_in(word.split(":"))
+
+
+def legible(text: str) -> str:
+    """A tenant's text, as a row can hold it."""
+    return _RESERVED.sub("\ufffd", text[:MAX_FIELD_BYTES])
 
 
 @dataclass(frozen=True, order=True)

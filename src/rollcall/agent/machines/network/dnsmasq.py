@@ -7,7 +7,7 @@ import contextlib
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import groupby
+from itertools import filterfalse, groupby
 from operator import attrgetter
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from rollcall.agent.machines.network.addresses import (
     add_witnessed,
     addresses_in,
     canonical_cidr,
+    legible,
     mentioned_in,
 )
 from rollcall.agent.machines.network.dhcp_options import has_port_options, options_by_tag
@@ -36,6 +37,7 @@ BINDINGS = "rollcall-hosts"
 
 _DEFAULTS = {"state_path": "/var/lib/neutron", "dhcp_confs": "$state_path/dhcp"}
 _MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
+_COMMENT = re.compile(r"\s#")  # Within a word, it is part of that.
 _RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
 _HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
 _FILES = re.compile(r"\s*-*(conf-(file|dir)|dhcp-(hosts|opts)(file|dir)|addn-hosts|hostsdir)=(?P<path>/[^,]+).*")
@@ -154,15 +156,22 @@ def _entries(folder: Path) -> dict[str, Fields]:
 
 
 def host_entries(text: str) -> Iterator[tuple[str, Fields]]:
-    """A line is `MAC,NAME,ADDRESS`, perhaps with tags, a client id and further IPv6 addresses, or with no address."""
-    for line in text.splitlines():
-        words = [word.strip() for word in line.partition("#")[0].split(",")]
+    """A line is `MAC,NAME,ADDRESS`, perhaps with tags, a client id and further IPv6 addresses, or with no address.
+
+    A tenant chooses the client id. Even if dnsmasq takes the rest for a comment, the address is that port's.
+    """
+    for line in filterfalse(_is_comment, text.split("\n")):
+        words = [_COMMENT.split(word)[0].strip().strip('"') for word in legible(line).split(",")]
         about = {
             "mac": next((word.lower() for word in words if _MAC.fullmatch(word)), ""),
             "hostname": next((word for word in words if word[:1].isalpha() and ":" not in word), ""),
         }
         for ip in addresses_in(words):
             yield ip, about
+
+
+def _is_comment(line: str) -> bool:
+    return line.lstrip().startswith("#")
 
 
 def _text(path: Path) -> str:
@@ -233,10 +242,11 @@ def _configured(reading: Reading, server: Process | None) -> Iterator[str]:
 
 def _kept_back(lines: list[str]) -> Iterator[str]:
     """Every address that its settings name, and each range from which it leases to any card."""
-    for line in (line.partition("#")[0].strip() for line in lines):
+    for line in filterfalse(_is_comment, map(str.strip, lines)):
+        setting = _COMMENT.split(line)[0].strip()
         if not line.lstrip("-").startswith("dhcp-range="):
-            yield from mentioned_in([line])
-        elif "static" not in line.split(",") and len(ends := list(mentioned_in([line]))) > 1:
+            yield from mentioned_in([line], with_spans=False)
+        elif "static" not in setting.split(",") and len(ends := list(mentioned_in([setting]))) > 1:
             yield from mentioned_in(["..".join(ends[:2])])
 
 

@@ -11,6 +11,7 @@ import re
 import select
 import socket
 import ssl
+import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -29,6 +30,7 @@ from rollcall.model.northbound import SLOW, Record, plain_row
 
 _GIVE_UP_AFTER_S = 30  # Until then a slow request is waited for, since to ask again would slow the server further.
 _MAX_UNREAD = 100_000
+_CREDENTIALS = struct.Struct("iII")
 # Messages follow each other with no separator. In a string, a quote is escaped or else followed by punctuation.
 _BETWEEN_MESSAGES = re.compile(rb'\}(?=\{"[a-z])')
 
@@ -40,7 +42,7 @@ class Session:
 
     def __init__(self, server: Database, schema: str, timeout_s: float, on_update: Handler) -> None:
         self.schema, self._on_update = schema, on_update
-        self._address, self._socket = _connect(server, timeout_s)
+        self.address, self._socket = _connect(server, timeout_s)
         self._lock = threading.Lock()
         self._inbox: SimpleQueue[dict[str, Any]] = SimpleQueue()
         self._handlers: dict[int, Handler] = {}
@@ -56,19 +58,14 @@ class Session:
         try:
             self._send({"id": number, "method": method, "params": parameters})
         except OSError as error:
-            raise self._end(str(error)) from error
+            raise self.end(str(error)) from error
 
-    def select(self, operations: list[ovsdb.Operation], then: Callable[[list[Record]], None]) -> None:
-        self.ask("transact", [self.schema, *operations], lambda results: then(self._rows(results)))
+    def select(self, operations: list[ovsdb.Operation], then: Callable[[list[Record]], None], schema: str = "") -> None:
+        self.ask("transact", [schema or self.schema, *operations], lambda results: then(self._rows(results)))
 
-    def catch_up(self, deadline: float) -> None:
-        def check(results: Any) -> None:
-            if not all(database["connected"] for database in self._rows(results)):
-                raise self._end("it is cut off from its cluster")
-
-        self.wait(deadline)
-        self.ask("transact", ["_Server", ovsdb.select("Database", "connected", name=self.schema)], check)
-        self.wait(deadline)
+    def server_pid(self) -> int:
+        """Over a socket of this machine's."""
+        return int(_CREDENTIALS.unpack(self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))[0])
 
     def wait(self, deadline: float, but: int = 0) -> None:
         """Until all `but` so many requests are answered. After a timeout, a later call goes on from there."""
@@ -78,10 +75,10 @@ class Session:
             except Empty:
                 if time.monotonic() > self._heard_at + _GIVE_UP_AFTER_S:
                     self.close()
-                raise Blind(f"{self._address} {SLOW}") from None
+                raise Blind(f"{self.address} {SLOW}") from None
             self._heard_at = time.monotonic()
             if message.get("error"):
-                raise self._end(str(message["error"])[:300])
+                raise self.end(str(message["error"])[:300])
             if message.get("method") in ("update", "update2"):
                 self._on_update(message["params"][1])
             elif "method" not in message:
@@ -92,13 +89,13 @@ class Session:
         with contextlib.suppress(OSError):
             self._socket.shutdown(socket.SHUT_RDWR)
 
-    def _end(self, why: str) -> Blind:
+    def end(self, why: str) -> Blind:
         self.close()
-        return Blind(f"{self._address}: {why}")
+        return Blind(f"{self.address}: {why}")
 
     def _rows(self, results: Any) -> list[Record]:
         if any(result is None or "error" in result for result in results):
-            raise self._end(f"it rejected a query: {str(results)[:300]}")
+            raise self.end(f"it rejected a query: {str(results)[:300]}")
         return [plain_row(row) for result in results for row in result["rows"]]
 
     def _send(self, message: dict[str, Any]) -> None:
@@ -118,7 +115,7 @@ class Session:
         except (OSError, ValueError) as error:
             why = str(error)
         finally:
-            self.is_open = False
+            self.close()
             self._inbox.put({"error": why})
             with self._lock:
                 self._socket.close()
@@ -154,9 +151,14 @@ class Session:
                     unread.clear()
 
 
+def addresses_of(server: Database) -> list[str]:
+    named = dict.fromkeys(each.strip() for each in server.database.split(","))
+    return [each for each in named if not each.startswith("cid:")]
+
+
 def _connect(server: Database, timeout_s: float) -> tuple[str, socket.socket]:
     """To any server of a cluster, so that agents spread over them and stay through a change of leader."""
-    addresses = [each.strip() for each in server.database.split(",") if not each.strip().startswith("cid:")]
+    addresses = addresses_of(server)
     trouble = "no server is named"
     for address in random.sample(addresses, len(addresses)):
         try:

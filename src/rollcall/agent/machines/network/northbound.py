@@ -2,19 +2,20 @@
 
 import ipaddress
 import time
-from collections.abc import Hashable, Iterator
+from collections.abc import Collection, Hashable, Iterator
 from typing import Any
 
-from rollcall.agent.machines.network import pairs
+from rollcall.agent.machines.network import mentions, pairs
 from rollcall.agent.machines.network.addresses import (
     Range,
     addresses_in,
     canonical_cidr,
+    legible,
     mentioned_in,
     networks_of,
     own_addresses_in,
 )
-from rollcall.agent.machines.network.monitor import Session
+from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
@@ -25,18 +26,11 @@ from rollcall.model.tables import spread
 OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
 _PORTS = "Logical_Switch_Port"
 _COLUMNS: dict[str, tuple[str, ...]] = {
-    "Logical_Switch": ("name", "ports", "external_ids", "other_config"),
-    _PORTS: (
-        *("name", "addresses", "dynamic_addresses", "port_security", "options", "external_ids"),
-        *("dhcpv4_options", "dhcpv6_options"),
-    ),
-    "DHCP_Options": ("cidr", "options", "external_ids"),
-    "Logical_Router": ("ports", "nat", "static_routes"),
-    "Logical_Router_Static_Route": ("nexthop",),
-    "Logical_Router_Port": ("name", "mac", "networks"),
-    "NAT": ("external_ip",),
-    "Load_Balancer": ("vips",),
-}
+    "Logical_Switch": ("name",),
+    _PORTS: ("name",),
+    "Logical_Router_Port": ("name",),
+}  # Besides all that may name an address.
+_OWN = {"addresses", "dynamic_addresses"}  # Of a port.
 _COLUMNS |= {table: tuple({*_COLUMNS.get(table, ()), *maps, "external_ids"}) for table, maps in VOUCHED.items()}
 _PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
 # The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
@@ -54,10 +48,20 @@ class Mirror:
         self._router_ports: dict[str, Record] = {}  # By name.
         self._router_of: dict[str, str] = {}
         self._marks = 0
-        self.session = Session(server, "OVN_Northbound", timeout_s, self._update)
-        # The ports that exist already are fetched in portions. Each later change brings its whole row.
+        self._columns: dict[str, list[str]] = {}  # By table, those that are followed,
+        self._naming: dict[str, set[str]] = {}  # and those of them that may name an address.
+        self._loose: set[str] = set()
+        self.session = CurrentSession(server, "OVN_Northbound", timeout_s, self._update)
+        self.session.ask("get_schema", [self.session.schema], self._monitor)
+
+    def _monitor(self, schema: Any) -> None:
+        """The ports that exist already are fetched in portions. Each later change brings its whole row."""
+        self._naming, self._loose = mentions.columns_in(schema), mentions.loose_tables(schema)
+        for table in self._naming.keys() | _COLUMNS.keys():
+            self._columns[table] = sorted({*self._naming.get(table, ()), *_COLUMNS.get(table, ())})
+            self.tables.setdefault(table, {})
         tables = {
-            table: {"columns": names, "select": {"initial": table != _PORTS}} for table, names in _COLUMNS.items()
+            table: {"columns": names, "select": {"initial": table != _PORTS}} for table, names in self._columns.items()
         }
         self.session.ask("monitor", [self.session.schema, None, tables], self._update)
 
@@ -68,7 +72,7 @@ class Mirror:
                 done = len(self.tables[_PORTS])
                 raise Blind(f"still reading OVN's ports, at {done:,} of {done + len(self._wanted):,}")
             portion = [self._wanted.pop() for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
-            queries = [select(_PORTS, *_COLUMNS[_PORTS], _uuid=["uuid", port]) for port in portion]
+            queries = [select(_PORTS, *self._columns[_PORTS], _uuid=["uuid", port]) for port in portion]
             self.session.select(queries, self._fetched)
             self.session.wait(deadline + 1, but=1)  # The server writes this portion while we take in the last.
             if not self._wanted:
@@ -85,6 +89,7 @@ class Mirror:
 
     def _update(self, tables: Any) -> None:
         for table in sorted(tables, key=lambda table: table != _PORTS):
+            self.changed.add(("table", table))
             for uuid, change in tables[table].items():
                 self.changed.add(uuid)
                 if "new" in change:
@@ -126,20 +131,29 @@ class Mirror:
         masks = [switch["other_config"].get("subnet", ""), *(p["external_ids"].get("neutron:cidrs", "") for p in ports)]
         yield from map(Range, networks_of(" ".join(masks).split()) - served)
 
-    def kept_back(self, switch: Record) -> Iterator[str]:
-        """Whatever its settings, its ports' and its routers' routes name. OVN keeps a subnet's first for a router."""
-        settings, served = switch["other_config"], set()
-        yield from mentioned_in(settings.values())
-        if subnet := settings.get("subnet"):
+    def kept_back(self, switch: Record, ranges: Collection[Range]) -> Iterator[str]:
+        """Whatever is named by it, its ports, its routers and all that they refer to.
+
+        OVN keeps a subnet's first address for a router.
+        """
+        yield from mentioned_in(switch["other_config"].values())
+        if subnet := switch["other_config"].get("subnet"):
             yield str(ipaddress.ip_network(subnet, strict=False).network_address + 1)
+        fresh = set(mentions.texts_of(switch, self._naming["Logical_Switch"] - {"ports", "other_config"}))
+        of_ports = self._naming[_PORTS] - _OWN
         for port in self.ports(switch):
-            served.update(members(port["dhcpv4_options"]) + members(port["dhcpv6_options"]))
-            yield from mentioned_in([port["options"]["virtual-ip"]] if "virtual-ip" in port["options"] else ())
+            fresh.update(set(mentions.texts_of(port, of_ports)).difference(members(port["addresses"])))
             if router := self._router(port):
-                routes = self._follow("Logical_Router_Static_Route", router["static_routes"])
-                yield from mentioned_in(route["nexthop"] for route in routes)
-        for uuid in served:
-            yield from mentioned_in(self.tables["DHCP_Options"][uuid]["options"].values())
+                fresh.add(router["_uuid"])
+        fresh.update(uuid for table in self._loose for uuid in self.tables[table])
+        self.consulted.update(("table", table) for table in self._loose)
+        texts = set[str]()
+        while fresh:
+            texts |= fresh
+            rows = ((table, self._follow(table, list(self.tables[table].keys() & fresh))) for table in self._naming)
+            found = (mentions.texts_of(row, self._naming[table]) for table, some in rows for row in some)
+            fresh = set[str]().union(*found) - texts
+        yield from mentions.named_in(texts, ranges)
 
     def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
         for port in self.ports(switch):
@@ -149,10 +163,10 @@ class Mirror:
                 yield from ((ip, {"port": ids[OURS]}) for ip in own)
                 continue
             about = {
-                "port": port["name"],
-                "device": ids.get("neutron:device_id", ""),
-                "owner": ids.get("neutron:device_owner", ""),
-                "project": ids.get("neutron:project_id", ""),
+                "port": legible(port["name"]),
+                "device": legible(ids.get("neutron:device_id", "")),
+                "owner": legible(ids.get("neutron:device_owner", "")),
+                "project": legible(ids.get("neutron:project_id", "")),
                 "cannot": "unbind",
             }
             if security := set(members(port["port_security"])) - set(members(port["addresses"])):
@@ -162,11 +176,11 @@ class Mirror:
             yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
             yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
 
-    def translated(self) -> set[str]:
-        """The addresses that OVN answers for with no port. Neutron makes port forwarding a load balancer."""
-        balanced = (vip for balancer in self.tables["Load_Balancer"].values() for vip in balancer["vips"])
-        outside = [rule["external_ip"] for rule in self.tables["NAT"].values()]
-        return set(addresses_in([*outside, *map(_without_port, balanced)]))
+    def translated(self) -> dict[str, set[str]]:
+        """By rule, the addresses that OVN answers for with no port. Neutron makes port forwarding a load balancer."""
+        outside = {uuid: [rule["external_ip"]] for uuid, rule in self.tables["NAT"].items()}
+        outside |= {uuid: [*map(_without_port, each["vips"])] for uuid, each in self.tables["Load_Balancer"].items()}
+        return {uuid: set(addresses_in(words)) for uuid, words in outside.items()}
 
     def _own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
         """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""

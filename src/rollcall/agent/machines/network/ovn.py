@@ -32,6 +32,7 @@ class _Described:
     reading: Reading
     made_from: set[Hashable]
     chassis: set[str]
+    held: set[str]
 
 
 class Northbound(Source):
@@ -81,13 +82,15 @@ class Northbound(Source):
             if done and time.monotonic() > deadline:
                 raise Blind(f"still reading OVN's switches, at {len(self._switches):,} of {len(switches):,}")
             self._switches[uuid] = self._describe_switch(mirror, switches[uuid])
-        whole, chassis = Reading(self._host), set()
+        whole, chassis, unplaced = Reading(self._host), set(), mirror.translated()
         for each in self._switches.values():
             whole.subnets |= each.reading.subnets
             chassis |= each.chassis
+            for rule in unplaced.keys() & each.made_from:  # On any other switch, the same number is another address.
+                unplaced[rule] = unplaced[rule] - each.held
             for table, rows in each.reading.tables.items():
                 whole.tables.setdefault(table, []).extend(rows)
-        for ip in sorted(mirror.translated().difference(row[1] for row in whole.tables.get("ips", ()))):
+        for ip in sorted(set[str]().union(*unplaced.values())):
             whole.hold(ANY_SUBNET, ip, role="floating")
         witnesses.add_links(whole, "chassis", chassis)
         return whole
@@ -97,7 +100,7 @@ class Northbound(Source):
         network = network_id(switch["name"] or switch["_uuid"])
         ranges = set(mirror.ranges(switch))
         held = list(mirror.addresses(switch))
-        kept = set(mirror.kept_back(switch)).difference(ip for ip, _ in held)
+        kept = set(mirror.kept_back(switch, ranges)).difference(ip for ip, _ in held)
         add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""), kept)
         bare_gateways = {each.gateway for each in ranges if each.gateway} - {ip for ip, _ in held}
         held += [(ip, {"role": "gateway"}) for ip in bare_gateways]
@@ -107,7 +110,8 @@ class Northbound(Source):
             rest = reading.tables["ips"][-1][2:]
             reading.tables["ips"] += [(subnet, ip, *rest) for ip in others]
         wanted = (port["options"].get("requested-chassis", "").split(",") for port in mirror.ports(switch))
-        described = _Described(reading, mirror.consulted, {name for names in wanted for name in names})
+        chassis = {name for names in wanted for name in names}
+        described = _Described(reading, mirror.consulted, chassis, {ip for ip, _ in held})
         mirror.consulted = set()
         return described
 

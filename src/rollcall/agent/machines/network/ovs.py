@@ -20,6 +20,7 @@ from rollcall.model.northbound import Record, members
 DEAD_VLAN = 4095  # Neutron's agent parks here the ports that it does not know.
 TRUNK_BRIDGE = "tbr-"  # Each trunk has a bridge of its own, joined to br-int by a pair of patch ports for each port.
 _NEUTRONS_LINKS = ("patch-tun", "int-")  # From its integration bridge to its tunnels, and to each physical bridge.
+_ON_ONE_VLAN = ("access", "dot1q-tunnel")  # Modes of a port.
 _EGRESS_TABLE = 71  # Neutron's firewall lists here what each local port may send from. Table 82 names other ports.
 _RULE_TABLES, _RULES_EVERY_S = (72, 82), 30
 _ARP_SPOOF_TABLE = 24  # The same under the hybrid firewall, without MACs.
@@ -55,6 +56,8 @@ class Plug:
     exact_pairs: bool = False  # The hybrid firewall's pairs are all there, each with its true MAC.
     unpaired: str = ""  # If they are not: its further MACs, and `/0` if it may use any address.
     qos: set[str] = field(default_factory=set)  # The kinds of QoS rule that act on it.
+    trunks: list[int] | None = None  # The further VLANs that it carries, if it is a trunk. Empty: all.
+    is_device: bool = False  # The kernel has it too, as with a tap or one end of a pair.
 
 
 @dataclass
@@ -96,7 +99,7 @@ class Switch:
         switches, bridges, ports, interfaces = self._database.query(
             select("Open_vSwitch", "external_ids"),
             select("Bridge", "name", "ports"),
-            select("Port", "interfaces", "tag", "other_config", "qos"),
+            select("Port", "interfaces", "tag", "trunks", "vlan_mode", "other_config", "qos"),
             select("Interface", "name", "type", "ofport", "external_ids", "options", "ingress_policing_rate"),
         )
         by_id = {record["_uuid"]: record for record in ports + interfaces}
@@ -240,7 +243,10 @@ def _plug(bridge: str, port: Record, interface: Record) -> Plug:
     # Neutron writes Python's None as text.
     about = {name: value for name, value in port["other_config"].items() if value != "None"}
     limits = {"egress-limit": interface["ingress_policing_rate"], "ingress-limit": members(port["qos"])}
+    mode = "".join(members(port["vlan_mode"])) or ("access" if members(port["tag"]) else "trunk")
     return Plug(
+        trunks=None if mode in _ON_ONE_VLAN else members(port["trunks"]),
+        is_device=interface["type"] in ("", "system", "tap", "afxdp"),
         qos={kind for kind, limit in limits.items() if limit},
         name=interface["name"],
         bridge=bridge,

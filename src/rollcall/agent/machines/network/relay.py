@@ -17,6 +17,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.monitor import Session
 from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.network.southbound import TIMEOUT_S, Binding, as_binding, blank_row, network_id
@@ -103,7 +104,7 @@ class _Mirror:
         self._identity = object()
         self._changes = self._all_changed_at = 0
         self._changed_at: dict[str, int] = {}
-        self.session = Session(server, "OVN_Southbound", TIMEOUT_S, self._update)
+        self.session = CurrentSession(server, "OVN_Southbound", TIMEOUT_S, self._update)
         self.session.ask("get_schema", [self.session.schema], self._monitor)
 
     def _monitor(self, schema: Any) -> None:

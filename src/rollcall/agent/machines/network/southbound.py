@@ -10,7 +10,7 @@ import structlog
 
 from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.addresses import own_addresses_in
-from rollcall.agent.machines.network.monitor import Session
+from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
@@ -40,6 +40,7 @@ class Binding:
     parent: str = ""  # Of a trunk's subport.
     about: Fields = field(default_factory=dict)  # Goes into the port's row.
     allowed: set[pairs.Pair] = field(default_factory=set)  # Its own addresses are among them.
+    is_open: bool = False  # Its port security is seen to admit any address.
 
 
 def network_id(switch_name: str) -> str:
@@ -57,7 +58,7 @@ class Southbound:
     def __init__(self, server: Database, table: str) -> None:
         self.trouble = ""
         self._server, self._table = server, table
-        self._session: Session | None = None
+        self._session: CurrentSession | None = None
         self._blank: Record = {}
         self._where: list[Any] = []
         self._rows: dict[str, Record] = {}
@@ -98,7 +99,7 @@ class Southbound:
     def _catch_up(self, where: list[Any], deadline: float) -> None:
         if self._session is None or not self._session.is_open:
             self._await_turn()
-            self._session = Session(self._server, "OVN_Southbound", TIMEOUT_S, self._update)
+            self._session = CurrentSession(self._server, "OVN_Southbound", TIMEOUT_S, self._update)
             self._rows, self._where = {}, [False]
             self._session.ask("get_schema", [self._session.schema], partial(self._monitor, self._session))
         if where != self._where:
@@ -111,7 +112,7 @@ class Southbound:
             self._session.select(queries, self._name_networks)
             self._session.wait(deadline)
 
-    def _monitor(self, session: Session, schema: Any) -> None:
+    def _monitor(self, session: CurrentSession, schema: Any) -> None:
         self._blank = blank_row(schema, self._table)
         # With its initial rows, the server would first copy the whole table, whatever the condition.
         request = {"columns": list(self._blank), "where": self._where, "select": {"initial": False}}
@@ -173,4 +174,5 @@ def as_binding(row: Record, network: str, is_physical: bool) -> Binding:
         "".join(members(row["parent_port"])),
         about,
         pairs.in_port_security(security),
+        _PORT_SECURITY in row and not (security and all(entry.replace(",", " ").split()[1:] for entry in security)),
     )
