@@ -19,7 +19,7 @@ from tests.real.lab.ceph import start_ceph
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import DEADLINE_S, wait_for
 from tests.real.machines import rival
-from tests.real.machines.cluster import Site
+from tests.real.machines.cluster import Site, seal_if_asked
 from tests.real.machines.guests import boot, daemon, qemu_pids, start_daemon, virsh, wait_until_ended
 
 A, B, C = Guest(11), Guest(12), Guest(13)
@@ -58,6 +58,7 @@ def test_provisioning_and_approved_plans_reach_real_domains(hv1, bare):
         assert provision("new", volume="data").outcome == "created"
         assert len(qemu_pids(as_uuid("new"))) == 1
         assert hv1.address in bare.run("rbd", "status", "volumes/volume-data")
+        seal_if_asked(site)  # The new VM has no filter.
         assert provision("second", volume="data").outcome == "refused"
 
         site.carry_out("plan", "detach", "new", "--volume", "data")
@@ -189,6 +190,7 @@ def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2):
     guests = qemu_pids(A.vm), qemu_pids(B.vm)
     answers = {}
     with Site({hv1: hypervisor(), hv2: hypervisor()}) as site, site.client() as client, callers(6) as (pool, over):
+        site.run("seal", "--all")  # Or the first new VM, which has no filter, would close the subnet to the rest.
 
         def provision(vm):
             request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET)

@@ -6,14 +6,14 @@ from itertools import pairwise
 from pathlib import Path
 from string import Template
 
-from rollcall.agent.machines import daemon_names, processes
+from rollcall.agent.machines import daemon_names, paths, processes
 from rollcall.agent.machines.processes import Process
 
 UNREADABLE = (configparser.Error, UnicodeError)
 
 
 def seen_by(pid: int | str, path: Path | str) -> Path:
-    return Path(f"/proc/{pid}/root{path}" if Path(path).is_absolute() else f"/proc/{pid}/cwd/{path}")
+    return Path(paths.seen_by(pid, path) if Path(path).is_absolute() else f"/proc/{pid}/cwd/{path}")
 
 
 def masters(daemon: str) -> list[Process]:
@@ -28,10 +28,10 @@ def named_files(process: Process) -> list[str]:
     return [value for option, value in pairwise(words) if option in ("--config-file", "--config-dir")]
 
 
-def section(name: str, paths: Iterable[Path]) -> dict[str, str]:
+def section(name: str, places: Iterable[Path]) -> dict[str, str]:
     """Later files win, as with oslo.config. One that is missing is passed over."""
     values: dict[str, str] = {}
-    for file in (each for path in paths for each in (sorted(path.glob("*.conf")) if path.is_dir() else [path])):
+    for file in (each for path in places for each in (sorted(path.glob("*.conf")) if path.is_dir() else [path])):
         parser = configparser.ConfigParser(strict=False, interpolation=None, default_section="")
         parser.read(file, "utf-8")
         for found in (each for each in parser.sections() if each.lower() == name.lower()):

@@ -14,6 +14,7 @@ import msgspec
 from rollcall.agent.machines import programs, settings
 from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, root_disks, vlans
 from rollcall.agent.machines.hypervisor.naming import Naming
+from rollcall.agent.machines.hypervisor.networks import layout_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml, read_template
 from rollcall.agent.machines.hypervisor.watch import start_events
@@ -106,7 +107,7 @@ class Actions:
             raise formats.unread(f"volume {rows['attachments'][0][0]}", error) from error
 
     def _wire(self, connection: libvirt.virConnect, network: str) -> Wiring:
-        """Never an untagged port on neutron's bridge, which would see every tenant's traffic."""
+        """Never a port of Open vSwitch with no tag, which would carry every tenant's traffic, unless OVN guards it."""
         switch = self._surveyor.switch()
         if vlan := switch.vlan_of(network):
             self._require_neutron_gone()
@@ -118,11 +119,11 @@ class Actions:
             if switch.is_neutrons(bridge):
                 raise ActionFailed(f"`networks` names {bridge}, which carries neutron's networks on VLANs")
             if bridge in switch.bridges:
-                return Wiring("openvswitch", bridge, tag)
+                return Wiring("openvswitch", bridge, tag or vlans.UNTAGGED)
             if tag:
                 raise ActionFailed(f"`networks` names {name}, but Open vSwitch has no bridge {bridge} here")
             libvirts = name if name in running else leases.network_on(connection, name)
-            return Wiring("network" if libvirts else "bridge", libvirts or name)
+            return _on_network(connection, libvirts, switch) if libvirts else Wiring("bridge", name)
         if self._is_under_ovn(switch):
             return Wiring("openvswitch", "br-int")  # OVN drops the traffic of a port until it knows the port's id.
         raise ActionFailed(
@@ -155,6 +156,14 @@ class Actions:
                 "again; create the VM through OpenStack, or remove that daemon for good and set "
                 "`neutron_removed = true` in the libvirt source"
             )
+
+
+def _on_network(connection: libvirt.virConnect, name: str, switch: SwitchView) -> Wiring:
+    layout = layout_of(fromstring(connection.networkLookupByName(name).XMLDesc()))
+    if layout.tags[""] == vlans.TRUNK:
+        raise ActionFailed(f"libvirt's network {name} would give the VM several VLANs; name one as BRIDGE:TAG")
+    needs_tag = not (layout.tags[""] or switch.bridges.isdisjoint(layout.devices))
+    return Wiring("network", name, vlans.UNTAGGED if needs_tag else None)
 
 
 def _names_in(folder: str | None, *suffixes: str) -> str:

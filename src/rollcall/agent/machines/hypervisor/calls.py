@@ -1,4 +1,4 @@
-"""The calls that change a domain. Only this module opens libvirt for writing, and it runs as a program of its own.
+"""The calls that change a domain. This module runs as a program of its own.
 
 libvirt finishes a call whose caller has died. So the caller is a process that outlives the agent, and that the next
 agent waits for. `ActionFailed` is raised only while nothing has been changed. No action removes or writes to a disk.
@@ -143,16 +143,25 @@ def _create(connection: libvirt.virConnect, call: Call) -> None:
     try:
         if not defined:
             dhcp.reserve(connection, domain)
-        (defined or connection.defineXML(call.xml)).create()
-    except libvirt.libvirtError as error:
+            _check_size(defined := connection.defineXML(call.xml), fields_of(call.rows, "vms")[0])
+        defined.create()
+    except (libvirt.libvirtError, ActionFailed) as error:
         with contextlib.closing(_reconnect(call.uri)) as again:
             if handle := find(again, vm):
                 if handle.isActive():
                     raise
-                handle.undefine()
+                handle.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_NVRAM * ("<nvram" in handle.XMLDesc()))
             dhcp.release(again, domain)
         raise ActionFailed(f"libvirt could not start VM {vm}: {error}") from error
     logbook.sync(domain.fields["domain"])
+
+
+def _check_size(handle: libvirt.virDomain, ordered: Fields) -> None:
+    """Parts of a template, such as NUMA cells, overrule the size that was asked for."""
+    fields = parse(handle.XMLDesc(), "").fields
+    for name in ("vcpus", "ram_mb"):
+        if fields[name] != ordered[name]:
+            raise ActionFailed(f"its template makes its {name} {fields[name]}, and not {ordered[name]}")
 
 
 def _reconnect(uri: str) -> libvirt.virConnect:
@@ -250,12 +259,10 @@ def _delete(state: Path, handle: libvirt.virDomain) -> None:
     if any(fromstring(handle.XMLDesc(each)).findall("devices/tpm/backend[@type='emulator']") for each in _DEFINITIONS):
         if handle.connect().getLibVersion() < _KEEPS_TPM_SINCE:
             raise ActionFailed("libvirt before 8.9 would erase the state of the VM's TPM; delete the VM by hand")
-        _make_persistent(handle)  # A transient domain's is erased when it stops.
         flags |= _KEEP_TPM
-    is_persistent = handle.isPersistent()
+    _make_persistent(handle)  # Or its TPM's state would be erased, and its end would look like a mere power-off.
     _power_off(handle)
-    if is_persistent:
-        handle.undefineFlags(flags)
+    handle.undefineFlags(flags)
     dhcp.release(handle.connect(), domain)
 
 

@@ -1,9 +1,12 @@
 """What libvirt knew of each VM that a plan has deleted, so that an operator can undo it."""
 
 from pathlib import Path
+from xml.etree.ElementTree import tostring
 
 import libvirt
 
+from rollcall.agent.machines.hypervisor import dhcp
+from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.common import disk
 from rollcall.model.machine import ActionFailed
 
@@ -14,12 +17,17 @@ def keep(state: Path, handle: libvirt.virDomain) -> None:
     """A definition may hold a console's password, so only the agent's user can read it."""
     secure = libvirt.VIR_DOMAIN_XML_SECURE  # A snapshot's and a checkpoint's flag has the same value.
     texts = {"domain": handle.XMLDesc(secure | libvirt.VIR_DOMAIN_XML_INACTIVE), "running": handle.XMLDesc(secure)}
-    for kind, found in (("snapshot", handle.listAllSnapshots), ("checkpoint", handle.listAllCheckpoints)):
+    for kind, found, parents_first in (
+        ("snapshot", handle.listAllSnapshots, libvirt.VIR_DOMAIN_SNAPSHOT_LIST_TOPOLOGICAL),
+        ("checkpoint", handle.listAllCheckpoints, libvirt.VIR_DOMAIN_CHECKPOINT_LIST_TOPOLOGICAL),
+    ):
         try:
-            texts |= {f"{kind}-{place}": each.getXMLDesc(secure) for place, each in enumerate(found())}
+            texts |= {f"{kind}-{place:04}": each.getXMLDesc(secure) for place, each in enumerate(found(parents_first))}
         except libvirt.libvirtError as error:
             if error.get_error_code() != libvirt.VIR_ERR_NO_SUPPORT:
                 raise
+    for place, (network, host) in enumerate(dhcp.entries(handle.connect(), parse(texts["running"], ""))):
+        texts[f"dhcp-{place}-{network.name()}"] = tostring(host, encoding="unicode")
     folder = state / FOLDER / handle.UUIDString()
     try:
         folder.mkdir(0o700, parents=True, exist_ok=True)

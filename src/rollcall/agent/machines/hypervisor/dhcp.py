@@ -1,5 +1,6 @@
 """Has libvirt's own DHCP server give a VM that Rollcall creates the address that it was promised."""
 
+from collections.abc import Iterator
 from ipaddress import IPv4Network, ip_address
 from xml.etree.ElementTree import Element, fromstring, tostring
 
@@ -24,12 +25,20 @@ def reserve(connection: libvirt.virConnect, domain: Domain) -> None:
 
 
 def release(connection: libvirt.virConnect, domain: Domain, mac: str = "") -> None:
-    """Removes the entries of all its cards, or of one. Those of a VM that Rollcall did not create stay."""
+    """Removes the entries of all its cards, or of one."""
+    for network, host in entries(connection, domain, mac):
+        _update(network, libvirt.VIR_NETWORK_UPDATE_COMMAND_DELETE, host)
+
+
+def entries(
+    connection: libvirt.virConnect, domain: Domain, mac: str = ""
+) -> Iterator[tuple[libvirt.virNetwork, Element]]:
+    """Those of a VM that Rollcall did not create are not ours."""
     for nic in domain.nics if domain.manager == "rollcall" else ():
         if nic.leased and mac.lower() in ("", nic.mac) and nic.bridge in connection.listNetworks():
             network = connection.networkLookupByName(nic.bridge)
             for host in fromstring(network.XMLDesc()).findall(f"ip/dhcp/host[@mac='{nic.mac}']"):
-                _update(network, libvirt.VIR_NETWORK_UPDATE_COMMAND_DELETE, host)
+                yield network, host
 
 
 def _serves(server: Element, ip: str) -> bool:

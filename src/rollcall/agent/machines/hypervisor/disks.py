@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from rollcall.agent.machines import paths
 from rollcall.agent.machines.hypervisor import home
 from rollcall.agent.machines.source import Fields
 from rollcall.model.ids import UUID
@@ -23,7 +24,6 @@ _LOCAL_FILESYSTEMS = re.compile(
 UNREAD = "unread"  # As a disk's protocol: something that could not be read may stand for a disk. Its source says what.
 _NOVAS_OWN = re.compile(rf"({UUID}_)?disk(\.\w+)*")  # Root, swap, ephemeral and rescue disks, and the config drive.
 _LONGER_ID = re.compile(rf"volume-({UUID}(?:[-_](?!lun-\d|part\d)[A-Za-z0-9]+)+)")  # Not udev's unit or partition.
-_MAX_STEPS = 500  # Links may form a loop.
 
 # How a VM holds an image that is not one of its present disks.
 Role = Literal["", "backing-store", "copy-target", "next-boot", "host-device", "link-target", "data-file"]
@@ -183,17 +183,7 @@ def _has_hard_links(path: str) -> bool:
 
 def behind_links(path: str, shared: Collection[str]) -> str:
     """Where it leads. Links under these mount points are not followed, nor those under /dev, whose names say more."""
-    reached, rest = "/", path.split("/")[::-1]
-    for _ in range(_MAX_STEPS):
-        if not rest:
-            break
-        above, reached = reached, os.path.normpath(os.path.join(reached, rest.pop()))
-        if reached == "/dev" or reached in shared:
-            break
-        with contextlib.suppress(OSError):  # It is no link.
-            target = os.readlink(home.path(reached))
-            reached, rest = "/" if target.startswith("/") else above, rest + target.split("/")[::-1]
-    return os.path.normpath(os.path.join(reached, *rest[::-1]))
+    return paths.resolved(home.root(), path, lambda reached: reached == "/dev" or reached in shared)
 
 
 _mount_tables: ContextVar[dict[str, list[tuple[str, str, str]]] | None] = ContextVar("mount_tables", default=None)

@@ -39,10 +39,12 @@ class Nic:
     model: str = ""
     pinned: list[str] = field(default_factory=list)  # Addresses that its definition gives the guest.
     filter: str = ""  # Its traffic filter, if that is told the card's addresses,
-    is_filtered: bool = False  # and whether it is known to check them.
+    is_filtered: bool = False  # and whether it is known to check them,
+    is_filtered_v6: bool = False  # and to let the guest use no other of IPv6.
     kind: str = ""
     features: str = ""
     is_down: bool = False  # Its link.
+    portgroup: str = ""  # Of its libvirt network.
 
 
 @dataclass
@@ -194,6 +196,7 @@ def _nic(element: Element) -> Nic:
         bridge=_attribute(element, "source", "network") or _attribute(element, "source", "bridge"),
         leased=bool(_attribute(element, "source", "network")),
         tag=vlans.tag_of(element),
+        portgroup=_attribute(element, "source", "portgroup"),
         port=_attribute(element, "virtualport/parameters", "interfaceid"),
         mtu=_attribute(element, "mtu", "size"),
         model=_attribute(element, "model", "type"),

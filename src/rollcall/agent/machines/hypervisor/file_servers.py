@@ -80,7 +80,7 @@ class _Server:
 
     def _read(self, header: _Header) -> _Answer:
         if not self._reader:
-            command, pipe = [sys.executable, "-IS", header_reader.__file__, home.path("")], subprocess.PIPE
+            command, pipe = [sys.executable, "-IS", header_reader.__file__, home.root()], subprocess.PIPE
             self._reader = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=subprocess.DEVNULL, text=True)
         requests, answers, kept = self._reader.stdin, self._reader.stdout, header.answer
         assert requests and answers

@@ -5,6 +5,8 @@ import os
 import socket
 import struct
 
+from rollcall.agent.machines import paths
+
 _SOCKETS = ("/run/libvirt/virtqemud-sock-ro", "/run/libvirt/libvirt-sock-ro")
 _CREDENTIALS = struct.Struct("iII")
 
@@ -34,5 +36,9 @@ def follow(uri: str) -> None:
     pid = _daemon() if is_system(uri) else "self"
 
 
+def root() -> str:
+    return "" if pid == "self" else f"/proc/{pid}/root"
+
+
 def path(inside: object) -> str:
-    return str(inside) if pid == "self" else f"/proc/{pid}/root{inside}"
+    return str(inside) if pid == "self" else paths.seen_by(pid, inside)

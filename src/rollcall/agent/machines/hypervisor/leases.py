@@ -40,6 +40,16 @@ def running_networks(connection: libvirt.virConnect) -> set[str]:
     return set()
 
 
+def layouts(connection: libvirt.virConnect) -> dict[str, networks.Layout]:
+    with _if_served():
+        found = {}
+        for network in connection.listAllNetworks():
+            with _if_served():
+                found[network.name()] = networks.layout_of(fromstring(network.XMLDesc()))
+        return found
+    return {}
+
+
 def kept_addresses(connection: libvirt.virConnect) -> dict[str, dict[str, str]]:
     """By device and by libvirt network, each address with its role: the host's own, and those that a network leases
     or names for any purpose. A network that is not running has its own in its definition alone."""
@@ -53,9 +63,9 @@ def kept_addresses(connection: libvirt.virConnect) -> dict[str, dict[str, str]]:
                 kept |= dict.fromkeys(addresses_in(lease["ipaddr"] for lease in network.DHCPLeases()), "leased")
             kept |= dict.fromkeys(networks.addresses_named_by(described), "reserved")
             kept |= dict.fromkeys(addresses_in(ip.get("address", "") for ip in described.iterfind("ip")), "gateway")
-            for bridge in (each.get("name", "") for each in described.iter("bridge")):
-                found[bridge] = kept | found[bridge]
-                found[network.name()] |= found[bridge]
+            layout = networks.layout_of(described)
+            for name in (network.name(), *layout.entries(layout.tags[""])):
+                found[name] = kept | found[name]
     return dict(found)
 
 

@@ -43,6 +43,12 @@ def last_run(name: str) -> str | None:
     return _last_run(_tail(name))
 
 
+def has_stayed(name: str) -> bool:
+    """Whether the log proves that no migration to another host has begun since the domain was last started."""
+    _, started, since = _tail(name).rpartition(b": starting up")
+    return bool(started) and b": initiating migration" not in since
+
+
 def begin(uri: str, name: str) -> None:
     """Begin the log of a domain that is yet to be made. One that is later deleted, emptied or rotated lacks this line,
     and so proves nothing. Neither does one that cannot be written."""

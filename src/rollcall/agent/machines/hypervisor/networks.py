@@ -1,9 +1,38 @@
 """What the definition of a libvirt network says."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from xml.etree.ElementTree import Element
 
+from rollcall.agent.machines.hypervisor import vlans
 from rollcall.agent.machines.network.addresses import Range, addresses_in, mentioned_in
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Where a libvirt network puts its guests' cards."""
+
+    devices: list[str]  # Its bridge, or the host's cards that its guests share.
+    tags: dict[str, str]  # By portgroup. A card that names none gets that of "".
+
+    def entries(self, tag: str) -> list[str]:
+        """As the `networks` table would name the place of a card with that tag."""
+        return [vlans.entry(device, tag) for device in self.devices]
+
+
+def layout_of(network: Element) -> Layout:
+    cards = [each.get("dev", "") for each in network.iterfind("forward/*[@dev]")]
+    tags = {"": (own := vlans.tag_of(network))}
+    for group in network.iterfind("portgroup"):
+        names = [group.get("name", ""), *[""] * (group.get("default") == "yes")]
+        tags |= dict.fromkeys(names, vlans.tag_of(group) or own)
+    return Layout([each.get("name", "") for each in network.iterfind("bridge[@name]")] or cards, tags)
+
+
+def with_their_places(named: Mapping[str, str], layouts: Mapping[str, Layout]) -> dict[str, str]:
+    """The `networks` table, with an entry also for the bridge, VLAN or cards of each libvirt network in it."""
+    found = ((layouts[name], network) for name, network in named.items() if name in layouts)
+    return {entry: network for layout, network in found for entry in layout.entries(layout.tags[""])} | dict(named)
 
 
 def addresses_named_by(network: Element) -> Iterator[str]:

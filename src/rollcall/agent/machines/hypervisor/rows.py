@@ -3,9 +3,10 @@
 import json
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import disks, own_ids, vlans
+from rollcall.agent.machines.hypervisor import disks, networks, own_ids, vlans
 from rollcall.agent.machines.hypervisor.domain import Domain, Nic
 from rollcall.agent.machines.network import pairs
 from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, SwitchView
@@ -15,17 +16,20 @@ from rollcall.model.actions import LINK_DOWN
 from rollcall.model.ids import as_uuid, subnet_id
 from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
+from rollcall.model.unfiltered import only_ipv6
 
+_WIRING = attrgetter("mac", "bridge", "portgroup", "filter")
 _PORT_IN_DEVICE = slice(3, 14)  # `tap`, `qvo` or `vhu`, then the first 11 characters of the port's UUID.
-_MAX_NEIGHBOURS = 64  # For one port. A guest that is a router may answer for a whole range.
+_MOST_REMEMBERED = 64  # Of the addresses heard from one port. Once any other has left the cache, the store holds it.
 
 
 @dataclass
 class Surroundings:
     switch: SwitchView = field(default_factory=SwitchView)
     bindings: Mapping[str, Binding] = field(default_factory=dict)
-    neighbours: Mapping[str, list[str]] = field(default_factory=dict)  # MAC -> addresses in the ARP cache.
+    neighbours: Mapping[str, list[str]] = field(default_factory=dict)  # MAC -> addresses in the neighbour cache.
     hidden_ports: str = ""  # Why a trunk's subports would not show.
+    layouts: Mapping[str, networks.Layout] = field(default_factory=dict)  # Of libvirt's networks.
 
 
 @dataclass
@@ -38,7 +42,12 @@ class _Learned:
     ranges: str = ""
     pairs: Fields = field(default_factory=dict)
     bound: list[str] | None = None
+    is_open: bool = False  # Under OVN.
     heard: set[str] = field(default_factory=set)
+    remembered: set[str] = field(default_factory=set)  # The first that were heard.
+    place: tuple[str, ...] = ()  # Where the card's definition put it then.
+    is_from_table: bool = False  # Only the `networks` table gave its network.
+    trunked: set[str] = field(default_factory=set)  # The further networks that it can reach.
     about: Fields = field(default_factory=dict)
 
 
@@ -126,7 +135,7 @@ class Describer:
         own_ids.read_site_metadata(domain, self._metadata)
         of_ports, (of_disks, paths) = self._add_ports(reading, domain, around), _doubts_of_disks(reading, domain)
         doubts = of_disks | _doubts_of_cards(reading, domain)
-        self._hold_for_next_boot(reading, domain)
+        self._hold_for_next_boot(reading, domain, around)
         if domain.created:
             _add_created_vm(reading, domain, _as_attributes(doubts))
         else:
@@ -139,10 +148,12 @@ class Describer:
     def forget_all_but(self, ports: Iterable[str]) -> None:
         self._learned = {port: self._learned[port] for port in ports if port in self._learned}
 
-    def _hold_for_next_boot(self, reading: Reading, domain: Domain) -> None:
+    def _hold_for_next_boot(self, reading: Reading, domain: Domain, around: Surroundings) -> None:
         known = {row[1] for row in reading.tables.get("ips", ())}
         for nic in domain.next_nics:
-            network = self._networks.get(vlans.entry(nic.bridge, nic.tag), "")
+            network, trunked = self._networks_of(nic, None, around)
+            if domain.manager != "nova" and not any(_is_wired_alike(nic, each) for each in domain.nics):
+                reading.say("unfiltered", *_unfiltered(domain, nic, _Learned(network, trunked=trunked)))
             for ip in sorted({*nic.pinned, *domain.leases.get(nic.mac, ())} - known):
                 subnet = subnet_id(network, ip) if network else ANY_SUBNET
                 reading.hold(subnet, ip, port=_made_up(domain, nic), mac=nic.mac, seen="next-boot")
@@ -198,15 +209,19 @@ class Describer:
             "qos": " ".join(sorted(plug.qos)) if plug else "",
             "cut_off": flag(plug and plug.tag == DEAD_VLAN),
         }
-        ordered = _as_ordered(domain, nic, port, learned)
+        is_astray = bool(self._networks) and not (learned.network or _is_the_clouds(nic.bridge, around.switch))
+        ordered = None if is_astray else _as_ordered(domain, nic, port, learned)
         link = {LINK_DOWN: flag(nic.is_down)}
+        if open_networks := _unfiltered(domain, nic, learned):
+            reading.say("unfiltered", *open_networks)
         if ordered is None:
             reading.add("ports", fields | link | _add_addresses(reading, domain, nic, port, learned))
             is_shown = port in around.bindings or (plug and any(mac == nic.mac for mac, _ in plug.allowed))
             if domain.manager == "nova" and not is_shown:
                 reading.about_host["needs_witness"] = port
-            if not _is_filtered(nic, learned):
-                reading.say("unfiltered", learned.network or ANY_NETWORK)
+            for address in () if nic.pinned or learned.bound else domain.created.get("ips", ()):
+                if address["port"] == port:  # Its card has moved, but nothing shows that the guest was renumbered.
+                    reading.hold(address["subnet"], address["ip"], port=port, mac=nic.mac, seen="metadata")
         else:
             reading.add("ports", ordered | link | {"unseen": "" if nic.pinned or learned.bound is not None else "ips"})
             shown = {*nic.pinned, *(learned.bound or ()), *(ip for mac, ip in learned.allowed if mac == nic.mac)}
@@ -220,8 +235,12 @@ class Describer:
 
     def _learn(self, domain: Domain, nic: Nic, port: str, plug: Plug | None, around: Surroundings) -> _Learned:
         learned = self._learned.setdefault(port, _Learned())
-        bridge, tag = (plug.bridge, str(plug.tag)) if plug and plug.tag is not None else (nic.bridge, nic.tag)
-        network = self._networks.get(vlans.entry(bridge, tag), "")
+        network, trunked = self._networks_of(nic, plug, around)
+        is_named = bool(network)
+        place = (nic.bridge, nic.portgroup) if domain.manager != "nova" else ()
+        if place != learned.place or (plug and learned.is_from_table):
+            learned.network, learned.trunked, learned.place = "", set(), place
+        learned.trunked = trunked if plug else trunked | learned.trunked
         if plug:
             # A cloud's port may still wear the tag that an earlier run of neutron's agent gave it.
             by_tag = around.switch.network_tagged(plug.bridge, plug.tag) if domain.manager == "none" else ""
@@ -235,29 +254,71 @@ class Describer:
             if plug.firewall == "off" or (plug.firewall and learned.allowed is plug.allowed):
                 learned.about = {"firewall": plug.firewall}
         if binding := around.bindings.get(port):
+            learned.trunked = set()  # OVN takes no heed of a port's VLANs.
+            learned.is_open = binding.is_open
             network, learned.bound, learned.about = binding.network, binding.addresses, binding.about
             learned.allowed, learned.ranges = pairs.singles(binding.allowed), pairs.ranges(binding.allowed)
         learned.network = network or learned.network
-        if domain.manager != "nova" and len(learned.heard) < _MAX_NEIGHBOURS:
+        learned.is_from_table |= is_named
+        if domain.manager != "nova":
             heard = [*domain.leases.get(nic.mac, ()), *around.neighbours.get(nic.mac, ())]
-            learned.heard.update(heard[:_MAX_NEIGHBOURS])
+            if len(learned.remembered) < _MOST_REMEMBERED:
+                learned.remembered.update(heard[:_MOST_REMEMBERED])
+            learned.heard = learned.remembered.union(heard)
         return learned
+
+    def _networks_of(self, nic: Nic, plug: Plug | None, around: Surroundings) -> tuple[str, set[str]]:
+        """By the `networks` table: that of its untagged frames, if it is known, and those that a tag would reach."""
+        named = networks.with_their_places(self._networks, around.layouts)
+        layout = around.layouts.get(nic.bridge) if nic.leased else None
+        tags, bridges = (layout.tags, layout.devices) if layout else ({"": ""}, [nic.bridge])
+        tag = nic.tag or tags.get(nic.portgroup, vlans.TRUNK)
+        if plug and plug.tag is not None:
+            bridges, tag = [plug.bridge], str(plug.tag)
+        entries = [nic.bridge] * bool(layout and tag == tags[""]) + [vlans.entry(each, tag) for each in bridges]
+        own = next(filter(None, map(named.get, entries)), "")
+        if plug and plug.trunks:
+            return own, {named.get(vlans.entry(plug.bridge, str(each)), ANY_NETWORK) for each in plug.trunks}
+        if plug:
+            with_all = {plug.bridge} if plug.trunks is not None else set()
+        else:
+            with_all = set() if tag else around.switch.bridges.intersection(bridges)
+        further = {network for name, network in named.items() if vlans.parse(name)[0] in with_all}
+        return own, further | ({ANY_NETWORK} if tag == vlans.TRUNK else set())
+
+
+def _is_the_clouds(bridge: str, switch: SwitchView) -> bool:
+    """Whether neutron or OVN says which network a port of it is on."""
+    return bridge == "br-int" or switch.is_neutrons(bridge)
+
+
+def _is_wired_alike(saved: Nic, live: Nic) -> bool:
+    """libvirt adds its network's VLAN to a card that runs."""
+    is_same_tag = saved.tag == live.tag or (saved.leased and not saved.tag)
+    return is_same_tag and _WIRING(saved) == _WIRING(live)
 
 
 def _as_ordered(domain: Domain, nic: Nic, port: str, learned: _Learned) -> Fields | None:
-    """The port that Rollcall created, unless its card's definition or OVN has since given it other addresses."""
+    """The port that Rollcall created, unless it is now seen with other addresses, or on another network."""
     promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
     if (nic.pinned and set(nic.pinned) != promised) or (learned.bound and not promised.issubset(learned.bound)):
         return None
-    return next((each for each in domain.created.get("ports", ()) if each["port"] == port), None)
+    ports = domain.created.get("ports", ())
+    return next((each for each in ports if each["port"] == port and learned.network in ("", each["network"])), None)
 
 
-def _is_filtered(nic: Nic, learned: _Learned) -> bool:
-    """Whether the guest can use no address of its network but those that are reported."""
-    if nic.is_filtered or nic.kind in ("user", "null"):
-        return True
-    is_guarded = learned.bound is not None or any(mac == nic.mac for mac, _ in learned.allowed)
-    return is_guarded and learned.about.get("firewall") != "off" and not learned.ranges
+def _unfiltered(domain: Domain, nic: Nic, learned: _Learned) -> set[str]:
+    """The networks on which the guest can use addresses that are not reported, since no rule is seen to stop it."""
+    reach = {learned.network or ANY_NETWORK, *learned.trunked}
+    # Before 22.06, OVN's bindings do not show port security. neutron then marks a port that has none.
+    is_neutrons = learned.bound is not None and domain.manager == "nova"
+    is_guarded = is_neutrons or any(mac == nic.mac for mac, _ in learned.allowed)
+    has_gaps = learned.is_open or learned.about.get("firewall") == "off" or learned.ranges
+    if nic.kind in ("user", "null") or (is_guarded and not has_gaps):
+        return set()
+    if nic.is_filtered:
+        return set() if nic.is_filtered_v6 else set(map(only_ipv6, reach))
+    return reach
 
 
 def _doubts_of_cards(reading: Reading, domain: Domain) -> Fields:

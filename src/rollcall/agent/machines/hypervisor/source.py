@@ -1,18 +1,19 @@
 """The `libvirt` source."""
 
 import time
-from collections import ChainMap
+from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
 import libvirt
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import departures, disks, logbook, nova, qemu, vlans
+from rollcall.agent.machines.hypervisor import autodestroy, departures, disks, logbook, neighbours, nova, qemu
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import MAX_FOLDERS, REBOOT_WITHIN_S, Folders
 from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
+from rollcall.agent.machines.hypervisor.kept import Kept
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
@@ -22,7 +23,6 @@ from rollcall.agent.machines.hypervisor.watch import Look, Watch
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
-from rollcall.model.ids import subnet_id
 from rollcall.model.machine import Blind
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
@@ -44,6 +44,7 @@ class Hypervisor(Source):
         self._describer = Describer(host, described.networks, described.metadata)
         self._actions = Actions(described, self._surveyor, state)
         self._folders = Folders()
+        self._kept = Kept(described.networks)
         self._watch: Watch | None = None
         self._previous: dict[str, Tables] | None = None  # By domain UUID.
         self._is_migrating = False  # A migration changes phase without an event.
@@ -59,6 +60,9 @@ class Hypervisor(Source):
         of_no_vm = action == "unplug" and not any(port["vm"] for port in fields_of(rows, "ports"))
         return action in ACTIONS and not of_no_vm
 
+    def check_hold(self) -> None:
+        autodestroy.check(self._described.uri)
+
     def expect(self, vm: str) -> None:
         logbook.begin(self._described.uri, domain_name(vm))
 
@@ -68,8 +72,10 @@ class Hypervisor(Source):
     def read(self) -> Reading:
         reading = Reading(self._host)
         look = self._look(reading)
-        domains = look.domains + [self._naming.mark(qemu.as_domain(guest, self._host)) for guest in look.strays]
+        domains = look.domains + self._as_domains(look.strays)
         around = self._surveyor.survey(domains)
+        heard = list(neighbours.read(self._described.timeout_s, with_routes=bool(self._described.networks)))
+        around.neighbours, around.layouts = neighbours.by_mac(heard), look.layouts
         current: dict[str, Tables] = {}
         for domain in sorted(domains, key=lambda domain: domain.uuid):
             seen = self._describer.describe(domain, around)
@@ -97,7 +103,7 @@ class Hypervisor(Source):
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         reading.about_host["starts"] = "last"  # A domain is defined with all its devices, and only then started.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
-        self._hold_kept_addresses(reading, look, around)
+        self._kept.hold(reading, around, look.kept, heard)
         add_links(reading, "migration", (domain.destination for domain in domains))
         if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
             reading.doubt("ports", around.hidden_ports)
@@ -107,6 +113,15 @@ class Hypervisor(Source):
         self._previous, self._traces, self._lost_events = current, {}, False
         self._is_migrating = any(domain.is_active and domain.power.startswith("migrating") for domain in domains)
         return reading
+
+    def _as_domains(self, strays: list[qemu.Guest]) -> list[Domain]:
+        """Two that were started alike would have the same rows, and so read as one."""
+        domains = {guest.pid: self._naming.mark(qemu.as_domain(guest, self._host)) for guest in strays}
+        copies = Counter(domain.uuid for domain in domains.values())
+        for pid, domain in domains.items():
+            if copies[domain.uuid] > 1:
+                domain.fields["launcher"] += f" (process {pid})"
+        return list(domains.values())
 
     def _bases(self, domains: list[Domain]) -> list[str]:
         """The ids that the templates and other nameless images may have, if any is a volume."""
@@ -178,15 +193,6 @@ class Hypervisor(Source):
         watch, self._watch = self._watch, None
         if watch:
             watch.close()
-
-    def _hold_kept_addresses(self, reading: Reading, look: Look, around: Surroundings) -> None:
-        """The host is on its guests' networks too, often as their gateway. Its DHCP server may serve others as well."""
-        reported = {row[:2] for row in reading.tables.get("ips", ())}
-        for name, network in self._described.networks.items():
-            devices = (look.kept.get(device, {}) for device in vlans.devices_on(name, around.switch))
-            for ip, role in sorted(ChainMap(*devices).items()):
-                if role == "gateway" or (subnet_id(network, ip), ip) not in reported:
-                    reading.hold(subnet_id(network, ip), ip, role=role, device=name)
 
     def _check_addresses(self, reading: Reading, domain: Domain, rows: Tables) -> None:
         """A cloud's port has an address. If nothing here names it, this host cannot vouch that any address is free."""

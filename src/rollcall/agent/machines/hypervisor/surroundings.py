@@ -1,8 +1,6 @@
-"""Gathers what the machine knows of its guests' networks: the switch, OVN's bindings and the ARP cache."""
+"""Gathers what the machine knows of its guests' networks: the switch and OVN's bindings."""
 
 import os
-from collections import defaultdict
-from pathlib import Path
 
 from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.hypervisor.domain import Domain
@@ -32,7 +30,7 @@ class Surveyor:
     def survey(self, domains: list[Domain]) -> Surroundings:
         switch = self.switch()
         self._switch.read_allowed(switch)
-        around = Surroundings(switch, {}, _neighbours())
+        around = Surroundings(switch)
         # Without OVN's bindings, addresses come from the metadata and are held in every subnet.
         if self._southbound:
             ports = {port_of(domain, nic, plug_of(domain, nic, switch)) for domain in domains for nic in domain.nics}
@@ -44,11 +42,3 @@ class Surveyor:
         elif switch.under_ovn:
             around.hidden_ports = "Only OVN's southbound database shows a trunk's subports: set `ovs.relay`."
         return around
-
-
-def _neighbours() -> dict[str, list[str]]:
-    found = defaultdict(list)
-    for line in Path("/proc/net/arp").read_text().splitlines()[1:]:
-        ip, _, _, mac, *_ = line.split()
-        found[mac].append(ip)
-    return dict(found)

@@ -13,7 +13,7 @@ from string import ascii_lowercase
 from xml.etree.ElementTree import Element, ParseError, SubElement, fromstring, tostring
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import remote_volumes
+from rollcall.agent.machines.hypervisor import boot, remote_volumes
 from rollcall.agent.machines.hypervisor.domain import OUR_NAMESPACE
 from rollcall.agent.machines.hypervisor.formats import format_of
 from rollcall.agent.machines.source import Fields, fields_of
@@ -22,6 +22,7 @@ from rollcall.model.machine import ActionFailed
 from rollcall.model.tables import Tables
 
 _SYSTEM = '<os><type>hvm</type><boot dev="hd"/><boot dev="network"/></os>', "<features><acpi/></features>"
+_UNITS_PER_CONTROLLER = 7  # As libvirt places SCSI disks.
 _DEVICE_PREFIX = {"scsi": "sd", "sata": "sd", "virtio": "vd"}
 
 
@@ -49,8 +50,10 @@ def read_template(folder: str | None, name: str) -> Element:
         raise ActionFailed(f"{path} must be a <domain>, with at most one card and one disk that has no source")
     disks = (each for each in root.iterfind("devices/disk[source]") if each.get("device") != "cdrom")
     nvram = root.findtext("os/nvram", "").strip() or root.findall("os/nvram/source")
-    if nvram or any(each.find("readonly") is None for each in disks):
-        raise ActionFailed(f"{path} names a writable disk or NVRAM, which all its VMs would share")
+    stores = [*disks, *root.iterfind("devices/filesystem"), *root.iterfind("devices/hostdev[@type='scsi']")]
+    flash = [each for each in root.iterfind("os/loader[@type='pflash']") if each.get("readonly") != "yes"]
+    if nvram or flash or root.findall("devices/memory/source/path") or not all(e.findall("readonly") for e in stores):
+        raise ActionFailed(f"{path} names a writable disk, folder or NVRAM, which all its VMs would share")
     return root
 
 
@@ -95,10 +98,10 @@ def domain_xml(
     SubElement(root, "vcpu").text = vm["vcpus"]
     root.extend([part for part in map(fromstring, _SYSTEM) if root.find(part.tag) is None])
     devices = _child(root, "devices")
+    order = boot.take_order(root)
     card = _take_pattern(devices, "interface", devices.findall("interface"))
     disk = _take_pattern(devices, "disk", _disk_patterns(root))
-    if devices.find("controller[@type='scsi']") is None:
-        SubElement(devices, "controller", type="scsi", model="virtio-scsi")
+    templates_own = devices.findall("disk")
     for port in created["ports"]:
         devices.append(interface := deepcopy(card))
         _wire(interface, port, wire(port["network"]))
@@ -107,9 +110,21 @@ def domain_xml(
         SubElement(_add_disk(devices, disk, "file", "qcow2"), "source", file=str(root_disk))
     for attachment in created["attachments"]:
         _add_volume(devices, disk, attachment["volume"], volumes, secret)
+    _add_controllers(devices)
+    own_disks = [each for each in devices.iterfind("disk") if each not in templates_own]
+    boot.set_order(devices, ["hd"] * bool(root_disk) + order, own_disks)
     _drop(metadata := _child(root, "metadata"), f"{{{OUR_NAMESPACE}}}rows")
     SubElement(metadata, "rollcall:rows", {"xmlns:rollcall": OUR_NAMESPACE}).text = json.dumps(created)
     return tostring(root, encoding="unicode")
+
+
+def _add_controllers(devices: Element) -> None:
+    """Enough of one model. libvirt would add further ones of its own, for which a guest needs another driver."""
+    if not (present := devices.findall("controller[@type='scsi']")):
+        present = [SubElement(devices, "controller", type="scsi", model="virtio-scsi")]
+    places = (ascii_lowercase.find(each.get("dev", "")[2:]) for each in devices.iterfind("disk/target[@bus='scsi']"))
+    for _ in range(len(present), max(places, default=0) // _UNITS_PER_CONTROLLER + 1):
+        SubElement(devices, "controller", {name: value for name, value in present[0].items() if name != "index"})
 
 
 def _pin(interface: Element, ips: list[str]) -> None:

@@ -20,6 +20,7 @@ from rollcall.agent.machines.hypervisor.history import History, Trace
 from rollcall.agent.machines.hypervisor.jobs import Jobs
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
+from rollcall.agent.machines.hypervisor.networks import Layout
 from rollcall.agent.machines.source import Fields
 from rollcall.model.machine import UNSTARTED, Blind, Why
 
@@ -35,6 +36,7 @@ _PAUSED_BY_MIGRATION = (
     libvirt.VIR_DOMAIN_PAUSED_POSTCOPY_FAILED,
 )
 _STARTING = (libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_STARTING_UP)
+_AFTER_A_STREAM = (libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_MIGRATION)
 _MIGRATED = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_MIGRATED)
 _FORGOTTEN = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_UNKNOWN)  # As after libvirtd's restart.
 _FAILED = (libvirt.VIR_DOMAIN_SHUTOFF, libvirt.VIR_DOMAIN_SHUTOFF_FAILED)
@@ -62,6 +64,7 @@ class Look:
     lost_events: bool
     kept: dict[str, dict[str, str]]  # By device and by libvirt network: see `leases.kept_addresses`.
     networks: set[str]  # libvirt's own, if they run.
+    layouts: dict[str, Layout]  # Of all of libvirt's networks.
 
 
 class Watch:
@@ -122,11 +125,12 @@ class Watch:
         if disagreement:
             raise Blind(disagreement)
         kept, networks = leases.kept_addresses(self._connection), leases.running_networks(self._connection)
+        layouts = leases.layouts(self._connection)
         self._leftovers.keep({domain.uuid for domain in domains if "leftover" in domain.fields})
         self._open = {domain.uuid: _only_open(domain) for domain in domains}
         traces, overflowed = self.history.settle(domains, gone)
         strays = [guest for guest in after if not guest.is_libvirts]
-        return Look(domains, strays, traces, unexplained or overflowed, kept, networks)
+        return Look(domains, strays, traces, unexplained or overflowed, kept, networks, layouts)
 
     def _compare(
         self, domains: list[Domain], starting: set[str], before: list[qemu.Guest], after: list[qemu.Guest]
@@ -152,8 +156,9 @@ class Watch:
                 power, is_leftover = self._power(handle, state, guest), self._is_leftover(handle, state)
                 read = functools.partial(_read, handle, power, is_leftover, servers, self._naming)
                 domain = self._naming.mark(self._with_images(handle, state, guest, read))
-                for nic in domain.nics:
+                for nic in domain.nics + domain.next_nics:
                     nic.is_filtered = filters.checks_addresses(nic.filter)
+                    nic.is_filtered_v6 = filters.checks_ipv6(nic.filter)
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
@@ -215,6 +220,8 @@ class Watch:
             direction = "migrating-out" if guest and guest.destination() else last if "migrating" in last else ""
         if direction:
             return direction
+        if state == _AFTER_A_STREAM and guest and guest.option("incoming") and logbook.has_stayed(handle.name()):
+            return "paused"  # It was restored, or has arrived, and was not resumed.
         if is_paused and reason in _PAUSED_BY_MIGRATION:  # The job is over or was lost, and neither side runs.
             return "migrating-out" if handle.isPersistent() else "migrating-in"
         return "running" if phase in _RUNNING else "paused"

@@ -1,0 +1,41 @@
+"""Addresses that no guest here has, and that a new VM on one of the host's `networks` must not get."""
+
+from collections import ChainMap, defaultdict
+from collections.abc import Iterable, Mapping
+
+from rollcall.agent.machines.hypervisor import networks, vlans
+from rollcall.agent.machines.hypervisor.neighbours import Neighbour
+from rollcall.agent.machines.hypervisor.rows import Surroundings
+from rollcall.agent.machines.source import Reading, fields_of
+from rollcall.model.ids import subnet_id
+
+
+class Kept:
+    def __init__(self, named: Mapping[str, str]) -> None:
+        self._named = named
+        self._of_guests: set[Neighbour] = set()  # The kernel may keep such an entry for ever after its guest has left.
+
+    def hold(
+        self, reading: Reading, around: Surroundings, own: Mapping[str, dict[str, str]], heard: Iterable[Neighbour]
+    ) -> None:
+        """`own` is from `leases.kept_addresses`. The host is on its guests' networks too, and so are other machines."""
+        if not self._named:
+            return
+        others = self._others(reading, set(heard))
+        reported, held = {row[:2] for row in reading.tables.get("ips", ())}, set[tuple[str, str]]()
+        for name, network in (dict(self._named) | networks.with_their_places(self._named, around.layouts)).items():
+            devices = vlans.devices_on(name, around.switch)
+            roles = ChainMap(*(side.get(device, {}) for side in (own, others) for device in devices))
+            for ip, role in sorted(roles.items()):
+                if (key := (subnet_id(network, ip), ip)) not in held and (role == "gateway" or key not in reported):
+                    held.add(key)
+                    reading.hold(*key, role=role, device=name)
+
+    def _others(self, reading: Reading, heard: set[Neighbour]) -> dict[str, dict[str, str]]:
+        """By device, each address with its role."""
+        macs = {port["mac"] for port in fields_of(reading.tables, "ports")} - {""}
+        self._of_guests = {each for each in heard if each.mac in macs or each in self._of_guests}
+        found = defaultdict[str, dict[str, str]](dict)
+        for each in sorted(heard - self._of_guests, reverse=True):
+            found[each.device][each.ip] = "neighbour" if each.mac else "gateway"
+        return dict(found)
