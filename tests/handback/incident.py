@@ -18,6 +18,7 @@ class Incident(Desk):
         super().__init__(rows(hosts=[host_row(host) for host in (*self.daemons, *dark)], subnets=[SUBNET]))
         self.held, self.acts, self.deaf, self.dead = set(self.daemons), [], set(), set()
         self._own, self._permits = {}, count()
+        self.about = {}  # Further attributes of each host's own row.
         for host in self.daemons:
             self.connect(host)
             self.tell(host, vm(f"on-{host}", host) if host.startswith("hv") else {})
@@ -25,7 +26,8 @@ class Incident(Desk):
 
     def tell(self, host, added=None, removed=None, **extra):
         name, old = self.daemons.get(host, ""), self._own.get(host, {})
-        new = self._own[host] = rows(hosts=[host_row(host) | {"held": name * (host in self.held)}])
+        about = {"held": name * (host in self.held)} | self.about.get(host, {})
+        new = self._own[host] = rows(hosts=[host_row(host) | about])
         if new != old:
             added, removed = (added or {}) | new, (removed or {}) | old
         runs = name and host not in self.held | self.dead

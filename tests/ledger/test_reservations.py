@@ -270,7 +270,7 @@ def test_a_hand_back_names_it_and_a_database_must_have_it():
     assert [(each.id, each.change) for each in found if each.kind == "ip"] == [(BACK.ip, "created")]
 
 
-def test_the_return_to_standby_leaves_it_to_the_clouds_own_database():
+def test_the_return_to_standby_ends_its_request_and_keeps_its_address():
     desk = Incident(hypervisors=1)
     request = desk.ask("web", reserve=True)
     desk.work(3)
@@ -278,4 +278,5 @@ def test_the_return_to_standby_leaves_it_to_the_clouds_own_database():
     assert told(desk, request) == "reserved"
     desk.hand_back()
     desk.finish()
-    assert told(desk, request) == "uncertain handed-back" and not desk.world.reserved.addresses
+    assert told(desk, request) == "uncertain handed-back" and len(desk.world.reserved.addresses) == 1
+    assert [each.state for each in reservations.listing(desk.world)] == ["uncertain"]

@@ -131,8 +131,10 @@ def test_a_retired_host_is_expected_again_once_the_database_puts_a_vm_there():
     desk = cloud(WEB, on_a=WEB)
     desk.cut("a")
     desk.decide(requests.Retire(hosts=["a"]))
+    assert desk.read("host", "a") == "absent"
+    desk.base["hosts"].pop(0)
     desk.nights(3)
-    assert ended(desk) == 0 and desk.read("host", "a") == "absent"
+    assert ended(desk) == 0 and "a" not in desk.world.topology.hosts
     desk.nights(1, vm("new", "a"))
     desk.rebuild()
     assert desk.read("vm", "new") == "unknown unconfirmed"

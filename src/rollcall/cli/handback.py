@@ -25,7 +25,7 @@ from rollcall.client import Client
 from rollcall.client import handback as procedure
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.handback import HandBack
+from rollcall.model.handback import HandBack, Terms
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup
@@ -74,23 +74,37 @@ def handback(
         return (
             print_json(client.handback()) if json else say("Cancelled. `rollcall plan hold` holds what was released.")
         )
-    if _has_work(client, progress, releases, again):
-        if repair and (unverified := _still_held(client, repair)):
-            kept, stay = [*(kept or ()), *unverified], True
+    has_work = _has_work(client, progress, releases, again)
+    if repair and (has_work or progress.stage == "releasing") and (unverified := _still_held(client, repair)):
+        kept, stay = [*(kept or ()), *unverified], True
+    if has_work:
+        stands_by = progress.stage == "open" and not progress.in_incident
+        if reloaded and stands_by:  # Closing would fence every host anew.
+            _gate(client, progress, reloaded, accept, json)
         progress = _close_and_export(client, out, why, show)
-        if reloaded:
+        if reloaded and not stands_by:
             _gate(client, progress, reloaded, accept, json)
         if releases:
             despite = progress.stop.index if progress.stop else 0
             procedure.release(
-                client, watch_s=watch, resume=resume, kept=kept or (), stay=stay, despite=despite, why=why
+                client,
+                watch_s=watch,
+                resume=resume,
+                kept=kept or (),
+                stay=stay,
+                despite=despite,
+                why=why,
+                compared_at=progress.index,
             )
+    elif progress.stage == "releasing" and progress.terms:
+        _check_terms(progress.terms, Terms(kept=kept or [], resumes=resume, stays=stay, watch_s=watch))
+        say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
     progress = procedure.wait(client, lambda each: each.stage != "releasing", math.inf, show)
     if progress.stop:
         progress = procedure.wait(client, lambda each: bool(each.to_hold) or not each.unheld, HOLDING_S)
     if json:
         print_json(progress)
-    return _conclude(progress, stderr=json)
+    return _conclude(progress, releases, stderr=json)
 
 
 def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -> bool:
@@ -98,6 +112,19 @@ def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -
         hosts = client.hosts() if releases and progress.left else ()
         return any(each.host in progress.left and each.status in ("reported", "covered") for each in hosts)
     return again and releases if progress.stop else progress.stage != "releasing"
+
+
+def _check_terms(signed: Terms, asked: Terms) -> None:
+    unmet = [f"--except {host}" for host in asked.kept if host not in signed.kept]
+    unmet += ["--resume"] * (asked.resumes > signed.resumes) + ["--stay"] * (asked.stays > signed.stays)
+    unmet += [f"--watch {asked.watch_s:g}"] * (asked.watch_s not in (signed.watch_s, requests.WATCH_S))
+    if unmet:
+        raise Refused(
+            "A release is under way that was signed without these options. It goes on as it was signed.",
+            code="handing-back",
+            evidence=unmet[:_MOST_NAMED],
+            next_step="Stop it with `rollcall handback --cancel`, hold what it has released, and run this again.",
+        )
 
 
 def _close_and_export(client: Client, out: Path, why: str, show: procedure.OnProgress) -> HandBack:
@@ -116,6 +143,7 @@ def _write_records(client: Client, out: Path) -> None:
     from rollcall.export.staging import staged_file
     from rollcall.replica.queries import accounts, diff
 
+    _put_earlier_records_aside(out, client.status(allow_stale=False).generation)
     unpack(client.export(), out / "export")
     copy = compare.copy_of_the_ledger(client)
     changes, told = diff.diff(copy, "", sys.maxsize).differences, accounts.accounts(copy)
@@ -125,6 +153,29 @@ def _write_records(client: Client, out: Path) -> None:
     say(
         f"Wrote {out}: the export, {len(changes):,} changes and {len(told.accounts):,} customers' reports.", stderr=True
     )
+
+
+class _Manifest(msgspec.Struct):
+    generation: int
+
+
+def _put_earlier_records_aside(out: Path, generation: int) -> None:
+    """The store no longer has what another incident's say. The export moves last, since it dates the rest."""
+    try:
+        earlier = msgspec.json.decode((out / "export" / "manifest.json").read_bytes(), type=_Manifest).generation
+    except (OSError, msgspec.DecodeError):
+        return
+    if earlier == generation:
+        return
+    aside = out / f"generation-{earlier}"
+    try:
+        aside.mkdir(exist_ok=True)
+        for name in ("customers", "changes.jsonl", "export"):
+            if (out / name).exists():
+                (out / name).rename(aside / name)
+    except OSError as error:
+        raise BadInput(f"cannot move the earlier records to {aside}: {error}", code="write-failed") from error
+    say(f"Moved the records of an earlier hand-back to {aside}.", stderr=True)
 
 
 def _still_held(client: Client, repair: Path) -> list[str]:
@@ -177,7 +228,7 @@ class _Lines:
         self._last = line
 
 
-def _conclude(progress: HandBack, *, stderr: bool) -> None:
+def _conclude(progress: HandBack, releases: bool, *, stderr: bool) -> None:
     if stop := progress.stop:
         evidence = [*stop.evidence, *(f"{host} is NOT known to be held." for host in progress.unheld[:_MOST_NAMED])]
         held = (
@@ -204,3 +255,5 @@ def _conclude(progress: HandBack, *, stderr: bool) -> None:
         lines.append("Once `rollcall queue` says that they answer, `rollcall handback --backup BACKUP` releases them.")
     for line in lines:
         say(line, stderr=stderr)
+    if releases and progress.in_incident and progress.stage != "released":  # Someone has cancelled it.
+        raise typer.Exit(Exit.FAILED)

@@ -57,12 +57,16 @@ def release(
     stay: bool = False,
     despite: int = 0,
     why: str = "",
+    compared_at: int = 0,
 ) -> None:
-    """Sign the release. From here on the store needs nobody, unless a batch goes wrong."""
+    """Sign the release. From here on the store needs nobody, unless a batch goes wrong.
+
+    It is refused if anyone has cancelled the hand-back since the log position `compared_at`.
+    """
     status, expires_at = client.status(allow_stale=False), time.time() + PERMIT_S
     permit = Permit(
         secrets.token_hex(16), status.store, status.generation, "unhold" if resume else "restart", expires_at, [*kept]
     )
     signed = sign(permit, operator_key(client.config))
     what = requests.HandBack(permit=signed, watch_s=watch_s, despite=despite, stay=stay)
-    client.decide(what, why, after=status.index)
+    client.decide(what, why, after=compared_at or status.index)

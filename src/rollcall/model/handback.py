@@ -17,6 +17,15 @@ class Stop(View, kw_only=True):
     evidence: list[str]  # What changed or failed, each with its host.
 
 
+class Terms(View, kw_only=True):
+    """What the release was signed with."""
+
+    kept: list[str]
+    resumes: bool
+    stays: bool
+    watch_s: float
+
+
 class HandBack(View, kw_only=True):
     index: int
     stage: Stage
@@ -31,6 +40,7 @@ class HandBack(View, kw_only=True):
     stop: Stop | None
     unheld: list[str]  # After a stop: hosts whose daemons may run, and have not passed a watch.
     to_hold: list[str]  # The commands that hold those, if the store cannot do so by itself.
+    terms: Terms | None = None
 
 
 class Change(View, kw_only=True):

@@ -20,6 +20,7 @@ REPORT_FORMAT = "2"
 SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that run them.
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
+MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

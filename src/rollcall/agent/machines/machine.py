@@ -5,14 +5,14 @@ import time
 from collections.abc import Sequence
 from itertools import chain
 
-from rollcall.agent.machines import programs, settings
+from rollcall.agent.machines import processes, programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
 from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import REPORT_FORMAT, SCRIPT_HOLDS, UNHOLDABLE, ActionFailed, Blind, Change, Scan
+from rollcall.model.machine import MACHINE, REPORT_FORMAT, SCRIPT_HOLDS, UNHOLDABLE, ActionFailed, Blind, Change, Scan
 from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
@@ -198,6 +198,7 @@ class Machine:
         fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
+        fields[MACHINE] = processes.machine()
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

@@ -1,6 +1,7 @@
 """This machine's processes, read from /proc."""
 
 import contextlib
+import hashlib
 import os
 import re
 import stat
@@ -102,6 +103,13 @@ def is_here(pid: int) -> bool:
         return True  # Overlooking a guest or a daemon is the worse mistake.
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def machine() -> str:
+    """The same for all agents that find the same processes here, until the next boot."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+    spaces = (os.readlink(f"/proc/self/ns/{ns}") for ns in ("net", "uts"))
+    return hashlib.sha256(" ".join((boot, *spaces)).encode()).hexdigest()[:16]
 
 
 def is_stopped(pid: int) -> bool:

@@ -3,7 +3,7 @@
 The database has had its say on them, so a rebuild is left with all that a new store would learn from that backup.
 """
 
-from rollcall.model.tables import COLUMNS, Key
+from rollcall.model.tables import Key
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.facts import effects
@@ -58,7 +58,7 @@ def the_rest(world: World) -> list[effects.Effect]:
     gone = [name for name in {*old, *known.former_gateways} if _is_gone(world, name)]
     outdated = [name for name in old if _is_settled(world, name) and _is_restated(world, name)]
     mended = [name for name, aside in state.standby.aside.items() if _is_mended(world, aside.seen)]
-    return [effects.AgedOut(_in_use(world), sorted({*outdated, *gone}), sorted(gone)), effects.TakenBack(mended)]
+    return [effects.AgedOut([], sorted({*outdated, *gone}), sorted(gone)), effects.TakenBack(mended)]
 
 
 def _is_mended(world: World, seen: int) -> bool:
@@ -85,15 +85,6 @@ def _is_restated(world: World, subnet: str) -> bool:
     if not (listed := known.backup_subnets.get(subnet)) or any(map(ranges.kept_back, old)):
         return False
     return ranges.pools(listed) is not None or all(ranges.pools(row) is None for row in old)
-
-
-def _in_use(world: World) -> list[str]:
-    """Retired hosts on which a later backup has a VM. A name may have gone to a new machine, with no agent yet."""
-    state = world.state
-    if not (old := [host for host, index in state.map.retired.items() if index < state.standby.cut]):
-        return []
-    hosts = world.backup.columns.hashes("vms", COLUMNS["vms"].index("host"), slice(None))
-    return [host for host in old if (hosts == hash_text(host)).any()]
 
 
 def is_spent(world: World, table: str, name: str, said: int) -> bool:

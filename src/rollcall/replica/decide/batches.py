@@ -13,6 +13,7 @@ from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.batch_watch import Watch
 from rollcall.replica.rules.handing_back import obedient
+from rollcall.replica.rules.machines import Machines
 from rollcall.replica.rules.world import World
 
 GROWTH, LARGEST = 4, 1024
@@ -46,23 +47,36 @@ def advance(world: World, watch: Watch) -> Ruling | None:
 
 
 def _next_batch(world: World, release: Release) -> Ruling | None:
-    if ready := [host for host in release.waiting if obedient(world, host)]:
-        kind, owed = _kind(world, ready[0]), handing_back.owed(world)
-        size = min(GROWTH * release.sizes.get(kind, 0), LARGEST) or 1
-        hosts = [host for host in ready if _kind(world, host) == kind][:size]
-        serving = [host for host in hosts if kind == "switch" and not _SERVING.isdisjoint(owed.get(host, ()))]
-        hosts = [host for host in hosts if host not in serving[1:]]
-        return Ruling([effects.BatchBegan(kind, {host: owed.get(host, []) for host in hosts})])
+    machines = Machines(world)
+    if ready := [host for host in release.waiting if handing_back.is_ready(world, machines, host)]:
+        return Ruling([_batch_from(world, release, machines, ready)])
     if release.waiting and clock.now(world.state) < release.since + PATIENCE_S:
         return None
     return Ruling([effects.ReleaseEnded()] if release.stays else to_standby(world))
 
 
+def _batch_from(world: World, release: Release, machines: Machines, ready: list[str]) -> effects.BatchBegan:
+    """A machine with several roles has the turn of the first."""
+    kind, owed = _kind(world, ready[0]), handing_back.owed(world)
+    size = min(GROWTH * release.sizes.get(kind, 0), LARGEST) or 1
+    daemons, count, has_serving = dict[str, list[str]](), 0, False
+    for host in ready:
+        if count < size and _kind(world, host) == kind and host not in daemons:
+            own = {each: owed.get(each, []) for each in machines.sharing(host)}
+            serves = kind == "switch" and any(not _SERVING.isdisjoint(names) for names in own.values())
+            if not (serves and has_serving):
+                daemons, count, has_serving = daemons | own, count + 1, has_serving or serves
+    watched = {each for host in daemons for each in machines.affected(host)}
+    return effects.BatchBegan(kind, daemons, tuple(sorted(watched)), count)
+
+
 def to_standby(world: World) -> list[Effect]:
     left = handing_back.left(world)
     what = "Returned to standby" + f". Left for later: {', '.join(left)}" * bool(left)
-    held = map(effects.ReservationHandedOver, world.state.requests.reservations)
-    return [*held, effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
+    returned: list[Effect] = [effects.HandedBack(left), effects.StoodBy(), effects.Audited("decision", "store", what)]
+    if world.state.handback.is_late:
+        return [*returned, effects.StandbyResumed()]
+    return [effects.JobsEnded(), effects.IncidentEnded(), effects.TakenBack([*world.state.standby.aside]), *returned]
 
 
 def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling | None:
@@ -78,7 +92,8 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
         return _once(world, _not_running(world, batch), waited_s, effects.BatchRan())
     if not batch.called:
         return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s + _TICK_S else None
-    silent = [f"{host}: it does not answer" for host in batch.hosts if not _has_answered(world, host, batch.called)]
+    asked = batch.watched or batch.hosts
+    silent = [f"{host}: it does not answer" for host in asked if not _has_answered(world, host, batch.called)]
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")

@@ -1,6 +1,6 @@
 """The leader's rulings on what is under way: plans, orders, the operator's decisions, and its own housekeeping."""
 
-from rollcall.replica.decide import batches, stand_ins
+from rollcall.replica.decide import batches, incidents, stand_ins
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.decide.plans.last_calls import LastCall
@@ -36,6 +36,7 @@ class Rulings:
         self._last_calls: dict[str, LastCall] = {}
         self._stand_ins_at = 0
         self._watch = Watch()
+        self._looked_at: object = None
 
     def routine(self, world: World) -> list[Ruling]:
         plans, proved = world.state.plans, world.proofs.of("vms").round
@@ -51,4 +52,13 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world) or batches.advance(world, self._watch)
+        return chores.urgent(world) or batches.advance(world, self._watch) or self._in_standby(world)
+
+    def _in_standby(self, world: World) -> Ruling | None:
+        """Once for each backup and reading."""
+        standby = world.state.standby
+        if (inputs := (standby.arrivals[-1:], standby.samples[-1:], world.state.backup.is_in)) == self._looked_at:
+            return None
+        ruling = incidents.in_standby(world)
+        self._looked_at = None if ruling else inputs
+        return ruling

@@ -133,6 +133,10 @@ class StoodBy(Message, frozen=True):
     """It lasts until `Advanced`."""
 
 
+class StandbyResumed(Message, frozen=True):
+    """After a late hand-back, as it was before."""
+
+
 class PutAside(Message, frozen=True):
     names: list[Name]
     who: str
@@ -153,7 +157,7 @@ class AgedOut(Message, frozen=True):
     gateways: list[str]  # and these ones' former gateways.
 
 
-OfStandby = StoodBy | PutAside | TakenBack | Tried | AgedOut
+OfStandby = StoodBy | StandbyResumed | PutAside | TakenBack | Tried | AgedOut
 
 
 # Hosts.
@@ -172,6 +176,11 @@ class Retired(Message, frozen=True):
     sources: dict[str, list[int]]  # By host. One that has no other is retired with them.
     uncabled: dict[str, bool]  # For `Map.retired_uncabled`.
     waits: dict[str, Wait]
+
+
+class RetirementsLapsed(Message, frozen=True):
+    hosts: list[str]
+    racks: list[str]
 
 
 class RacksRetired(Message, frozen=True):
@@ -385,6 +394,8 @@ class ReleaseBegan(Message, frozen=True):
 class BatchBegan(Message, frozen=True):
     kind: str
     daemons: dict[str, list[str]]  # By host.
+    watched: tuple[str, ...] = ()  # With the other hosts on their machines.
+    machines: int = 0
 
 
 class DaemonsOrdered(Message, frozen=True):
@@ -417,9 +428,18 @@ class HandedBack(Message, frozen=True):
     left: dict[str, str]
 
 
+class JobsEnded(Message, frozen=True):
+    """No open request is carried any further. The reports decide each."""
+
+
+class IncidentEnded(Message, frozen=True):
+    """Of what lasts for one incident, all that `HandedBack` and `StoodBy` do not end."""
+
+
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchCalled | BatchPassed
 OfReleases = ReleaseBegan | ReleaseStopped | ReleaseEnded
-OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | HandedBack
+OfReturns = HandedBack | JobsEnded | IncidentEnded
+OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfReturns
 
 
 # History.
@@ -441,7 +461,7 @@ OfSweeps = SweepBegan | SweepEnded
 OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Concluded
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
-OfHosts = Attested | Readmitted | Retired | RacksRetired | Listed | RosterEnded | MachinesAbandoned
+OfHosts = Attested | Readmitted | Retired | RacksRetired | RetirementsLapsed | Listed | RosterEnded | MachinesAbandoned
 OfResources = (
     Sealed
     | SubnetAdded

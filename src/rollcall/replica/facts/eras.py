@@ -21,8 +21,7 @@ def begin(facts: Facts, nonce: bytes) -> None:
     gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else None
     gaps.era, gaps.cold = era_name(nonce), state.index
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
-    _keep_doubts(facts)
-    _end_jobs(state)
+    end_jobs(facts, ERA_ENDED)
     suspension.begin(facts)
     for name in list(state.fleet.gateways):
         sessions.expire(facts, name)
@@ -42,9 +41,11 @@ def _keep_doubts(facts: Facts) -> None:
                 pending.note(facts, source, (p for p in unreported.ordered(job) if not unreported.is_named(facts, p)))
 
 
-def _end_jobs(state: State) -> None:
+def end_jobs(facts: Facts, why: str) -> None:
+    state = facts.state
+    _keep_doubts(facts)
     state.requests.due.clear()
     for job in state.requests.jobs.values():
-        job.enter(Phase.ENDED, ERA_ENDED)
+        job.enter(Phase.ENDED, why)
     for source in state.fleet.sources.values():
         source.tasks = [task for task in source.tasks if not task.vm]

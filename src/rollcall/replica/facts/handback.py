@@ -15,6 +15,7 @@ class Batch(msgspec.Struct):
     released: set[str] = set()  # By their agents' word.
     failed: dict[str, str] = {}
     held_at: dict[str, float] = {}  # When each was last ordered to hold again.
+    watched: list[str] = []  # With the other hosts on their machines.
 
 
 class Release(msgspec.Struct):
@@ -38,3 +39,4 @@ class HandBack(msgspec.Struct):
     released: set[str] = set()  # Hosts whose batch has passed.
     owed: dict[str, list[str]] = {}  # By host: the daemons that a batch has released, until a batch of it has passed.
     left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.
+    scripted: dict[str, list[str]] = {}  # By host: the daemons that its scripts reported when it was told to hold.

@@ -32,3 +32,5 @@ class Standby(msgspec.Struct):
     aside: dict[Name, Aside] = {}
     samples: list[Sample] = []  # Oldest first.
     trial: Trial | None = None
+    # The last spell's `since`, `cut`, `arrivals` and `trial`. A late hand-back returns to them.
+    interrupted: tuple[int, int, list[Arrival], Trial | None] | None = None

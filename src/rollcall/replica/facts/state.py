@@ -80,7 +80,7 @@ class State(Struct):
     @property
     def may_order(self) -> bool:
         """Whether a provision may go on. None does once the cloud's own daemons are being released."""
-        return self.reports_count and not self.handback.release
+        return self.reports_count and self.in_incident and not self.handback.release
 
     @property
     def granting(self) -> bool:

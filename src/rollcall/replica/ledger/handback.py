@@ -1,13 +1,16 @@
 """Recording a hand-back's course."""
 
 from rollcall.model.handback import Stop
+from rollcall.model.machine import SCRIPT_HOLDS, UNHOLDABLE
+from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.signed import Permit, contents
-from rollcall.replica.facts import clock, effects
+from rollcall.replica.facts import clock, effects, eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.handback import Batch, HandBack, Release
+from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger import order
 
 
@@ -17,24 +20,40 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
         case effects.ProvisioningClosed(is_late):
             back.closed, back.is_late = state.index, is_late
         case effects.ProvisioningReopened():
-            state.handback = HandBack(owed=back.owed)
+            state.handback = HandBack(owed=back.owed, scripted=back.scripted)
         case effects.ReleaseBegan(permit, watch_s, hosts, stays):
             back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays)
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
         case effects.HandedBack(left):
-            state.handback = HandBack(owed=back.owed, left=left)
+            state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left)
             if not back.is_late:
                 state.deeds.end_incident()
             order.give_up_the_generation(facts)
+        case effects.JobsEnded():
+            eras.end_jobs(facts, "the cloud was handed back while the request was under way")
+        case effects.IncidentEnded():
+            _end_incident(facts)
         case _ if back.release:
             _of_the_release(facts, back.release, effect)
+
+
+def _end_incident(facts: Facts) -> None:
+    """A reservation lets nobody build from now on, but holds its parts until a backup does."""
+    state = facts.state
+    state.operator.assigned = {}
+    for held in [each for each in state.requests.reservations.values() if not each.built]:
+        facts.reserved.remove(held)
+        outcomes.save_failure(facts, outcomes.new_job(state, held.request, who=held.who), outcomes.HANDED_OVER)
+        held.built = True
+        facts.reserved.add(held)
 
 
 def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
     state, back, batch, now = facts.state, facts.state.handback, release.batch, clock.now(facts.state)
     match effect:
-        case effects.BatchBegan(kind, daemons):
-            release.batch, release.sizes[kind] = Batch(list(daemons), state.index, now), len(daemons)
+        case effects.BatchBegan(kind, daemons, watched, machines):
+            release.batch = Batch(list(daemons), state.index, now, watched=list(watched))
+            release.sizes[kind] = machines or len(daemons)
             release.waiting = [host for host in release.waiting if host not in daemons]
             back.owed |= daemons
         case effects.DaemonsOrdered(sources, holds) if batch:
@@ -49,7 +68,7 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
         case effects.BatchPassed() if batch:
             release.batch, release.since, back.released = None, now, back.released.union(batch.hosts)
             for host in batch.hosts:
-                back.owed.pop(host, None)
+                _forget_daemons(back, host)
         case effects.ReleaseStopped(why, evidence):
             release.stop = Stop(index=state.index, why=why, evidence=evidence)
         case effects.ReleaseEnded():
@@ -81,4 +100,18 @@ def note_step(facts: Facts, host: str, action: str) -> None:
     if action == "hold":
         facts.state.handback.released.discard(host)
     elif action == "unhold":
-        facts.state.handback.owed.pop(host, None)
+        _forget_daemons(facts.state.handback, host)
+
+
+def note_sending(facts: Facts, source: Source, action: str) -> None:
+    """Likewise. A script that has held a daemon no longer reports it."""
+    if action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
+        others = {name for each in ("unheld", UNHOLDABLE) for name in attribute(row, each).split()}
+        if attribute(row, SCRIPT_HOLDS) and (names := set(source.legacy) - others):
+            scripted = facts.state.handback.scripted
+            scripted[source.host] = sorted(names.union(scripted.get(source.host, ())))
+
+
+def _forget_daemons(back: HandBack, host: str) -> None:
+    back.owed.pop(host, None)
+    back.scripted.pop(host, None)

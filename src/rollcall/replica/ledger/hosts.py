@@ -1,12 +1,17 @@
 """Recording the operator's word on hosts."""
 
+import numpy as np
+
 from rollcall.model.rows import HostRow
+from rollcall.model.tables import COLUMNS
+from rollcall.replica.columns.column import view
 from rollcall.replica.facts import effects, suspension
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.rows import second_hand
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.ledger import tasks
 
@@ -33,6 +38,10 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
             for rack in racks:
                 state.map.retired_uncabled.pop(rack, None)
             topology.retire_racks(racks, state.index)
+        case effects.RetirementsLapsed(hosts, racks):
+            topology.forget_names(_unwitnessed(facts, hosts))
+            expect_again(facts, hosts)
+            topology.expect_racks(racks)
         case effects.Listed(rows, observed):
             for row in rows:
                 if observed:
@@ -70,6 +79,17 @@ def expect_again(facts: Facts, hosts: list[str]) -> None:
         if facts.state.map.retired.pop(host, None):
             facts.state.fleet.changed_index = facts.state.index
             facts.topology.locate(host)
+
+
+def _unwitnessed(facts: Facts, hosts: list[str]) -> list[str]:
+    """Those of their names that witnesses gave, and give no more."""
+    names = {name for host in hosts for name in (host, *facts.topology.other_names(host))}
+    if names := names & facts.state.map.named_hosts.keys():
+        for table, column in (("links", "peer"), ("exports", "client"), ("subnets", "registrar")):
+            rows = np.flatnonzero(view(facts.claims.status[table]) == CURRENT)
+            texts, places = facts.claims.columns.values(table, COLUMNS[table].index(column), rows)
+            names -= {texts[place] for place in np.unique(places)}
+    return sorted(names)
 
 
 def _enrol(facts: Facts, row: HostRow) -> None:

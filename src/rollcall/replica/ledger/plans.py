@@ -51,6 +51,7 @@ def _send(facts: Facts, run: Run, source: Source, place: int) -> None:
     order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
     source.tasks.append(Task(order, source.session, plan=run.progress.plan))
     run.under_way[place] = step.host
+    handback.note_sending(facts, source, step.action)
     facts.changed(source)
 
 

@@ -19,6 +19,8 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
             standby.since = state.index
             hosts.forget_words(facts)
             resources.forget_words(facts)
+        case effects.StandbyResumed() if standby.interrupted:
+            standby.since, standby.cut, standby.arrivals, standby.trial = standby.interrupted
         case effects.PutAside(names, who, why):
             standby.aside |= {name: Aside(who, why, state.index) for name in names}
         case effects.TakenBack(names):
@@ -51,5 +53,7 @@ def _last_of_each(samples: list[Sample], period_s: int) -> list[Sample]:
 
 def end(facts: Facts) -> None:
     standby = facts.state.standby
+    if standby.since:
+        standby.interrupted = standby.since, standby.cut, standby.arrivals, standby.trial
     standby.since, standby.cut, standby.arrivals, standby.trial = 0, 0, [], None
     backup.give_up_next(facts)

@@ -9,6 +9,7 @@ import numpy as np
 
 from rollcall.model.rows import HostRow
 from rollcall.model.standby import MOST_LISTED, Forecast
+from rollcall.replica.decide import incidents
 from rollcall.replica.decide.operator import subnets
 from rollcall.replica.decide.operator.standby import need_standby
 from rollcall.replica.decide.rulings import together
@@ -28,6 +29,7 @@ def rehearse(world: World) -> list[str]:
     """Returns the commands that it has played."""
     need_standby(world)
     steps = ["rollcall rebuild"] + ["rollcall plan hold"] * bool(world.cover.progress().unfenced)
+    _play(world, Ruling(incidents.before_the_next(world)))
     rehearsal.rebuild(world)
     proving.remember(world)
     if needs_roster(world):

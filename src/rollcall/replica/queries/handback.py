@@ -1,7 +1,8 @@
 """How far a hand-back has come."""
 
 from rollcall.model.commands import command
-from rollcall.model.handback import HandBack, Stage
+from rollcall.model.handback import HandBack, Stage, Terms
+from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.handback import Release
 from rollcall.replica.rules import handing_back
@@ -15,10 +16,9 @@ def stage(world: World) -> Stage:
     return "open" if not back.closed else "draining" if handing_back.draining(world) else "closed"
 
 
-def left_behind(world: World) -> dict[str, str]:
-    """By the last hand-back, if no rebuild has begun since."""
-    left = {} if world.state.epoch.signed else world.state.handback.left
-    return {host: why for host, why in left.items() if host in world.topology.hosts}
+def _terms(release: Release) -> Terms:
+    permit = contents(release.permit, Permit)
+    return Terms(kept=permit.kept, resumes=permit.action == "unhold", stays=release.stays, watch_s=release.watch_s)
 
 
 def _is_held(world: World, release: Release, host: str, is_signed: bool) -> bool:
@@ -64,10 +64,11 @@ def progress(world: World) -> HandBack:
         batch=batch.hosts if batch else [],
         watch_left_s=left_s,
         waiting=len(release.waiting) if release else 0,
-        left=handing_back.left(world) if release and release.is_over else left_behind(world),
+        left=handing_back.left(world) if release and release.is_over else handing_back.left_behind(world),
         stop=stop,
         unheld=unheld(world),
         to_hold=to_hold(world),
+        terms=_terms(release) if release else None,
     )
 
 

@@ -14,6 +14,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, readings
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
 
@@ -27,12 +28,13 @@ class Written(NamedTuple):
 
     hosts: list[str]
     sources: list[int]
-    unheard: set[str]  # The hosts that never reported, so that the backup is all that is known of them.
+    unheard: set[str]  # The hosts of which the backup is the last that is known.
     labels: tuple[int, ...]  # Those that what they held may have.
 
 
 def _written(world: World, hosts: Collection[str], sources: list[int], labels: tuple[int, ...]) -> Written:
-    heard = {source.host for source in world.state.fleet.sources.values() if source.last_report} if hosts else set()
+    reporters = (source for source in world.state.fleet.sources.values() if source.last_report) if hosts else ()
+    heard = {source.host for source in reporters if not absences.predates_the_backup(world, source)}
     return Written(sorted(hosts), sources, set(hosts) - heard, labels)
 
 

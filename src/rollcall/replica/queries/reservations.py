@@ -110,6 +110,8 @@ def view(world: World, held: Reservation) -> ReservationView:
     )
     if is_in_use(world, held):
         shown.state, shown.because = "built", "It holds these for its VM, whose host cannot see addresses."
+    elif request.request in world.state.requests.refused and not held.cancelled:
+        shown.state, shown.because = "uncertain", "The cloud was handed back. It holds these until a backup has them."
     elif held.built and not held.cancelled:
         shown.state, shown.because = "built", "Its VM has been reported, but not with these."
     elif problem := _doubt(world, held):

@@ -1,12 +1,16 @@
 """Where a hand-back stands: what it must wait for, whom it owes a release, and whom it watches."""
 
+from collections.abc import Collection
+
 from rollcall.model.machine import NEUTRON_SERVERS, SCRIPT_HOLDS
 from rollcall.model.signed import Permit, contents
-from rollcall.model.tables import unpack_attributes
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.facts.requests.state import Job, Phase
+from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
+
+_HELD = "its daemons are held"
 
 
 def _is_stuck(world: World, job: Job) -> bool:
@@ -33,35 +37,51 @@ def is_signed(world: World, release: Release) -> bool:
     return world.state.reports_count and contents(release.permit, Permit).generation == world.state.epoch.generation
 
 
-def _said(world: World, host: str) -> list[dict[str, str]]:
-    rows = (world.state.map.reported_hosts.get(source.id) for source in world.topology.sources.get(host, ()))
-    return [unpack_attributes(row.attributes) for row in rows if row]
-
-
 def held(world: World, host: str) -> set[str]:
-    return {name for each in _said(world, host) for name in each.get("held", "").split()}
+    return words(world, host, "held")
 
 
 def owed(world: World) -> dict[str, list[str]]:
     """By host: the daemons that must run again, as far as their names are known.
 
     A script need not report what it holds, and a restored store may not remember. So any that can hold is owed too.
-    So is one that runs before its turn, as when a lost history released it.
+    So is one that runs before its turn, as when a lost history released it, and one that was told to hold and has
+    not answered.
     """
     back, found = world.state.handback, dict[str, list[str]]()
     waiting = set(back.release.waiting if back.release else ())
     for host, sources in world.topology.sources.items():
-        said, names = _said(world, host), held(world, host)
+        names = held(world, host).union(back.owed.get(host, ()), back.scripted.get(host, ()))
         names.update(name for source in sources if host in waiting for name in source.legacy)
         is_due = host not in back.released and (host in back.left or not back.is_late)
-        if sources and (names or host in back.owed or (is_due and any(SCRIPT_HOLDS in each for each in said))):
-            found[host] = sorted(names.union(back.owed.get(host, ())))
+        may_have_held = any(task.order.action == "hold" for source in sources for task in source.tasks)
+        if sources and (names or host in back.owed or may_have_held or (is_due and words(world, host, SCRIPT_HOLDS))):
+            found[host] = sorted(names)
     return found
 
 
 def obedient(world: World, host: str) -> Source | None:
     source = world.topology.agent(host)
     return source if source and source.reachable and source.obeys else None
+
+
+def is_ready(world: World, machines: Machines, host: str, kept: Collection[str] = ()) -> bool:
+    """Whether its machine can be released and watched."""
+    affected = machines.affected(host)
+    if not (affected.isdisjoint(kept) and all(map(world.topology.answers, affected))):
+        return False
+    return all(obedient(world, each) for each in machines.sharing(host)) and not machines.may_be_a_silent_hypervisor(
+        host
+    )
+
+
+def left_behind(world: World) -> dict[str, str]:
+    """By the last hand-back, if no rebuild has begun since. A host may tell only afterwards of what it holds."""
+    state = world.state
+    if state.epoch.signed or not state.epoch.last_generation:
+        return {}
+    found = {host: _HELD for host in world.topology.sources if held(world, host)} | state.handback.left
+    return {host: why for host, why in sorted(found.items()) if host in world.topology.hosts}
 
 
 def left(world: World) -> dict[str, str]:
@@ -72,10 +92,11 @@ def left(world: World) -> dict[str, str]:
         last = source.last_report if source and (source.obeys or source.unfit) else None
         if not (last and last.generation == state.epoch.generation) and (host in back.left or not back.is_late):
             found[host] = back.left[host] if back.is_late else "it was never fenced"
-    return dict(sorted((found | dict.fromkeys(owed(world), "its daemons are held")).items()))
+    return dict(sorted((found | dict.fromkeys(owed(world), _HELD)).items()))
 
 
 def watched(world: World, batch: Batch) -> list[str] | None:
     """None: every host, since neutron's server changes their networks from afar."""
     owing = world.state.handback.owed
-    return None if any(name in NEUTRON_SERVERS for host in batch.hosts for name in owing.get(host, ())) else batch.hosts
+    has_server = any(name in NEUTRON_SERVERS for host in batch.hosts for name in owing.get(host, ()))
+    return None if has_server else batch.watched or batch.hosts

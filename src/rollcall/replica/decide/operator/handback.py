@@ -9,6 +9,7 @@ from rollcall.replica.decide.operator.common import Result, name_some, need_rebu
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules import handing_back
+from rollcall.replica.rules.machines import Machines
 from rollcall.replica.rules.world import World
 
 
@@ -16,7 +17,7 @@ def close(world: World, what: requests.Close, secret: bytes, ruling: Ruling) -> 
     state = world.state
     if state.handback.closed:
         return "Provisioning was closed already", 0
-    if not state.epoch.signed and state.handback.left and what.generation:
+    if what.generation and handing_back.left_behind(world):
         number = order.advance(world, what.generation, secret, ruling)
         ruling.effects.append(effects.ProvisioningClosed(is_late=True))
         return f"Began a hand-back in generation {number}, for the hosts that the last one left", 0
@@ -40,8 +41,9 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
         raise Refused("The daemons are being released already.", code="handing-back")
     if unknown := [host for host in permit.kept if host not in world.topology.hosts]:
         raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
-    ready = (host for host in handing_back.owed(world) if handing_back.obedient(world, host))
-    hosts = batches.in_order(world, set(ready) - set(permit.kept))
+    machines = Machines(world)
+    ready = (host for host in handing_back.owed(world) if handing_back.is_ready(world, machines, host, permit.kept))
+    hosts = batches.in_order(world, ready)
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
     ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay))

@@ -9,6 +9,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Generation, Signed, canonical_serial, contents
 from rollcall.model.tables import Key
 from rollcall.replica.columns.column import view
+from rollcall.replica.decide import incidents
 from rollcall.replica.decide.operator import lateness, standby
 from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts import effects
@@ -56,6 +57,9 @@ def _new_generation(world: World, order: requests.Rebuild) -> Signed | None:
 def check(world: World, order: requests.Rebuild) -> None:
     """Every reason to refuse it."""
     state = world.state
+    if order.generation and 0 < order.after < state.evidence.given_up:
+        message = "The cloud was handed back while this order was on its way. Nothing was changed."
+        raise Refused(message, code="handed-back", next_step="If the database is lost again, run it again.")
     lateness.check(state, order.after, [lateness.ORDER])
     if state.epoch.signed and order.standby:
         raise Refused("The rebuild is under way, so the store keeps its backup.", code="already-ordered")
@@ -84,6 +88,7 @@ def begin(world: World, order: requests.Rebuild, secret: bytes, ruling: Ruling) 
     generation, backup = state.epoch.generation if state.epoch.signed else 0, state.backup.id
     ruling.effects.append(effects.Spoke([lateness.ORDER]))
     if signed := _new_generation(world, order):
+        ruling.effects += incidents.before_the_next(world, changes_backup=_changes_backup(world, order))
         generation = advance(world, signed, secret, ruling)
     if other_backup := _changes_backup(world, order):
         backup = order.backup

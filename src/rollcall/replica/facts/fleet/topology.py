@@ -412,6 +412,15 @@ class Topology:
             if not (host := self.record(name)).expected:  # Any other word on a host outranks a witness's.
                 self._locate(host)
 
+    def other_names(self, host: str) -> list[str]:
+        return list(self._names.of_host[host])
+
+    def forget_names(self, names: list[str]) -> None:
+        """No current row may have any of them."""
+        for name in names:
+            self.rewired |= dict.fromkeys(map(self.record, self.map.named_hosts.pop(name, ())))
+            self.locate(name)
+
     def _link(self, link: LinkRow, change: int) -> None:
         """A row of links has come (1), ended (-1), or come and gone between two reports (0)."""
         self.witness(peer := link.peer)
@@ -582,6 +591,11 @@ class Topology:
     def retire_racks(self, racks: list[str], index: int) -> None:
         self.map.retired_racks |= dict.fromkeys(racks, index)
         for rack in racks:
+            self._rack_changed(rack)
+
+    def expect_racks(self, racks: list[str]) -> None:
+        for rack in racks:
+            self.map.retired_racks.pop(rack, None)
             self._rack_changed(rack)
 
     def agent(self, host: str) -> Source | None:

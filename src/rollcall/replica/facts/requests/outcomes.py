@@ -24,7 +24,8 @@ MAX_REFUSED = 50_000
 LOST, ABANDONED = "host-retired", "abandoned"
 LAPSED = Problem(
     code="lapsed",
-    message="Every replica has restarted since this request was made. It has no VM, and will make none.",
+    message="Every replica has restarted since this request was made, or the cloud was handed back. "
+    "It has no VM, and will make none.",
     next_step="Ask again under a new request id.",
 )
 CANCELLED = Problem(code="cancelled", message="The reservation was cancelled, and no host had its VM.")

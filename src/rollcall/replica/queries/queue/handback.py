@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from rollcall.model.views import QueueItem
 from rollcall.replica.queries import handback
 from rollcall.replica.queries.queue.items import command, make_item, some
+from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.world import World
 
 
@@ -12,7 +13,7 @@ def handback_items(world: World) -> Iterator[QueueItem]:
     if (release := world.state.handback.release) and (stop := release.stop):
         title = f"The hand-back has stopped: {stop.why}"
         yield make_item("handback-stopped", "", title, stop.evidence, [*handback.to_hold(world), command("handback")])
-    if left := handback.left_behind(world):
+    if left := handing_back.left_behind(world):
         back = [host for host in left if world.topology.answers(host)]
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]
         evidence += [f"{host}: {why}." for host, why in list(left.items())[:10]]

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row
 from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.operator import Release
 from rollcall.replica.facts.proofs import NO_PROOF, Proof
 from rollcall.replica.facts.rows.claim import Claim, last_mention
@@ -72,9 +73,19 @@ def proof_now(world: World, windows: Windows) -> Proof:
     return Proof(min(windows.round, state.index), state.index, state.at) if windows.whole() else NO_PROOF
 
 
+def predates_the_backup(world: World, source: Source) -> bool:
+    """It fell silent while the store stood by, and a backup has come since."""
+    state, last = world.state, source.last_report
+    if source.reachable or not (last and (state.backup.taken_at or state.standby.samples)):
+        return False
+    spoke_in_the_incident = state.epoch.signed is not None and last.generation > state.epoch.last_generation
+    return not spoke_in_the_incident and max(source.round, last.log_index) < state.backup.index
+
+
 def has_answered(world: World, host: str) -> bool:
-    """At any time. Its own last report has then taken the place of what the backup says of it."""
-    return host not in world.topology.hosts or any(source.round for source in world.topology.sources.get(host, ()))
+    """Its own last report has then taken the place of what the backup says of it."""
+    sources = world.topology.sources.get(host, ())
+    return host not in world.topology.hosts or any(s.round and not predates_the_backup(world, s) for s in sources)
 
 
 def unheard_holders(world: World, table: str, backup: Sequence[Row]) -> tuple[str, ...]:

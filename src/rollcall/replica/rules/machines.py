@@ -1,0 +1,48 @@
+"""Which hosts are one machine. It has an agent for each role, and each of them holds and releases all its daemons."""
+
+from collections import defaultdict
+
+from rollcall.model.machine import MACHINE
+from rollcall.model.tables import unpack_attributes
+from rollcall.replica.rules.world import World
+
+_OF_HYPERVISORS = "nova-compute"
+
+
+def words(world: World, host: str, *attributes: str) -> set[str]:
+    """Those that its agents last gave in these attributes of its row."""
+    rows = (world.state.map.reported_hosts.get(source.id) for source in world.topology.sources.get(host, ()))
+    said = [unpack_attributes(row.attributes) for row in rows if row]
+    return {word for each in said for name in attributes for word in each.get(name, "").split()}
+
+
+class Machines:
+    def __init__(self, world: World) -> None:
+        self._world, self._hosts = world, defaultdict[str, list[str]](list)
+        self._has_unplaced_hypervisor = False
+        for name, host in world.topology.hosts.items():
+            for machine in (own := words(world, name, MACHINE)):
+                self._hosts[machine].append(name)
+            self._has_unplaced_hypervisor |= host.kind in ("hypervisor", "") and not own
+
+    def _daemons(self, host: str) -> set[str]:
+        """The processes that its agent has found. A script's daemons are that script's alone."""
+        return words(self._world, host, "held", "unheld")
+
+    def _others(self, host: str) -> list[str]:
+        machines = words(self._world, host, MACHINE) if self._daemons(host) else ()
+        return [other for machine in machines for other in self._hosts[machine] if other != host]
+
+    def sharing(self, host: str) -> list[str]:
+        """It, and the others that have one of its daemons. They are released together."""
+        return [host, *(other for other in self._others(host) if self._daemons(other) & self._daemons(host))]
+
+    def affected(self, host: str) -> set[str]:
+        """Those whose rows its daemons can change."""
+        hosts = self._world.topology.hosts
+        return {*self.sharing(host), *(other for other in self._others(host) if hosts[other].kind != hosts[host].kind)}
+
+    def may_be_a_silent_hypervisor(self, host: str) -> bool:
+        """It has a hypervisor's daemon and no hypervisor's agent, while one has never said where it runs."""
+        kinds = {self._world.topology.hosts[each].kind for each in self.affected(host)}
+        return self._has_unplaced_hypervisor and _OF_HYPERVISORS in self._daemons(host) and "hypervisor" not in kinds

@@ -1,0 +1,97 @@
+"""`rollcall handback` does what its options say, or refuses. The store is a desk."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+import typer
+from typer.testing import CliRunner
+
+from rollcall.cli import handback as command
+from rollcall.model import blocks, requests
+from rollcall.model.views import Problem
+from tests.ledger.desk import KEY, merged, vm
+from tests.standby.test_cycle import Cycle
+
+
+@pytest.fixture
+def desk(monkeypatch, tmp_path):
+    desk = Cycle(hypervisors=2)
+
+    def decide(what, why="", after=0):
+        assert not isinstance(answer := desk.decide(what), Problem), answer
+
+    def close(*_, **__):
+        decide(requests.Close(generation=None if desk.state.in_incident else desk.next_generation()))
+        desk.work(3)
+        desk.settle()
+        return desk.progress
+
+    def status(**_):
+        return SimpleNamespace(store=desk.state.store, generation=desk.state.epoch.generation, index=desk.state.index)
+
+    def unpack(_, folder):
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / "manifest.json").write_text(json.dumps({"generation": desk.state.epoch.generation}))
+
+    def run(*options, database=()):
+        backup = SimpleNamespace(blocks=blocks.encode(merged(desk.base, *database)))
+        monkeypatch.setattr(command.compare, "read", lambda *_: backup)
+        result = CliRunner().invoke(app, ["--out", str(tmp_path), *options])
+        return getattr(result.exception, "code", result.exception) or 0
+
+    client = SimpleNamespace(config=None, handback=lambda: desk.progress, decide=decide, status=status, export=list)
+    client.hosts = lambda: [SimpleNamespace(host=host, status="covered") for host in desk.connections]
+    monkeypatch.setattr(command, "connect", lambda config: client)
+    monkeypatch.setattr(command.compare, "copy_of_the_ledger", lambda _: desk.copy())
+    monkeypatch.setattr(command.procedure, "close", close)
+    monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.finish())
+    monkeypatch.setattr(command.procedure, "operator_key", lambda config: KEY)
+    monkeypatch.setattr("rollcall.export.archive.unpack", unpack)
+    (app := typer.Typer()).command()(command.handback)
+    desk.command = run
+    return desk
+
+
+@pytest.mark.parametrize("option", ["--except=hv01", "--resume", "--stay", "--watch=30"])
+def test_an_option_that_the_running_release_lacks_is_refused(desk, option):
+    desk.hand_back()
+    assert desk.command("--no-compare", option) == "handing-back"
+
+
+def test_the_same_options_again_only_follow_it(desk):
+    desk.hand_back(kept=["hv01"])
+    assert desk.command("--no-compare", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
+
+
+def test_a_release_that_a_colleague_cancels_is_no_success(desk, monkeypatch):
+    monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.decide(requests.Reopen()) and desk.progress)
+    assert desk.command("--no-compare") == 1
+
+
+RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
+
+
+def test_a_refusal_in_standby_changes_nothing(desk):
+    assert desk.command("--no-compare", "--except=hv01", "--watch=1") == 0
+    before = desk.state.index
+    assert desk.command("--backup=wrong", database=RIGHT[:1]) == "database-differs" and desk.state.index == before
+
+
+def test_a_vm_that_was_deleted_since_does_not_keep_a_host_held(desk):
+    assert desk.command("--no-compare", "--except=hv01", "--watch=1") == 0
+    desk.tell("hv00", gone := vm("gone", "hv00", ip="10.0.0.99"))
+    desk.tell("hv00", removed=gone, why="deleted")
+    desk.work(5)
+    assert desk.command("--backup=right", "--watch=1", database=RIGHT) == 0 and not desk.held
+
+
+def test_a_second_incident_keeps_the_firsts_reports(desk, tmp_path):
+    made = [desk.provision("first", project="acme").vm]
+    assert desk.command("--no-compare", "--watch=1") == 0
+    desk.night(vm(made[0], "hv00"))
+    desk.lose()
+    first = {path.name: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    assert any(made[0].encode() in text for text in first.values())
+    assert desk.command() == desk.command() == 0
+    assert first == {path.name: path.read_bytes() for path in tmp_path.glob("generation-100/**/*") if path.is_file()}
