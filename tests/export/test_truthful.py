@@ -127,7 +127,9 @@ def test_a_shareable_disk_passes_the_databases_check(tmp_path):
         return merged(vm(name, host), rows(attachments=[{"volume": "data", "vm": name, "host": host} | shareable]))
 
     shareable = {"shareable": "true"}
-    desk = cloud({}, hv1=node("a", "hv1"), hv2=node("b", "hv2"), st1=volume(multiattach="false"))
+    desk = cloud(
+        volume(multiattach="false"), hv1=node("a", "hv1"), hv2=node("b", "hv2"), st1=volume(unseen="multiattach")
+    )
     archive.write(desk.world, file := BytesIO())
     write_sqlite(Archive([file.getvalue()]), tmp_path / "out.db")
     with closing(sqlite3.connect(tmp_path / "out.db")) as database:

@@ -8,10 +8,12 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent
+from rollcall.replica.queries import provisions
+from tests.ledger import test_several_parts
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
-from tests.ledger.test_grounds import answer, approved, ending, refusal, sent, start
+from tests.ledger.test_grounds import LEFTOVERS, answer, approved, ending, refusal, sent, start
 from tests.ledger.test_remedies import carry_out, leaves, starting, unsure_host
-from tests.ledger.test_reservations import notes_due, told
+from tests.ledger.test_reservations import built, cancel, notes_due, reserve, told
 from tests.sim.estates import changed
 from tests.sim.truth import merged
 
@@ -237,3 +239,38 @@ def test_a_start_does_not_count_on_a_link_that_is_being_brought_up():
     start(desk, file)
     answer(desk)
     assert sent(desk) == [("b", "link-up")] and "may be using" in ending(desk, file)
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "state"),
+    [
+        ({}, {}, "unknown conflict"),
+        ({}, {"features": "backing-store"}, "unknown conflict"),
+        ({"readonly": "true"}, {"features": "backing-store"}, "live"),
+    ],
+)
+def test_a_node_that_says_single_outranks_shareable_disks_that_write(first, second, state):
+    def user(name, host, marks):
+        disk = {"volume": "d", "vm": name, "host": host, "shareable": "true"} | marks
+        return merged(vm(name, host), rows(attachments=[disk]))
+
+    desk = cloud(a=user("v", "a", first), b=user("w", "b", second))
+    assert desk.read("volume", "d") == state
+
+
+@pytest.mark.parametrize(("owner", "outcome"), [("bolt", "created"), ("", "refused"), ("cog", "refused")])
+def test_a_request_may_have_its_own_volume_beside_one_whose_owner_it_names(owner, outcome):
+    desk = test_several_parts.cloud()
+    assert desk.provision("new", project="acme", volume_project=owner, volumes=("v", "bolts")).outcome == outcome
+
+
+def test_the_traces_of_a_reserved_vm_are_offered_for_removal_only_once_it_is_cancelled():
+    desk = test_several_parts.cloud()
+    request = reserve(desk)
+    desk.report("a", defined := built(provisions.answer(desk.world, request), "a", power="stopped"))
+    desk.report("a", removed=defined)
+    desk.roll_call()
+    assert refusal(desk, LEFTOVERS) == "nothing-to-do"
+    assert cancel(desk, request) != "cancelled"
+    assert [action for action, *_ in carry_out(desk, LEFTOVERS)] == ["unbind", "unexport"]
+    assert cancel(desk, request) == "cancelled"

@@ -160,11 +160,13 @@ def removable_traces(rows: Lookups) -> Iterator[tuple[Claim, str]]:
         return found
 
     def is_removable(trace: Claim) -> bool:
+        if promised.binding(trace.row) if trace.role == "binding" else promised.volume(trace.row.volume):
+            return False
         if trace.role == "binding":
             return not (blind or _is_held(world, trace) or unsure.unseen_users(world, "ips", trace.row))
         return not (follows_clients(rows, trace.row.volume) or unsure.unseen_users(world, "exports", trace.row))
 
-    blind = unsure.blind_to(world, "ports")
+    blind, promised = unsure.blind_to(world, "ports"), Promised(world)
     for vm in nowhere(world):
         for trace in traces.of(world, vm, once):
             if trace.source.reachable and is_removable(trace) and not trace.ending and trace.row not in seen:

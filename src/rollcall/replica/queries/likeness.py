@@ -281,7 +281,8 @@ class Likeness:
     def _put_away(self, at: Numbers, volumes: Hashes, vms: Hashes) -> None:
         """Few VMs of the backup vanish while their host is watched, or are abandoned. Those are judged one by one."""
         world, columns = self._world, self._world.claims.columns
-        rows = [number for number, end in world.claims.notes.endings["vms"].items() if traces.is_in_doubt(end)]
+        ends = world.claims.notes.endings["vms"].items()
+        rows = [number for number, end in ends if traces.is_in_doubt(end) or put_away.outlives(world, end)]
         left = view(columns.keys["vms"])[np.array(rows, np.int64)]
         left = left[(world.backup.columns.index["vms"].newest(left) >= 0) & ~within(left, self._running(left))]
         alone = at[within(vms, np.append(left, suspects.hashed([*world.state.operator.abandoned])))]

@@ -366,14 +366,14 @@ class Troubles:
             self._claims.watched_keys.switch("volumes", key[0], True)
             listed = [] if self._state.backup.missing else self._backup.find("volumes", key)
             word = self._state.operator.volume_kinds.get(key[0])
-            kind = volume_kinds.kind([claim.row for claim in claims], [claim.row for claim in attached], listed, word)
+            served, disks = [claim.row for claim in claims], [claim.row for claim in attached]
+            kind = volume_kinds.kind(served, disks, listed, word)
             may_be_shared = kind == "multi" or (
                 kind == "unknown"
                 and volume_kinds.is_listed_as_multi(listed)
                 and users <= {row.vm for row in self._backup.find("attachments", key)}
             )
-            shareable = all(unpack_attributes(claim.row.attributes).get("shareable") == "true" for claim in attached)
-            if not (shareable or may_be_shared):
+            if not (may_be_shared or volume_kinds.disks_may_share(served, disks)):
                 root = self._second_attachment(key, attached) if len(attached) > 1 else None
                 doubled = ("conflict", root) if root else ("moving", away) if away else None
         else:

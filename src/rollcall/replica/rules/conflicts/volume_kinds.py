@@ -10,6 +10,14 @@ from rollcall.replica.facts.backup import blanks
 Kind = Literal["single", "multi", "unknown"]
 
 
+def is_base(attachment: AttachmentRow) -> bool:
+    return "backing-store" in attribute(attachment, "features")
+
+
+def writes(attachment: AttachmentRow) -> bool:
+    return not (attribute(attachment, "readonly") == "true" or is_base(attachment))
+
+
 def told_by_node(served: Sequence[VolumeRow]) -> Kind:
     """RBD and tgt cannot see it, nor can a script that leaves it out."""
     told = {row.multiattach for row in served if "multiattach" not in blanks.unseen(row)}
@@ -18,9 +26,15 @@ def told_by_node(served: Sequence[VolumeRow]) -> Kind:
 
 def told_by_disks(attached: Sequence[AttachmentRow]) -> set[Kind]:
     """A disk that lacks the mark tells nothing. Nor does a base, since any volume can have several readers."""
-    marks = {attribute(row, "shareable") for row in attached if "backing-store" not in attribute(row, "features")}
+    marks = {attribute(row, "shareable") for row in attached if not is_base(row)}
     kinds: dict[str, Kind] = {"true": "multi", "false": "single"}
     return {kinds[mark] for mark in marks & kinds.keys()}
+
+
+def disks_may_share(served: Sequence[VolumeRow], attached: Sequence[AttachmentRow]) -> bool:
+    """By their own marks. Its node outranks those, unless every disk only reads."""
+    is_marked = all(attribute(row, "shareable") == "true" for row in attached)
+    return is_marked and not (told_by_node(served) == "single" and any(map(writes, attached)))
 
 
 def is_listed_as_multi(listed: Sequence[VolumeRow]) -> bool:

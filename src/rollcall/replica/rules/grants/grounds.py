@@ -12,6 +12,7 @@ from rollcall.model.rows import TYPED, AttachmentRow, ExportRow, IpRow
 from rollcall.model.signed import Approval, is_leftover
 from rollcall.model.tables import COLUMNS, Key, Row, row_key, unpack_attributes
 from rollcall.replica.facts.fleet import pending
+from rollcall.replica.facts.requests.reserved import Holder
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import JUDGED
@@ -56,10 +57,15 @@ class Promised:
         return {name for job in self._jobs for volume in job.request.all_volumes for name in names.all(volume)}
 
     def binding(self, row: IpRow) -> bool:
-        return row.port in self._ports or row[:2] in self._world.reserved.addresses
+        return row.port in self._ports or any(map(self._is_wanted, self._world.reserved.addresses.get(row[:2], ())))
 
     def volume(self, volume: str) -> bool:
-        return volume in self._volumes or volume in self._world.reserved.volumes
+        return volume in self._volumes or any(map(self._is_wanted, self._world.reserved.volumes.get(volume, ())))
+
+    def _is_wanted(self, holder: Holder) -> bool:
+        """The cancel of a reservation whose VM has vanished waits for that VM's traces to go."""
+        copies = self._world.claims.find("vms", (holder.request.vm,))
+        return isinstance(holder, Job) or not (holder.cancelled and copies and all(each.ending for each in copies))
 
 
 def needs_proof(step: Approval) -> bool:

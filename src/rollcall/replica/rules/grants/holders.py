@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from rollcall.model.actions import is_link_down
 from rollcall.model.made_up import attribute
-from rollcall.model.rows import AttachmentRow, IpRow, PortRow
+from rollcall.model.rows import IpRow, PortRow
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.topology import unsure_of
@@ -51,10 +51,6 @@ def stays_down(world: World, port: PortRow) -> bool:
     return is_link_down(port) and all(row[0] != port.port for row in rising)
 
 
-def is_base(attachment: AttachmentRow) -> bool:
-    return "backing-store" in attribute(attachment, "features")
-
-
 def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
     """A silent host may have let go of the volume, which may then have been retyped."""
     key = world.claims.names.own("volumes", (volume,))
@@ -80,7 +76,7 @@ def of_volume(world: World, volume: str, vm: str) -> Iterator[Holder]:
         other, host = claim.row.vm, claim.source.host
         if may_be_between_hosts(world, other):
             yield Holder(f"VM {other} may be on its way to another host, with volume {volume}")
-        if not claim.ending and is_base(claim.row):  # A write spoils the disk of a stopped VM as well.
+        if not claim.ending and volume_kinds.is_base(claim.row):  # A write spoils the disk of a stopped VM as well.
             yield Holder(f"a disk of VM {other} on {host} rests on volume {volume}")
         elif not claim.ending:
             state = activity(world, claim, other)

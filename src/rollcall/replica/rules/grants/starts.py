@@ -12,6 +12,7 @@ from rollcall.model.rows import AttachmentRow, IpRow, PortRow, VmRow
 from rollcall.model.tables import Row, Tables
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
 from rollcall.replica.rules.grants import holders
@@ -20,7 +21,7 @@ from rollcall.replica.rules.world import World
 
 def _written(rows: Tables) -> list[AttachmentRow]:
     attached = map(AttachmentRow._make, rows.get("attachments", ()))
-    return [row for row in attached if not (attribute(row, "readonly") == "true" or holders.is_base(row))]
+    return list(filter(volume_kinds.writes, attached))
 
 
 def _connected(world: World, rows: Tables) -> list[IpRow]:

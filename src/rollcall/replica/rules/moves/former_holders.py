@@ -4,6 +4,7 @@ import numpy as np
 
 from rollcall.replica.columns.hashing import hash_texts
 from rollcall.replica.rules.moves import traced
+from rollcall.replica.rules.verdicts import put_away
 from rollcall.replica.rules.world import World
 
 _FEW = 32  # Judging each of so many costs less than the search for traces.
@@ -31,7 +32,9 @@ def to_judge(world: World, volume: str, granted: int) -> list[str]:
         return sorted(vms)
     ended = sorted((claim.ending.log_index, claim.row.vm, claim.ending.why) for claim in rows if claim.ending)
     wanted.update({why: vm for _, vm, why in ended}.values(), (row[1] for row in listed))
-    wanted.update(vm for _, vm, why in ended if why != "deleted" and world.backup.find("vms", (vm,)))  # See `put_away`.
+    ends = ((claim.row.vm, claim.ending) for claim in rows if claim.ending)
+    living = (vm for vm, end in ends if end.why != "deleted" or put_away.outlives(world, end))
+    wanted.update(vm for vm in living if world.backup.find("vms", (vm,)))
     found, keys = traced.find(world), np.array([hash_texts(claim.row[:2]) for claim in rows], np.uint64)
     doubted = found.holds("attachments", keys) | found.awaits("attachments", keys)
     return sorted(wanted.union(rows[place].row.vm for place in np.flatnonzero(doubted)))

@@ -10,6 +10,7 @@ from rollcall.model.rows import AttachmentRow
 from rollcall.model.tables import Key
 from rollcall.replica.facts.fleet.retirements import has_reported
 from rollcall.replica.facts.rows.claim import Claim, last_mention
+from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import whereabouts
@@ -28,11 +29,21 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
 
 
 def _vanished(world: World, key: Key) -> bool:
-    """A VM of the backup left its last host with this attachment, and nobody saw it deleted."""
+    """A VM of the backup left its last host with this attachment, and nobody saw it deleted since that backup."""
     vm = key[1]
     if world.claims.current("vms", (vm,)) or not world.backup.find("vms", (vm,)):
         return False
-    return bool(traces.travels(world, "vms", vm).vanished()) and key in traces.belongings(world, vm)["attachments"]
+    ends = [claim.ending for claim in world.claims.find("vms", (vm,)) if claim.ending]
+    is_listed_since = outlives(world, max(ends, key=lambda end: end.log_index))
+    return (
+        bool(is_listed_since or traces.travels(world, "vms", vm).vanished())
+        and key in traces.belongings(world, vm)["attachments"]
+    )
+
+
+def outlives(world: World, ending: Ending) -> bool:
+    """Whether a VM of the backup lives on although its row ended so. A host sees only its domain deleted."""
+    return ending.why == "deleted" and ending.at < world.state.backup.taken_at
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
