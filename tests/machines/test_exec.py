@@ -172,11 +172,12 @@ def test_a_departure_that_is_listed_for_ever_is_not_held_for_ever(machine, tmp_p
 
     def told(document):
         (tmp_path / "out").write_text(json.dumps(document))
-        return [change.migration for change in host.scan().changes]
+        scan = host.scan()
+        return ["new"] * len(scan.changes) + ["held"] * len(scan.maybe_left)
 
-    assert [told(left) for _ in range(7)] == [[""], [""], [""], [], [], [], []]
+    assert [told(left) for _ in range(7)] == [["new"], ["held"], ["held"], [], [], [], []]
     told(left | {"vms": [{"vm": "b"}]})
-    assert told(left) == [""]  # It was here, so this one is new.
+    assert told(left) == ["new"]  # It was here, so this one is new.
 
 
 @pytest.mark.parametrize(

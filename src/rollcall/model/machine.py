@@ -8,6 +8,7 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
 Why = Literal["", "migrated", "deleted", "detached"]
+FREEING = ("deleted", "detached")  # What left for one of these causes is on its way to no host.
 
 
 DEFAULT_GAP_S = 300.0  # Of a hypervisor that says nothing else. See `Scan.gap_s`.
@@ -53,6 +54,9 @@ class Scan(msgspec.Struct, frozen=True):
     # The longest time from a VM's leaving this host until it is on one whose scans show it, or tell of its visit.
     gap_s: float = 0
     recalls_s: float = 0  # After a start or a failed scan, `changes` has every departure of this last while.
+    unwatched: bool = False  # It has come so long after the previous scan that it counts as one after a failure.
+    maybe_left: list[Change] = []  # Changes that were told before, and that may have happened once more.
+    rests_s: float = 0  # The next scan is put off by this much, since this one was slow.
 
 
 class Blind(Exception):

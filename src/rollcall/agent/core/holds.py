@@ -2,7 +2,7 @@
 
 from math import inf
 
-from rollcall.model.machine import Change, Scan
+from rollcall.model.machine import FREEING, Change, Scan
 from rollcall.model.protocol.agent import MAX_HOLDS, Hold, Holding
 from rollcall.model.tables import Tables
 from rollcall.model.travellers import Traveller, travellers
@@ -26,8 +26,20 @@ class Holds:
     def begin(self, scan: Scan, now: float, was_watching: bool) -> None:
         """Before a scan's changes."""
         self._gap_s = scan.gap_s
-        if scan.lost_events or not was_watching:
+        if scan.lost_events or scan.unwatched or not was_watching:
             self.doubt(now, 0 if scan.lost_events else scan.recalls_s)
+
+    def renew(self, change: Change, step: int, now: float) -> None:
+        """For a change that may have happened again, and that is no step of the journal's."""
+        added, until = travellers(change.added), now + self._gap_s - change.age_s
+        for thing, power in travellers(change.removed).items():
+            if until > now and _may_live_on(change, power, added.get(thing)):
+                new = Hold(*thing, change.migration, step)
+                if places := [at for at, (_, hold) in enumerate(self._holds) if hold[:3] == new[:3]]:
+                    ends_at, hold = self._holds[places[-1]]
+                    self._holds[places[-1]] = max(ends_at, until), hold
+                else:
+                    self._holds.append((until, new))
 
     def doubt(self, now: float, ago_s: float = 0) -> None:
         """Something may have left so long ago, of which it knows nothing."""
@@ -67,5 +79,5 @@ class Holds:
 def _may_live_on(change: Change, before: str, after: str | None) -> bool:
     """A VM that migrates may leave its definition behind."""
     if after is None:
-        return change.why not in ("deleted", "detached")
+        return change.why not in FREEING
     return after == "stopped" and (change.why == "migrated" or before == "migrating-out")

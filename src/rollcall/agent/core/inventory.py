@@ -11,10 +11,11 @@ from itertools import compress, groupby, islice
 from rollcall.agent.core.holds import Holds
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
-from rollcall.model.machine import Change, Scan, Why
+from rollcall.model.machine import FREEING, Change, Scan, Why
 from rollcall.model.made_up import any_made_up
 from rollcall.model.protocol.agent import Departure
 from rollcall.model.tables import Row, Tables
+from rollcall.model.travellers import travellers
 
 MAX_JOURNAL_ROWS = 200_000
 KEEP_ACKNOWLEDGED_S = 60.0  # A store that replaces the one which acknowledged a migration may still need to hear of it.
@@ -78,6 +79,8 @@ class Inventory:
         self.is_watching = self.is_watching if scan.whole is None else any(scan.whole.values())
         if scan.whole is not None or scan.changes:
             self._take(scan, at)
+        for change in scan.maybe_left:
+            self.holds.renew(change, self.version, at)
         self.holds.expire(at)
 
     def _take(self, scan: Scan, at: float) -> None:
@@ -245,22 +248,33 @@ class Inventory:
 
         A cause belongs to the thing, not the row: a VM that migrates leaves as a row that the store never saw.
         """
-        causes: dict[Identity, _Cause] = {}
+        causes: dict[Identity, _Step] = {}
         left: dict[tuple[str, Row], tuple[Identity, int]] = {}
         for step in self._since(version):
             if step.first_told is None:
                 step.first_told = self.version
             for table, rows in step.told.removed.items():
                 for row in rows:
-                    left.pop((table, row), None)
-                    thing = identity(table, row)
+                    thing, has_left_before = identity(table, row), left.pop((table, row), None)
                     left[table, row] = thing, step.first_told
                     if step.told.why:
-                        causes[thing] = step.told.why, step.told.destination
+                        causes[thing] = step
+                    elif (earlier := causes.get(thing)) and _is_outdated(earlier, step, bool(has_left_before)):
+                        del causes[thing]
             for table, rows in step.told.added.items():
                 for row in rows:
                     causes.pop(identity(table, row), None)
-        return causes, left
+        return {thing: (step.told.why, step.told.destination) for thing, step in causes.items()}, left
+
+
+def _is_outdated(cause: _Step, later: _Step, is_same_row: bool) -> bool:
+    """Whether a thing that was freed may have come back untold, since it leaves again with no cause.
+
+    A change may name just an id. The same scan then finds the whole row gone, and that is no second departure.
+    """
+    is_second = is_same_row or later.at != cause.at or later.first_told == 0
+    went_along = cause.told.why == "detached" and bool(travellers(later.told.removed))
+    return cause.told.why in FREEING and (is_second or went_along)
 
 
 def _without(data: bytes, part: Tables, gone: dict[str, set[Row]]) -> bytes:

@@ -10,6 +10,7 @@ from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
 from rollcall.agent.machines.network import extensions
+from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import MACHINE, REPORT_FORMAT, SCRIPT_HOLDS, UNHOLDABLE, ActionFailed, Blind, Change, Scan
@@ -19,8 +20,6 @@ from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 # Attributes of the `hosts` row to which every source may add.
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
 _MAX_CHANGES = 100_000
-_PAUSE_S = 10.0  # A poll that comes this late may have missed a VM's whole visit.
-DUE_SHARE = 0.8  # Of `poll_s`. The agent asks only once a second, so a scan that was due on time would begin late.
 LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
@@ -41,7 +40,9 @@ class Machine:
         self._deltas = Deltas()
         self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
         self._lost_events = False
-        self._due_at = self._acted_at = 0.0
+        self._maybe_left: list[Change] = []
+        self._rhythm = Rhythm(described.poll_s)
+        self._acted_s = 0.0  # Since the last scan.
         self.unnoticed_s = DUE_SHARE * min(described.poll_s, LONGEST_COUNTED_POLL_S)
         self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
@@ -49,15 +50,14 @@ class Machine:
 
     @property
     def deadline_s(self) -> float:
-        """For the next scan."""
-        return max(source.timeout_s for source in self._described.sources) + self._deltas.size // 100_000
+        """For the next scan, which reads one source after another."""
+        return sum(source.timeout_s for source in self._described.sources) + self._deltas.size // 100_000
 
     def stale(self) -> bool:
-        return time.monotonic() >= self._due_at or any(source.stale() for source in self._sources)
+        return time.monotonic() >= self._rhythm.due_at or any(source.stale() for source in self._sources)
 
     def scan(self) -> Scan:
         began = time.monotonic()
-        was_paused = not self._is_first_scan and began > max(self._due_at, self._acted_at) + _PAUSE_S
         try:
             if self._is_first_scan:
                 programs.await_actions(self._host)
@@ -74,16 +74,29 @@ class Machine:
                 raise Blind(str(error)) from error
             raise
         finally:
-            ended = time.monotonic()
-            self._due_at = ended + max(DUE_SHARE * self._described.poll_s, ended - began)  # A slow system rests.
+            stretch = self._rhythm.scanned(began, time.monotonic(), self.deadline_s)
         self._readings = dict(zip(self._sources, readings, strict=True))
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
         gap_s = max(self._gaps_s)
         unseen_s = max(0, *(own_s - each.recalls_s for each, own_s in zip(readings, self._gaps_s, strict=False)))
-        lost = self._lost_events or (was_paused and unseen_s > 0)
-        scan = Scan(whole, changes, lost, legacy, gap_s=gap_s, recalls_s=gap_s - unseen_s)
-        self._changes, self._lost_events = [], False
+        was_paused = self._hides_visits(stretch._replace(usual_s=stretch.usual_s + self._acted_s))
+        scan = Scan(
+            whole,
+            changes,
+            self._lost_events or was_paused,
+            legacy,
+            gap_s=gap_s,
+            recalls_s=gap_s - unseen_s,
+            unwatched=self._hides_visits(stretch),
+            maybe_left=self._maybe_left,
+            rests_s=self._rhythm.rests_s,
+        )
+        self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0
         return scan
+
+    def _hides_visits(self, stretch: Stretch) -> bool:
+        pairs = zip(self._readings.values(), self._gaps_s, strict=False)
+        return any(stretch.hides_visits(gap_s, reading.recalls_s) for reading, gap_s in pairs)
 
     def start_over(self) -> None:
         self._deltas.forget()
@@ -91,6 +104,7 @@ class Machine:
     def _read(self, source: Source) -> Reading:
         reading = source.read()
         self._changes += reading.changes
+        self._maybe_left = (self._maybe_left + reading.maybe_left)[-_MAX_CHANGES:]
         self._lost_events |= reading.lost_events or len(self._changes) > _MAX_CHANGES
         del self._changes[:-_MAX_CHANGES]
         return reading
@@ -100,10 +114,11 @@ class Machine:
             source.expect(vm)
 
     def act(self, action: Action, rows: Tables) -> None:
+        began = time.monotonic()
         try:
             self._act(action, rows)
         finally:
-            self._acted_at = time.monotonic()
+            self._acted_s += time.monotonic() - began
 
     def _act(self, action: Action, rows: Tables) -> None:
         able = [source for source in self._sources if source.offers(_for_sources(action), rows)]

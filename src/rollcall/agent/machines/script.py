@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -10,17 +11,17 @@ import msgspec
 
 from rollcall.agent.machines import settings
 from rollcall.agent.machines.programs import ProgramFailed, run
+from rollcall.agent.machines.repeats import Repeats
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
 from rollcall.model import builds
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed, Blind, Change, Why
 from rollcall.model.signed import Action
-from rollcall.model.tables import COLUMNS, Key, Row, Tables, row_key
+from rollcall.model.tables import COLUMNS, Row, Tables
 
 REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
 FILLED = "tables-1"  # In the agent's state folder: an empty file for each table of each script.
-MOST_RUNS = 4  # In a row, in which one and the same change counts.
 
 T = TypeVar("T")
 Record = dict[str, str | int | bool | None]
@@ -70,41 +71,23 @@ class Script(Source):
         # A script may print a million rows, of which few change between two runs.
         self._last: tuple[bytes, Reading] | None = None
         self._known: dict[str, dict[bytes, Row]] = {}  # By table and by the text of the record.
-        self._runs: dict[bytes, int] = {}  # By change: how many runs in a row have listed it.
-        self._before: Tables = {}
+        self._repeats = Repeats()
         self._filled = _Filled(state, described.command)
         self._lists_exports = False
 
     def read(self) -> Reading:
+        began = time.monotonic()
         output = run(self._described.command, self._described.timeout_s)
         try:
             if self._last is None or self._last[0] != output:
                 reading = self._parse(output)
                 self._filled.check(reading.tables)
                 self._last = output, reading
-            return self._without_repeats(self._last[1])
         except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
             raise Blind(f"cannot use the output of {self._described.command[0]}: {error}") from error
-
-    def _without_repeats(self, reading: Reading) -> Reading:
-        """A change that is listed again may be new, so it counts, but not for ever, or its hold would never end.
-        One that the tables bear out is always new."""
-        runs, changes = dict[bytes, int](), []
-        shown = {table: self._shown(table, reading.tables) for table in _changed_tables(reading.changes)}
-        for change in reading.changes:
-            rows = ((table, row) for side in (change.removed, change.added) for table in side for row in side[table])
-            text = msgspec.json.encode(msgspec.structs.replace(change, age_s=0))
-            borne_out = any(row_key(table, row) in shown[table] for table, row in rows)
-            count = runs[text] = 1 if borne_out else self._runs.get(text, 0) + 1
-            if count < MOST_RUNS:
-                changes.append(change)
-        self._runs, self._before = runs, reading.tables
-        return replace(reading, changes=changes)
-
-    def _shown(self, table: str, now: Tables) -> set[Key]:
-        """What has come, gone or changed since the previous run."""
-        old, new = self._before.get(table, []), now.get(table, [])
-        return set() if old == new else {row_key(table, row) for row in set(old).symmetric_difference(new)}
+        reading = replace(self._last[1])
+        self._repeats.sift(reading, began, time.monotonic())
+        return reading
 
     def offers(self, action: Action, rows: Tables) -> bool:
         return action in self.actions
@@ -167,10 +150,6 @@ class Script(Source):
         if not volume.get("multiattach", "").strip():
             volume["unseen"] = " ".join(sorted({"multiattach", *volume.get("unseen", "").split()}))
         return volume if self._lists_exports else {"exports": "unlisted"} | volume
-
-
-def _changed_tables(changes: list[Change]) -> set[str]:
-    return {table for change in changes for table in (*change.removed, *change.added)}
 
 
 def _decode(table: str, text: bytes | msgspec.Raw, shape: type[T]) -> T:

@@ -21,6 +21,7 @@ class Reading:
     changes: list[Change] = field(default_factory=list)
     lost_events: bool = False
     recalls_s: float = 0  # See `Scan`.
+    maybe_left: list[Change] = field(default_factory=list)  # Likewise.
     legacy: list[str] = field(default_factory=list)
     about_host: Fields = field(default_factory=dict)  # Goes into the machine's `hosts` row.
     subnets: set[str] = field(default_factory=set)  # Those that it has a row for.
