@@ -1,11 +1,11 @@
 """Judges the state of a scope, in the export or in a read."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 
 import numpy as np
 
-from rollcall.drill.check.files import Mask, Table, among, distinct, key_of
+from rollcall.drill.check.files import Mask, Record, Table, among, distinct, key_of
 from rollcall.drill.check.fleet import NEVER, Host, one_of_each_fate
 from rollcall.drill.check.rules import MIGRATION_PAIR, Rules
 from rollcall.drill.check.subnets import Subnet
@@ -145,7 +145,32 @@ class Scopes:
                     host = self.fleet.host(name)
                     heard = host.up_during(NEVER, NEVER)
                     (found if heard else by_binding).update(dict.fromkeys(scopes_of(table, host), resource))
-        return surely, by_binding | surely
+        maybe = by_binding | surely
+        return surely, self._held_by_open_provisions(maybe) | maybe
+
+    def _held_by_open_provisions(self, explained: Collection[str]) -> dict[str, str]:
+        """Their rows are on no machine. Each counts at its volume's node, and in one rack where its VM may be."""
+        export, found = self.files.export, dict[str, str]()
+        tables = export["ips"], export["attachments"]
+        if not any((table.holds("state", "unknown") & table.holds("source", "")).any() for table in tables):
+            return found
+        asked = [request for request in self.files.requests if "provision" in request]
+        created = {request["provision"]["vm"] for request in asked if request["outcome"] == "created"}
+        left = {each["provision"]["vm"]: each for each in asked if each["outcome"] == "uncertain"}
+        unexplained = {row["scope"] for row in self.files.scopes if row["state"] != "complete"}.difference(explained)
+        for vm in sorted(left.keys() - created, key=lambda vm: (len(self._racks_for(left[vm])), vm)):
+            volume = left[vm]["provision"].get("volume") or ""
+            scopes = sorted((self._racks_for(left[vm]) & unexplained) - found.keys())[:1]
+            if any(row["state"] == "unknown" for row in export["attachments"].find((volume, vm))):
+                scopes += [f"storage:{row['host']}" for row in self.files.after["volumes"].find((volume,))]
+            found |= dict.fromkeys(scopes, f"the provision of {vm}")
+        return found
+
+    def _racks_for(self, request: Record) -> set[str]:
+        if named := request.get("host") or request["provision"].get("host"):
+            return {f"rack:{self.fleet.host(named).rack}"}
+        reach = self.subnets.get(request["provision"]["subnet"]).row.get("racks", "").split() or self._racks
+        return {f"rack:{rack}" for rack in reach for host in self._racks.get(rack, ()) if host.kind == "hypervisor"}
 
     def judge_read(self, scope: str, state: str, view: View) -> Finding | None:
         def unknown(surely: bool) -> str | None:
