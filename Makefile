@@ -2,6 +2,8 @@ PYTHON ?= python3
 BIN := .venv/bin
 # nproc knows which cores we may use; pytest's `auto` counts all that the machine has.
 WORKERS ?= $(shell nproc)
+# `simulated` or `not simulated`; by default both.
+ONLY ?=
 
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
@@ -12,7 +14,7 @@ drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
 
 test: .venv/installed-dev
-	PYTHONHASHSEED=1 $(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra --durations 30
+	PYTHONHASHSEED=1 $(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra --durations 30 -m "$(ONLY)"
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

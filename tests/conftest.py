@@ -1,6 +1,8 @@
+import contextlib
 import os
 import signal
 import sys
+from pathlib import Path
 
 # A run started in the background inherits an ignored SIGINT, and so would the programs that tests send Ctrl-C to.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -12,10 +14,21 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # own order, as real ones do.
 if "PYTEST_XDIST_WORKER" in os.environ:
     os.environ.pop("PYTHONHASHSEED", None)
+    # Linux shares the processor among sessions. All workers in one would get no more than a drill's single replica.
+    with contextlib.suppress(PermissionError):  # It leads one already.
+        os.setsid()
+
+SIMULATED = [Path(__file__).parent / name for name in ("backup", "estate", "ledger", "openstack", "scenarios", "sim")]
+SIMULATED += [Path(__file__).parent / "log" / f"test_{name}.py" for name in ("model", "simulation", "spares")]
+
+
+def pytest_itemcollected(item):
+    if any(map(item.path.is_relative_to, SIMULATED)):
+        item.add_marker("simulated")
 
 
 def pytest_runtest_logreport(report):
     """Tells of a worker's failure at once, and not only when the whole suite has ended."""
     if report.failed and hasattr(report, "node"):
         errors = [line[:300] for line in report.longreprtext.splitlines() if line.startswith(("E ", "[XPASS"))]
-        print(f"\nFailed: {report.nodeid}", *errors[:4], sep="\n", file=sys.stderr, flush=True)
+        print(f"\nFailed: {report.nodeid}", *errors[:8], sep="\n", file=sys.stderr, flush=True)

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from rollcall.model.tables import COLUMNS
+from tests import drills
 
 
 def row(table, *values, **further):
@@ -72,7 +73,12 @@ def start(tmp_path, *arguments, **options):
     command = [sys.executable, "-m", "rollcall", *map(str, arguments)]
     environment = os.environ | {"ROLLCALL_TEST_MARK": str(tmp_path)}
     return subprocess.Popen(
-        command, env=environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options
+        command,
+        env=environment,
+        text=True,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        **{"start_new_session": True} | options,
     )
 
 
@@ -107,10 +113,12 @@ class Out:
 def drill(tmp_path, events=(), *options, live=None, backup="same", out="out"):
     """Runs a drill that must keep every promise and leave nothing running."""
     live = cloud() if live is None else live
-    estate = write_estate(tmp_path / "estate", live, backup_of(live) if backup == "same" else backup, events)
+    estate = write_estate(
+        tmp_path / "estate", live, backup_of(live) if backup == "same" else backup, drills.once_settled(events)
+    )
     process = start(tmp_path, "drill", "--estate", estate, "--out", tmp_path / out, *options)
     stdout, stderr = process.communicate()
-    assert process.returncode == 0, stdout + stderr
+    assert process.returncode == 0, drills.failure(stdout + stderr)
     assert leftovers(tmp_path) == []
     return Out(tmp_path / out)
 

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from rollcall.drill import generate
+from tests import drills
 from tests.drill.handmade import Out, cloud, drill, provision, read, row, start
 
 SEED, SCALE = 5, 0.4
@@ -23,7 +24,7 @@ def generated_drill(tmp_path, more_events):
     path.write_text("".join(json.dumps(event) + "\n" for event in events + more_events(dark)))
     process = start(tmp_path, "drill", "--estate", path.parent, "--out", tmp_path / "out", "--agents-per-process", 20)
     printed = process.communicate()
-    assert process.returncode == 0, printed
+    assert process.returncode == 0, drills.failure("".join(printed))
     return Out(tmp_path / "out")
 
 

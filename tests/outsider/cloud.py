@@ -72,7 +72,9 @@ class Cloud:
         env = os.environ | ({"PYTHONPATH": str(source)} if source else {})
         with (self.folder / f"{name}.out").open("w") as out, (self.folder / f"{name}.log").open("a") as log:
             command = [sys.executable, "-m", "rollcall", *map(str, arguments)]
-            process = subprocess.Popen(command, cwd=self.folder, env=env, stdout=out, stderr=log, process_group=0)
+            process = subprocess.Popen(
+                command, cwd=self.folder, env=env, stdout=out, stderr=log, start_new_session=True
+            )
         self.running[name] = process
 
     def finish(self, name, codes=(0,)):
@@ -122,7 +124,7 @@ class Cloud:
 
         return until(leading)["replica"]
 
-    def add_agents(self, machines, source=None, act_s=0, racks=()):
+    def add_agents(self, machines, source=None, act_s=0, racks=(), tells_once=False):
         """`machines` has each host's kind and tables. A host is in r1 unless `racks` has it."""
         sizes, racks = {"hypervisor": (100_000, 10**9)}, dict.fromkeys(machines, "r1") | dict(racks)
         self.hosts = [row("hosts", h, kind, racks[h], *sizes.get(kind, ("", ""))) for h, (kind, _) in machines.items()]
@@ -136,7 +138,8 @@ class Cloud:
             with (self.folder / f"agents/{host}/agent.toml").open("a") as file:
                 file.write(f'kind = "{kind}"\nrack = "{racks[host]}"\nlegacy = []\n')
                 file.write("vcpus = 100000\nram_mb = 1000000000\n" if kind == "hypervisor" else "")
-                command = f'command = ["cat", "{path}"]' + ("" if source else ", whole_cables = true")
+                program = [sys.executable, "-IS", machine.__file__] if tells_once else ["cat"]
+                command = f"command = {json.dumps([*program, str(path)])}" + ("" if source else ", whole_cables = true")
                 file.write(f'sources = [{{ type = "exec", {command}, act = {act}{self._timeout} }}]\n')
             self.start_agent(host, source)
 
@@ -191,7 +194,7 @@ class Cloud:
         def has_none():
             status, queue = self.get(0, "queue")
             for item in (item for item in queue if status == 200 and item["cause"] == "uncertain-provisions"):
-                for vm, host, causes in filter(None, map(_unknowable, item["evidence"])):
+                for vm, host, causes in filter(None, map(unknowable, item["evidence"])):
                     is_unrecorded = vm in unrecorded and "empty" in causes
                     assert is_unrecorded or any((host, disk) in disks for disk in causes), item
                     if vm not in {act["rows"]["vms"][0]["vm"] for act in self.acts() if act["action"] == "create"}:
@@ -213,6 +216,23 @@ class Cloud:
     def export(self, replica, source=None):
         self.cli("export", "--format", "csv", "--out", "export", "--config", self.only(replica), source=source)
         return self.exported()
+
+    def agreed_export(self):
+        """Every replica must give the same. They are asked in turn, and a hold or a lease may end meanwhile.
+        So only a turn counts during which the first replica's own export has not changed."""
+        latest = self.export(0)
+
+        def take_turn():
+            nonlocal latest
+            exports = [latest, *map(self.export, self.replicas[1:])]
+            latest = self.export(0)
+            return latest == exports[0] and exports
+
+        first, *others = until(take_turn)
+        for number, other in enumerate(others, 1):
+            rows = [(t, cells) for t in first for cells in {*map(tuple, first[t])} ^ {*map(tuple, other[t])}]
+            assert other == first, f"replicas 0 and {number} differ in {sorted(rows)[:6]}"
+        return first
 
     def exported(self):
         tables = {table: read_table(self.folder / f"export/{table}.csv") for table in (*KEYS, "scopes")}
@@ -257,7 +277,7 @@ class Cloud:
         ]
 
 
-def _unknowable(line):
+def unknowable(line):
     """From the queue's line about a create with no record: the VM, the host, and the disks that would explain it."""
     lost = re.fullmatch(r"VM (\S+): the agent on (\S+) has lost its record of the order\.", line)
     begun = re.fullmatch(r"VM (\S+): on (\S+), its agent began the create, and has no record of how that ended\.", line)

@@ -1,6 +1,9 @@
 """Estates that are valid but untidy, and races between the data plane and requests."""
 
-from tests.outsider.estate import row, small
+import json
+
+from tests.outsider.cloud import unknowable
+from tests.outsider.estate import random_id, row, small
 
 
 def untidy_rows(e):
@@ -187,6 +190,19 @@ def flapping(e):
     e.provision(19, "created", "last", "wide", host="a")
     e.scopes = {"cloud": "complete"}
     e.checks.append(("a restart is queued as a clone", lambda r: r.timings["queue_items"] <= 1))
+    # A create that a kill catches stays uncertain until it is abandoned. For any other VM, that command is refused.
+    e.operator(20, "queue --json")
+    for vm in [f"n{step}-{tenth}" for step in range(6) for tenth in range(10)]:
+        e.operator(20, f"abandon {vm}")
+    e.checks.append(("a VM that no kill caught needed `abandon`", _abandoned_only_the_unknowable))
+
+
+def _abandoned_only_the_unknowable(result):
+    queue, *commands = result.operator
+    lines = [line for item in json.loads(queue["stdout"]) for line in item["evidence"]]
+    caught = {vm for vm, host, _ in filter(None, map(unknowable, lines)) if host == "a"}
+    made = {random_id(cells["vm"]) for cells in result.after["vms"]}
+    return {command["args"][1] for command in commands if command["exit"] == 0} <= caught - made
 
 
 def large_report_broken_off(e):

@@ -12,6 +12,8 @@ import sys
 import uuid
 from collections import Counter, defaultdict
 
+from tests import drills
+
 COLUMNS = {
     "hosts": "host kind rack vcpus ram_mb",
     "subnets": "subnet network cidr racks registrar",
@@ -88,6 +90,7 @@ class Estate:
         self.registrars, self.placed = {}, []
         self.chosen_ids = set()  # New VMs to ask for under these very names. See `random_ids`.
         self.backup_dialect = csv.excel
+        self.settled_for_s = 0  # Before the first event, where that is meant for a settled store.
 
     def add(self, table, *values, **extra):
         self.live[table].append(row(table, *values, **extra))
@@ -189,12 +192,17 @@ class Estate:
         self.events.sort(key=lambda event: event["at"])
         ids = self.random_ids()
         if self.events:
-            lines = (json.dumps(with_ids(event, ids)) + "\n" for event in self.events)
+            lines = (
+                json.dumps(with_ids(event, ids)) + "\n"
+                for event in drills.once_settled(self.events, self.settled_for_s)
+            )
             (estate / "events.jsonl").write_text("".join(lines))
         command = ["drill", "--estate", estate, "--out", out, "--replicas", str(self.replicas)]
-        done = subprocess.run([sys.executable, "-m", "rollcall", *command], capture_output=True, text=True)
+        done = subprocess.run(
+            [sys.executable, "-m", "rollcall", *command], capture_output=True, text=True, start_new_session=True
+        )
         (folder / "drill.txt").write_text(done.stdout + done.stderr)
-        faults = [f"exit {done.returncode}: {(done.stdout + done.stderr)[-3000:]}"] if done.returncode else []
+        faults = [f"exit {done.returncode}: {drills.failure(done.stdout + done.stderr)}"] if done.returncode else []
         if (out / "export").exists():
             result = Result(out, {id: name for name, id in ids.items()})
             faults += [*self.judge_answers(result), *self.judge_export(result), *self.judge_safety(result)]

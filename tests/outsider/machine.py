@@ -1,6 +1,7 @@
 """The `act` of an `exec` source: `machine.py FILE SECONDS`. It changes the JSON in FILE, and notes what it did.
 
 Then it lingers for SECONDS. If they are negative, it waits before it acts instead.
+With no SECONDS it is a `command`, which prints each of the `changes` only once.
 """
 
 import contextlib
@@ -45,7 +46,15 @@ def act(path, order):
             acts.write(json.dumps(order | {"at": time.time()}) + "\n")
 
 
-if __name__ == "__main__":
+def tell_once(path):
+    with editing(path) as tables:
+        print(json.dumps(tables))
+        tables.pop("changes", None)
+
+
+if __name__ == "__main__" and not sys.argv[2:]:
+    tell_once(sys.argv[1])
+elif __name__ == "__main__":
     order, seconds = json.load(sys.stdin), float(sys.argv[2])
     time.sleep(max(-seconds, 0))
     act(sys.argv[1], order)

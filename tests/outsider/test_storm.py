@@ -122,9 +122,7 @@ def judge_the_end(storm):
     unrecorded = {call.asked["vm"] for call in storm.provisions if call.sent < storm.recorded_from}
     cloud.end_provisions({words[2:] for words in storm.diary if words[1] == "restarted"}, unrecorded)
     cloud.cli("call")
-    exports = [cloud.export(number) for number in cloud.replicas]
-    assert all(export == exports[0] for export in exports)
-    shown = {cells["vm"]: cells for cells in map(dict, exports[0]["vms"])}
+    shown = {cells["vm"]: cells for cells in map(dict, cloud.agreed_export()["vms"])}
     running = {(r["vm"], host, r["power"]) for host in RACKS for r in cloud.tables(host)["vms"] if r["vm"] != "v0"}
     assert {(r["vm"], r["host"], r["power"]) for r in shown.values() if r["state"] == "live"} == running
     # These VMs left with no cause, and their bindings stay. Only retiring their host writes them off.

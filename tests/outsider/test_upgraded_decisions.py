@@ -27,10 +27,13 @@ def test_a_released_address_of_a_sealed_subnet_is_given_out(tmp_path, old):  # n
 
 @pytest.mark.parametrize("old", ["0.2.0"], indirect=True)
 def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_path, old):  # noqa: F811
-    """Releases differ on whether a VM that migrated to a host that was then retired is still moving."""
+    """Releases differ on whether a VM that migrated to a host that was then retired is still moving.
+
+    0.2.0 takes a departure that is told again for a new one.
+    """
     with Cloud(tmp_path, source=old) as cloud:
         cloud.start(*cloud.replicas, source=old)
-        cloud.add_agents({"a": ("hypervisor", vm_on("a", 5)), "b": ("hypervisor", {})}, source=old)
+        cloud.add_agents({"a": ("hypervisor", vm_on("a", 5)), "b": ("hypervisor", {})}, source=old, tells_once=True)
         cloud.rebuild({"subnets": SUBNETS[:1]}, source=old)
         with cloud.editing("b") as tables:
             tables.update(vm_on("b", 5))
@@ -40,8 +43,6 @@ def test_an_address_that_the_release_freed_after_a_retirement_stays_granted(tmp_
             tables.clear()
             tables["changes"] = [{"remove": vm_on("a", 5), "why": "migrated"}]
         until(lambda: cloud.read(0, "status")["rows"]["vms"] == 1)
-        with cloud.editing("a") as tables:
-            tables.clear()
         for command in ("call", "retire --host b", "call", "release --subnet wide 10.1.0.5"):
             cloud.cli(*command.split(), source=old)
         wish = WISH | {"subnet": "wide", "ip": "10.1.0.5"}

@@ -32,6 +32,7 @@ def deleted_volume(e):
 def odd_ids(e):
     """Each VM is on two hosts, and the queue's commands must name exactly that VM."""
     ids = ["--force", "大阪\u3000二号", "thin\u2009space", "first\nsecond", "it's $HOME", "y" * 1200]
+    e.settled_for_s = 3  # A conflict is queued after 2 s, by a clock of whole seconds.
     e.take_backup()
     for vm in ids:
         for host in ("west1", "west2"):

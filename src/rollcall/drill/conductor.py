@@ -2,22 +2,24 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import sys
 import time
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 from rollcall.backup import Backup, read_backup
 from rollcall.client import Client, rebuild, standby
 from rollcall.client.aio import AsyncClient
 from rollcall.drill.estate import Estate
-from rollcall.drill.events import Operator, ReplicaFault
+from rollcall.drill.events import Admitting, Operator, ReplicaFault, Wait
 from rollcall.drill.janitor import Janitor
 from rollcall.drill.load import Line, Load
 from rollcall.drill.monitor import Monitor, Watch
+from rollcall.drill.progress import CONDUCTOR, Progress
 from rollcall.drill.reach import Reach
 from rollcall.drill.recovery import Recovery
 from rollcall.drill.replicas import Replicas
@@ -33,6 +35,8 @@ SAY_FROM_S, SAY_EVERY_S = 4.0, 2.0  # What settling waits for.
 QUEUED_AFTER_S = 2.5  # A conflict must last 2 s to reach the operator's queue.
 LAG_S = 10  # The most by which the store may lag a change.
 OPERATOR_S, SYNC_S = 180, 20
+SYNC_FROM_HOSTS = 500  # Fewer write little, and a sync would hold up everything else that uses the disk.
+_SLOW_FAULTS = ("start_replica", "snapshot_replica", *get_args(Admitting))  # Only later replica faults await their end.
 MOST_REST_S, HOSTS_PER_REST_S = 20, 350  # A real standby has long since taken its snapshots.
 
 
@@ -75,6 +79,8 @@ class Conductor:
         self._monitor = Monitor(self._client, self.clock, self._reach, self._could_be_settled)
         slowest = max((fault.seconds for fault in script.agent_faults if fault.fault == "slow"), default=0)
         self._patience = 60 + len(self.estate.hosts) / (4 * cores()) + 8 * slowest
+        own = self.janitor.scratch / "progress"
+        self._progress = Progress(self.site.files.progress) if self.site else Progress.create(own)
         self._recoveries: list[Recovery] = []
         self._following: list[asyncio.Task[None]] = []
 
@@ -97,10 +103,11 @@ class Conductor:
 
         if lack := await wait_for(replicas_missing, self._patience):
             raise DrillFailed(f"gave up waiting for {lack}", next_step="See the replicas' logs.")
-        load = Load(self.janitor, self.client_config, self.estate.script.requests)
+        load = Load(self.janitor, self.client_config, self.estate.script.requests, self._progress)
         if self.site:
+            is_large = len(self.estate.hosts) >= SYNC_FROM_HOSTS
             # Otherwise the set-up's files would reach the disk on the clock, ahead of the store's fsyncs.
-            syncing = asyncio.create_task(in_thread(os.sync))
+            syncing = asyncio.create_task(in_thread(os.sync) if is_large else asyncio.sleep(0))
             await self._connect_agents(self.site)
             await asyncio.wait([syncing], timeout=SYNC_S)
         if self.from_standby:
@@ -152,10 +159,12 @@ class Conductor:
         self.clock.origin = start or time.monotonic()
         settled = self._monitor.watch(Watch(0))
         self.say(f"Rebuild ordered. The last event comes {script.seconds:.0f} s from now.")
-        playing = [self.site.play(self.clock.origin)] if self.site else []
-        requests = load.play(self.clock.origin)
         ordering = tasks.create_task(self._order(client, backup, terms))
         announcing = tasks.create_task(self._when_settled(settled))
+        if script.wait:
+            await self._wait(script.wait, settled)
+        playing = [self.site.play(self.clock.origin, self.clock.waited_s)] if self.site else []
+        requests = load.play(self.clock)
         await asyncio.gather(*playing, requests, self._replica_faults(), self._operators())
         await self.clock.until(max((event.at for event in script.on_hosts), default=0))
         self.record.history = requests.result()
@@ -167,8 +176,20 @@ class Conductor:
         self.record.timings |= {"settled_s": settled.seen, "said_settled_s": settled.said, "recoveries": recoveries}
         self.record.timings["gaps_s"] = self.estate.gaps_s
 
+    async def _wait(self, wait: Wait, settled: Watch) -> None:
+        self.clock.waited_s = math.inf
+        if lack := await wait_for(lambda: "" if settled.seen else self._monitor.awaited, self._patience, every_s=0.01):
+            raise DrillFailed(f"gave up waiting for {lack}", next_step="See the replicas' logs.")
+        self.clock.waited_s = self.record.timings["waited_s"] = max(self.clock.stamp() + wait.seconds - wait.at, 0)
+
+    async def _until(self, at: float) -> None:
+        await self.clock.until(at)
+        await self._progress.earlier_played(at)
+
     async def _play_zero(self) -> None:
         self._keep_old_disks()
+        faults = (fault.at for fault in self.estate.script.replica_faults if fault.at > 0)
+        self._progress.owes(CONDUCTOR, next(faults, math.inf))
         if self.site:
             await self.site.play_zero()
         for event in self.estate.script.on_store:
@@ -180,7 +201,7 @@ class Conductor:
     def _keep_old_disks(self) -> None:
         """Before the order, and again once settled if no replica fault is near, so that an old disk is plausible."""
         faults = self.estate.script.replica_faults
-        if self.replicas and any(fault.disk == "old" for fault in faults) and self.clock.now() < faults[0].at - 1:
+        if self.replicas and any(fault.disk == "old" for fault in faults) and self.clock.in_script() < faults[0].at - 1:
             self.replicas.keep_old_disks()
 
     async def _order(self, client: Client, paths: list[Path], terms: rebuild.Terms) -> None:
@@ -217,8 +238,12 @@ class Conductor:
     async def _replica_faults(self) -> None:
         for event in self.estate.script.replica_faults:
             if event.at > 0:
-                await self.clock.until(event.at)
+                self._progress.owes(CONDUCTOR, event.at)
+                await self._until(event.at)
+                if event.fault in _SLOW_FAULTS:
+                    self._progress.owes(CONDUCTOR)
                 await self._hit(event)
+        self._progress.owes(CONDUCTOR)
         if self.replicas:
             await self.replicas.faults_over()
 
@@ -243,12 +268,12 @@ class Conductor:
 
     def _agents_are_back(self) -> bool:
         """The store lists a dead gateway's agents until its lease ends, and that must not pass for a recovery."""
-        return not self.site or self.site.in_session(self._reach.at(self.clock.now()))
+        return not self.site or self.site.in_session(self._reach.at(self.clock.in_script()))
 
     async def _operators(self) -> None:
         for event in self.estate.script.on_store:
             if isinstance(event, Operator) and event.at > 0:
-                await self.clock.until(event.at)
+                await self._until(event.at)
                 await self._operate(event)
 
     async def _operate(self, event: Operator) -> None:
@@ -312,7 +337,7 @@ class Conductor:
         lack = lack or "every `gap_s` to pass" * bool(status.waits)
         if not self.site:  # Only time shows that the last change has happened on machines out of sight.
             return _Sight(lack, status.changed_index, status.answered, LAG_S)
-        reachable = self._reach.at(self.clock.now())
+        reachable = self._reach.at(self.clock.in_script())
         lack = lack or some(self.site.haunted(self._reach.running()), "agents to be rid of the zombie")
         lack = lack or some(self.site.unreported(reachable), "agents to report their changes")
         if lack:

@@ -72,6 +72,13 @@ class Operator(msgspec.Struct, frozen=True):
     arguments: list[str]
 
 
+class Wait(msgspec.Struct, frozen=True):
+    """Later events are put off, all alike, until the rebuild has been settled for `seconds`."""
+
+    at: float
+    seconds: float
+
+
 HostEvent = HostChange | AgentFault
 
 
@@ -81,6 +88,7 @@ class Script(msgspec.Struct):
     on_hosts: list[HostEvent] = []
     on_store: list[ReplicaFault | Operator] = []
     requests: list[Request] = []
+    wait: Wait | None = None
 
     @property
     def agent_faults(self) -> list[AgentFault]:
@@ -127,6 +135,7 @@ class _Line(msgspec.Struct):
     provision: dict[str, Any] | None = None
     via: int | None = None
     operator: list[str | int] | None = None
+    wait: Literal["settled"] | None = None
 
 
 def parse(lines: Iterable[bytes], hosts: Sequence[Row], replicas: int | None) -> Script:
@@ -143,7 +152,15 @@ def parse(lines: Iterable[bytes], hosts: Sequence[Row], replicas: int | None) ->
     script.on_store.sort(key=lambda event: event.at)
     script.requests.sort(key=lambda event: event.at)
     _check_members(script, replicas or 0)
+    _check_wait(script)
     return script
+
+
+def _check_wait(script: Script) -> None:
+    if wait := script.wait:
+        events: list[HostEvent | ReplicaFault | Operator] = [*script.on_hosts, *script.on_store]
+        if any(0 < each.at < wait.at for each in events) or any(each.at < wait.at for each in script.requests):
+            raise BadInput("events.jsonl: only changes, faults and commands at 0 may come before `wait`")
 
 
 def _check_members(script: Script, replicas: int) -> None:
@@ -171,12 +188,16 @@ def _add(script: Script, line: _Line, racks: Mapping[str, str], replicas: int | 
         script.on_store.append(Operator(line.at, [str(argument) for argument in line.operator]))
     elif line.read is not None or line.provision is not None:
         script.requests.append(_request(line))
+    elif line.wait:
+        if script.wait or not line.at:
+            raise BadInput("an estate may have one `wait`, later than 0")
+        script.wait = Wait(line.at, line.seconds or 0)
     elif line.host:
         removed, added = _rows(line.remove, line.host), _rows(line.add, line.host)
         change = Change(removed, added, line.why or "", _text(line.migration), _text(line.destination))
         script.on_hosts.append(HostChange(line.number, line.at, line.host, change))
     else:
-        raise BadInput("an event needs one of `host`, `fault`, `read`, `provision` and `operator`")
+        raise BadInput("an event needs one of `host`, `fault`, `read`, `provision`, `operator` and `wait`")
 
 
 def _replica_fault(line: _Line, replicas: int | None) -> ReplicaFault:

@@ -90,6 +90,7 @@ class SiteFiles:
         self.root = root
         self.machines = root / "machines"
         self.board = root / "board"
+        self.progress = root / "progress"
         self.zombie = root / "zombie"
         self.log = root / "parents.log"
 

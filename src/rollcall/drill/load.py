@@ -17,6 +17,7 @@ from rollcall.client.aio import AsyncClient
 from rollcall.common import logs
 from rollcall.drill.events import Request
 from rollcall.drill.janitor import Child, Janitor, pipe
+from rollcall.drill.progress import Progress
 from rollcall.drill.waiting import Clock, DrillFailed, in_thread
 from rollcall.drill.workers import cores
 from rollcall.model.errors import BadInput, RollcallError
@@ -29,7 +30,7 @@ _PATIENCE_S = 30
 
 
 class Load:
-    def __init__(self, janitor: Janitor, client_config: Path, requests: Sequence[Request]) -> None:
+    def __init__(self, janitor: Janitor, client_config: Path, requests: Sequence[Request], progress: Progress) -> None:
         busiest = max(Counter(int(request.at) for request in requests).values(), default=0)
         count = min(math.ceil(busiest / _PER_PROCESS), max(1, cores() // 2))
         self._senders: list[Child] = []
@@ -38,20 +39,20 @@ class Load:
             share = janitor.folder / f"requests-{number}"
             share.write_bytes(msgspec.json.encode(shares[number]))
             pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            self._senders.append(janitor.start("rollcall.drill.load", client_config, share, **pipes))
+            self._senders.append(janitor.start("rollcall.drill.load", client_config, share, progress.path, **pipes))
 
     async def ready(self) -> None:
         """Each sender has loaded its code, and has connections open."""
         for sender in self._senders:
             await _answer(sender)
 
-    def play(self, origin: float) -> "asyncio.Task[list[Line]]":
+    def play(self, clock: Clock) -> "asyncio.Task[list[Line]]":
         async def gather() -> list[Line]:
             shares = [await _answer(sender) for sender in self._senders]
             return sorted((line for share in shares for line in msgspec.json.decode(share)), key=lambda x: x["sent"])
 
         for sender in self._senders:
-            pipe(sender.stdin).write(f"{origin!r}\n".encode())
+            pipe(sender.stdin).write(f"{clock.origin!r} {clock.waited_s!r}\n".encode())
             pipe(sender.stdin).close()
         return asyncio.create_task(gather())
 
@@ -92,11 +93,12 @@ class _Sender:
             client.preferred = server
             await client.connect(connections)
 
-    async def play(self, requests: Sequence[Request]) -> list[Line]:
+    async def play(self, requests: Sequence[Request], progress: Progress) -> list[Line]:
         tasks = []
         self._times.update(_terms(request) for request in requests if request.provision)
         for turn, request in enumerate(requests):
             await self.clock.until(request.at)
+            await progress.earlier_played(request.at)
             tasks.append(asyncio.create_task(self._send(request, turn)))
         lines = await asyncio.gather(*tasks)
         await asyncio.gather(*(client.close() for client in self._clients))
@@ -161,17 +163,17 @@ def _provision_request(wanted: dict[str, Any]) -> Provision:
         raise BadInput(str(error)) from error
 
 
-async def _main(client_config: Path, share: Path) -> None:
+async def _main(client_config: Path, share: Path, progress: Path) -> None:
     requests = msgspec.json.decode(share.read_bytes(), type=list[Request])
     sender = _Sender(client_config)
     await sender.warm_up(min(8, 1 + len(requests) // 50))
     gc.freeze()  # A full collection would hold up every request in flight.
     print("ready", flush=True)
-    sender.clock.origin = float(await in_thread(sys.stdin.readline))
-    sys.stdout.buffer.write(msgspec.json.encode(await sender.play(requests)) + b"\n")
+    sender.clock.origin, sender.clock.waited_s = map(float, (await in_thread(sys.stdin.readline)).split())
+    sys.stdout.buffer.write(msgspec.json.encode(await sender.play(requests, Progress(progress))) + b"\n")
     sys.stdout.buffer.flush()
 
 
 if __name__ == "__main__":
     logs.setup("requests")
-    uvloop.run(_main(Path(sys.argv[1]), Path(sys.argv[2])))
+    uvloop.run(_main(*map(Path, sys.argv[1:])))

@@ -70,11 +70,11 @@ class Monitor:
     def uncovered(self, hosts: Iterable[HostView]) -> set[str]:
         """Reachable agents that have not reported and answered a roll call. An operator's word takes one out."""
         done = (view.host for view in hosts if view.status in ("covered", "retired", "clone") or view.attested)
-        return set(self.reach.at(self.clock.stamp())).difference(done)
+        return set(self.reach.at(max(self.clock.in_script(), 0))).difference(done)
 
     def unsettled(self, status: Status, hosts: list[HostView]) -> str:
         """What still differs between the store's picture of the agents and the drill's."""
-        reachable = self.reach.at(self.clock.now())
+        reachable = self.reach.at(self.clock.in_script())
         unnoticed = [view.host for view in hosts if view.status in _ANSWERING and view.host not in reachable]
         return (
             some(self.uncovered(hosts), "reachable agents to be covered")
@@ -124,7 +124,7 @@ class Monitor:
     async def _confirm(self, client: AsyncClient, status: Status, watches: list[Watch]) -> None:
         waiting, asked = [watch for watch in watches if watch.seen is None and watch.also()], self.clock.now()
         # The list of hosts is long, so ask for it only when the counts make it worthwhile, or now and then.
-        plausible = status.hosts.get("covered", 0) >= len(self.reach.at(self.clock.now()))
+        plausible = status.hosts.get("covered", 0) >= len(self.reach.at(self.clock.in_script()))
         if not waiting or self._confirming or not (plausible or asked >= self._confirm_anyway_at):
             return
         self._confirming, self._confirm_anyway_at = True, asked + 0.5

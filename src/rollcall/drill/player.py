@@ -1,8 +1,8 @@
 """A parent process: forks its share of a site's agents from preloaded code, and plays the events on their hosts.
 
 It runs no event loop and no thread, so forking stays safe. Each line on stdin is one step, and each is answered with
-a line on stdout: `zero` plays the events at 0, and `play ORIGIN` the rest, saying when each took effect. `hit FAULT`
-plays one more. The first line says that all agents are forked.
+a line on stdout: `zero` plays the events at 0, and `play ORIGIN WAITED` the rest, saying when each took effect.
+`hit FAULT` plays one more. The first line says that all agents are forked.
 """
 
 import gc
@@ -27,6 +27,7 @@ from rollcall.drill.board import Board, Field
 from rollcall.drill.events import AgentFault, Disk, HostChange, HostEvent
 from rollcall.drill.files import SiteFiles
 from rollcall.drill.machine import Subnets
+from rollcall.drill.progress import CONDUCTOR, Progress
 from rollcall.drill.zombie import old_memory
 from rollcall.model.machine import Change
 from rollcall.model.tables import Tables
@@ -56,6 +57,8 @@ class Player:
         self._running: dict[int, int] = {}  # Process number to pid.
         self._dying: dict[int, int] = {}
         self._pauses: Counter[int] = Counter()
+        self._progress, self._place = Progress(files.progress), CONDUCTOR + 1 + number
+        self._timed = [event for event in plan.events if event.at > 0 and self._is_mine(event)]
 
     def start(self) -> None:
         for event in self._plan.events:
@@ -70,17 +73,26 @@ class Player:
         for event in self._plan.events:
             if event.at == 0:
                 self._apply(event)
+        if self._timed:
+            self._progress.owes(self._place, self._timed[0].at)
 
-    def play(self, origin: float) -> dict[int, float]:
+    def play(self, origin: float, waited_s: float) -> dict[int, float]:
         """Returns when each line of events.jsonl took effect."""
         played = {event.line: 0.0 for event in self._plan.events if event.at == 0}
-        for event in self._plan.events:
-            if event.at > 0:
-                time.sleep(max(0, origin + event.at - time.monotonic()))
-                self._apply(event)
-                if isinstance(event, AgentFault) or event.host in self._machine_of:
-                    played.setdefault(event.line, time.monotonic() - origin)
+        for event in self._timed:
+            self._progress.owes(self._place, event.at)
+            time.sleep(max(0, origin + waited_s + event.at - time.monotonic()))
+            self._progress.wait_for_earlier(event.at)
+            self._apply(event)
+            if isinstance(event, AgentFault) or event.host in self._machine_of:
+                played.setdefault(event.line, time.monotonic() - origin)
+        self._progress.owes(self._place)
         return played
+
+    def _is_mine(self, event: HostEvent) -> bool:
+        if isinstance(event, AgentFault):
+            return True
+        return event.host in self._machine_of or "subnets" in (*event.change.removed, *event.change.added)
 
     def hit(self, fault: str) -> None:
         self._apply(msgspec.json.decode(fault, type=AgentFault))
@@ -181,7 +193,7 @@ def main() -> None:
             player.hit(line.removeprefix("hit"))
             print("done", flush=True)
         else:
-            print(msgspec.json.encode(player.play(float(line.split()[1]))).decode(), flush=True)
+            print(msgspec.json.encode(player.play(*map(float, line.split()[1:]))).decode(), flush=True)
 
 
 if __name__ == "__main__":

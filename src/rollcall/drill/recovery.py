@@ -32,7 +32,7 @@ class Recovery:
         """Each review goes over the agents, and must leave the conductor time to upload the backup."""
         while self._unproved:
             await asyncio.sleep(_EVERY_S * max(1, len(self._unproved) / _AGENTS_AT_FULL_PACE))
-            self.review(reach.at(self._clock.now()))
+            self.review(reach.at(self._clock.in_script()))
 
     def review(self, reachable: frozenset[str]) -> None:
         """Withdraws the sighting if an agent has lost its session since, and the monitor then looks again."""

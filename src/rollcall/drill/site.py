@@ -40,13 +40,13 @@ class Site:
         self._tell("zero")
         await self._answers()
 
-    def play(self, origin: float) -> "asyncio.Task[None]":
+    def play(self, origin: float, waited_s: float = 0) -> "asyncio.Task[None]":
         async def finish() -> None:
             for answer in await self._answers():
                 for line, at in msgspec.json.decode(answer, type=dict[int, float]).items():
                     self.played[line] = max(at, self.played.get(line, 0))
 
-        self._tell(f"play {origin!r}")
+        self._tell(f"play {origin!r} {waited_s!r}")
         return asyncio.create_task(finish())
 
     async def hit(self, fault: AgentFault) -> None:

@@ -12,6 +12,7 @@ from rollcall.drill.board import Board
 from rollcall.drill.estate import HOSTED, Estate, LiveTable
 from rollcall.drill.events import HostChange
 from rollcall.drill.files import Layout, OldController, Plan, SiteFiles
+from rollcall.drill.progress import Progress
 from rollcall.drill.workers import in_batches
 from rollcall.drill.zombie import OLD_STORE, old_memory
 from rollcall.model.signed import Generation, sign
@@ -74,4 +75,5 @@ def write_site(estate: Estate, files: SiteFiles, cluster: Site, old: OldControll
         layout, agents, processes, estate.script.on_hosts, gateways, old, niceness, sizing.parents(len(processes))
     )
     files.write_plan(plan)
+    Progress.create(files.progress, plan.parents)
     return plan

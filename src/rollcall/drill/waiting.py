@@ -24,6 +24,7 @@ class Clock:
 
     def __init__(self, origin: float = float("inf")) -> None:
         self.origin = origin
+        self.waited_s = 0.0  # By how much an estate's `wait` has put off its later events. Infinite while it lasts.
 
     def now(self) -> float:
         """Minus infinity until the origin is set."""
@@ -32,8 +33,12 @@ class Clock:
     def stamp(self) -> float:
         return round(max(self.now(), 0), 6)
 
+    def in_script(self) -> float:
+        """The `at` of the events that are due now."""
+        return now if (now := self.now()) < 0 else max(now - self.waited_s, 0)
+
     async def until(self, at: float) -> None:
-        while at > 0 and (left := at - self.now()) > 0:
+        while at > 0 and (left := at + self.waited_s - self.now()) > 0:
             await asyncio.sleep(left + 0.0005)  # The loop's timers count whole milliseconds.
 
 

@@ -314,6 +314,8 @@ class Files:
         self.operator: list[Record] = _read_json(out / "operator.jsonl", True)
         self.played: list[Record] = _read_json(out / "played.jsonl", True)
         self.timings: Record = _read_json(out / "timings.json", False)
+        for event in (event for event in self.events if event["at"] > 0):
+            event["at"] += self.timings.get("waited_s", 0)
         answers = {answer["id"]: answer for answer in self.history}
         # Each request as the estate asked it, with its answer's fields.
         self.requests = [answers[event["id"]] | event for event in self.events if event.get("id") in answers]
