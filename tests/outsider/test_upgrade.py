@@ -19,7 +19,7 @@ from tests.outsider.storm import RACKS, Storm
 from tests.outsider.test_storm import FIRST, judge
 
 pytestmark = slow
-RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0": "a0bdc81"}
+RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0": "a0bdc81", "0.5.0": "0a492a1"}
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]

@@ -18,7 +18,7 @@ from rollcall.client import calls
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
 from rollcall.client.calls import Call
 from rollcall.client.failover import Failover, Failure, Reply
-from rollcall.common.config import split_address
+from rollcall.common.config import BadAddress, split_address
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import Unavailable
@@ -178,5 +178,7 @@ class Client(BaseClient):
             return Reply(response.status, response.data, response.headers.get("Retry-After", ""))
         except _NotSent as error:
             return Failure(error.args[0], sent=False)
+        except BadAddress as error:
+            return Failure(error, sent=False)
         except HTTPError as error:
             return Failure(error, sent=True)

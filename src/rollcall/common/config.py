@@ -1,5 +1,6 @@
 """Configuration files (TOML). `rollcall init` and `rollcall enroll` write them. Paths are relative to the file."""
 
+import re
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 
@@ -77,8 +78,19 @@ def save(config: Config, path: Path) -> None:
     path.write_text(tomli_w.dumps({name: value for name, value in fields.items() if value is not None}), "utf-8")
 
 
+class BadAddress(BadInput, OSError):
+    """Where one has been saved already, those who dial it take it for a server that is out of reach."""
+
+
+def _is_host(name: str) -> bool:
+    try:
+        return bool(re.fullmatch(rb"[\w.:%-]+", name.encode("idna")))  # As the resolver will encode it.
+    except UnicodeError:
+        return False
+
+
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65535:
-        raise BadInput(f"{address!r} is not HOST:PORT")
-    return host.strip("[]"), int(port)
+    if not _is_host(host := host.strip("[]")) or not port.isdecimal() or int(port) > 65535:
+        raise BadAddress(f"{address!r} is not HOST:PORT")
+    return host, int(port)

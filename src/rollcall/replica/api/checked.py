@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.model import requests
@@ -12,13 +13,20 @@ from rollcall.replica.api.members import Membership
 from rollcall.replica.api.parts import Parts
 from rollcall.replica.api.proxy import Proxy, StoreLink
 
-MAX_NAMED = 200_000  # Hosts and racks in one decision, which the ledger goes through in one step.
+MAX_NAMED = 200_000  # In all the lists of one decision, which the ledger goes through in one step.
+MAX_ADDRESSES = 10_000  # Each of these takes far longer.
+
+
+def _check_size(what: requests.Act) -> None:
+    lists = {name: value for name, value in msgspec.structs.asdict(what).items() if isinstance(value, list)}
+    most = MAX_ADDRESSES if isinstance(what, requests.Release | requests.AddSubnet) else MAX_NAMED
+    if sum(map(len, lists.values())) > most:
+        raise BadInput(f"A decision may name {most:,} {' and '.join(lists)}.")
 
 
 def check_form(what: requests.Act) -> None:
     """Here and not in the ledger, where an entry that a release has logged must keep its meaning."""
-    if isinstance(what, requests.OnHosts) and len(what.hosts) + len(what.racks) > MAX_NAMED:
-        raise BadInput(f"A decision may name {MAX_NAMED:,} hosts and racks.")
+    _check_size(what)
     if isinstance(what, requests.AddSubnet):
         if what.subnet == ANY_SUBNET or what.network == ANY_NETWORK:
             raise BadInput("`*` stands for any subnet or network, so it cannot be the id of one.")

@@ -20,14 +20,14 @@ def seal(world: World, what: requests.Seal, ruling: Ruling) -> Result | Chore:
     need_rebuild(world)
     if not what.subnets:
         return Chore("seal", list(world.topology.subnet_names()))
-    for name in what.subnets:
+    for name in (names := list(dict.fromkeys(what.subnets))):
         if not (subnet := world.topology.subnet(name)):
             raise Refused(f"No subnet {name} is known.", code="subnet-unknown")
         if not isinstance(proof := _proof(world, subnet), str):
             evidence = proof.problem().evidence
             raise Refused(f"{proof.message}.", code=proof.code, evidence=evidence, next_step=proof.next_step)
-    ruling.effects.append(effects.Sealed(what.subnets))
-    return _summary(list(what.subnets))
+    ruling.effects.append(effects.Sealed(names))
+    return _summary(names)
 
 
 def _proof(world: World, subnet: Subnet) -> str | proofs.Obstacle:

@@ -106,13 +106,18 @@ def united(spans: Iterable[range]) -> list[range]:
 
 
 def common(ours: list[range], theirs: list[range]) -> list[range]:
-    return united(range(max(a.start, b.start), min(a.stop, b.stop)) for a in ours for b in theirs)
+    theirs = united(theirs)
+    starts, stops = [each.start for each in theirs], [each.stop for each in theirs]
+    return [
+        range(max(a.start, b.start), min(a.stop, b.stop))
+        for a in united(ours)
+        for b in theirs[bisect_right(stops, a.start) : bisect_left(starts, a.stop)]
+    ]
 
 
 def without(ours: list[range], theirs: list[range]) -> list[range]:
-    for hole in theirs:
-        ours = common(ours, [range(hole.start), range(hole.stop, WHOLE[6].stop)])
-    return ours
+    ends = [0, *(end for hole in united(theirs) for end in (hole.start, hole.stop)), WHOLE[6].stop]
+    return common(ours, list(map(range, ends[::2], ends[1::2])))
 
 
 def holds(spans: Iterable[range], ip: str) -> bool:
