@@ -114,7 +114,7 @@ def drill(tmp_path, events=(), *options, live=None, backup="same", out="out"):
     """Runs a drill that must keep every promise and leave nothing running."""
     live = cloud() if live is None else live
     estate = write_estate(
-        tmp_path / "estate", live, backup_of(live) if backup == "same" else backup, drills.once_settled(events)
+        tmp_path / "estate", live, backup_of(live) if backup == "same" else backup, drills.by_cause(events)
     )
     process = start(tmp_path, "drill", "--estate", estate, "--out", tmp_path / out, *options)
     stdout, stderr = process.communicate()

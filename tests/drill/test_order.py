@@ -61,6 +61,12 @@ def test_nothing_overtakes_a_late_change(tmp_path, make_late):
     assert min(out.history["after"]["sent"], played[1], out.lines("operator")[0]["at"]) >= played[0]
 
 
+def test_nothing_overtakes_an_awaited_command(tmp_path, make_late):
+    make_late("drill", "Conductor._operate")
+    out = drill(tmp_path, [{"at": 2, "operator": ["status"], "awaited": True}, read(2.1, "after", vm="vm-a")])
+    assert out.history["after"]["sent"] >= out.lines("operator")[0]["done"]
+
+
 def test_a_wait_puts_off_later_events_until_the_rebuild_has_settled(tmp_path):
     out = drill(
         tmp_path,

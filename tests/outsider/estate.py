@@ -193,8 +193,7 @@ class Estate:
         ids = self.random_ids()
         if self.events:
             lines = (
-                json.dumps(with_ids(event, ids)) + "\n"
-                for event in drills.once_settled(self.events, self.settled_for_s)
+                json.dumps(with_ids(event, ids)) + "\n" for event in drills.by_cause(self.events, self.settled_for_s)
             )
             (estate / "events.jsonl").write_text("".join(lines))
         command = ["drill", "--estate", estate, "--out", out, "--replicas", str(self.replicas)]

@@ -19,7 +19,7 @@ from rollcall.drill.events import Admitting, Operator, ReplicaFault, Wait
 from rollcall.drill.janitor import Janitor
 from rollcall.drill.load import Line, Load
 from rollcall.drill.monitor import Monitor, Watch
-from rollcall.drill.progress import CONDUCTOR, Progress
+from rollcall.drill.progress import OPERATOR, REPLICAS, Progress
 from rollcall.drill.reach import Reach
 from rollcall.drill.recovery import Recovery
 from rollcall.drill.replicas import Replicas
@@ -81,6 +81,7 @@ class Conductor:
         self._patience = 60 + len(self.estate.hosts) / (4 * cores()) + 8 * slowest
         own = self.janitor.scratch / "progress"
         self._progress = Progress(self.site.files.progress) if self.site else Progress.create(own)
+        self._awaited = (each.at for each in script.on_store if isinstance(each, Operator) and each.awaited and each.at)
         self._recoveries: list[Recovery] = []
         self._following: list[asyncio.Task[None]] = []
 
@@ -189,7 +190,8 @@ class Conductor:
     async def _play_zero(self) -> None:
         self._keep_old_disks()
         faults = (fault.at for fault in self.estate.script.replica_faults if fault.at > 0)
-        self._progress.owes(CONDUCTOR, next(faults, math.inf))
+        self._progress.owes(REPLICAS, next(faults, math.inf))
+        self._progress.owes(OPERATOR, next(self._awaited, math.inf))
         if self.site:
             await self.site.play_zero()
         for event in self.estate.script.on_store:
@@ -238,12 +240,12 @@ class Conductor:
     async def _replica_faults(self) -> None:
         for event in self.estate.script.replica_faults:
             if event.at > 0:
-                self._progress.owes(CONDUCTOR, event.at)
+                self._progress.owes(REPLICAS, event.at)
                 await self._until(event.at)
                 if event.fault in _SLOW_FAULTS:
-                    self._progress.owes(CONDUCTOR)
+                    self._progress.owes(REPLICAS)
                 await self._hit(event)
-        self._progress.owes(CONDUCTOR)
+        self._progress.owes(REPLICAS)
         if self.replicas:
             await self.replicas.faults_over()
 
@@ -275,6 +277,8 @@ class Conductor:
             if isinstance(event, Operator) and event.at > 0:
                 await self._until(event.at)
                 await self._operate(event)
+                if event.awaited:
+                    self._progress.owes(OPERATOR, next(self._awaited, math.inf))
 
     async def _operate(self, event: Operator) -> None:
         (folder := self.out / "operator").mkdir(exist_ok=True)

@@ -70,6 +70,7 @@ class Request(msgspec.Struct, frozen=True):
 class Operator(msgspec.Struct, frozen=True):
     at: float
     arguments: list[str]
+    awaited: bool = False  # Later events wait for its end.
 
 
 class Wait(msgspec.Struct, frozen=True):
@@ -135,6 +136,7 @@ class _Line(msgspec.Struct):
     provision: dict[str, Any] | None = None
     via: int | None = None
     operator: list[str | int] | None = None
+    awaited: bool = False
     wait: Literal["settled"] | None = None
 
 
@@ -185,7 +187,7 @@ def _add(script: Script, line: _Line, racks: Mapping[str, str], replicas: int | 
     elif line.fault:
         script.on_hosts += _agent_faults(line, racks)
     elif line.operator is not None:
-        script.on_store.append(Operator(line.at, [str(argument) for argument in line.operator]))
+        script.on_store.append(Operator(line.at, [str(argument) for argument in line.operator], line.awaited))
     elif line.read is not None or line.provision is not None:
         script.requests.append(_request(line))
     elif line.wait:

@@ -27,7 +27,7 @@ from rollcall.drill.board import Board, Field
 from rollcall.drill.events import AgentFault, Disk, HostChange, HostEvent
 from rollcall.drill.files import SiteFiles
 from rollcall.drill.machine import Subnets
-from rollcall.drill.progress import CONDUCTOR, Progress
+from rollcall.drill.progress import PARENTS, Progress
 from rollcall.drill.zombie import old_memory
 from rollcall.model.machine import Change
 from rollcall.model.tables import Tables
@@ -57,7 +57,7 @@ class Player:
         self._running: dict[int, int] = {}  # Process number to pid.
         self._dying: dict[int, int] = {}
         self._pauses: Counter[int] = Counter()
-        self._progress, self._place = Progress(files.progress), CONDUCTOR + 1 + number
+        self._progress, self._place = Progress(files.progress), PARENTS + number
         self._timed = [event for event in plan.events if event.at > 0 and self._is_mine(event)]
 
     def start(self) -> None:

@@ -7,12 +7,12 @@ import time
 from array import array
 from pathlib import Path
 
-CONDUCTOR = 0  # Its place. The agents' parents follow, by number.
+REPLICAS, OPERATOR, PARENTS = range(3)  # Their places. The agents' parents have one each.
 _POLL_S = 0.001
 
 
 class Progress:
-    """For each process that plays changes or faults, the `at` of the next one that it owes, in shared memory."""
+    """For each player of changes, faults or awaited commands, the `at` of the next that it owes. It is shared."""
 
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -21,7 +21,7 @@ class Progress:
 
     @classmethod
     def create(cls, path: Path, parents: int = 0) -> "Progress":
-        path.write_bytes(array("d", [math.inf] * (1 + parents)).tobytes())
+        path.write_bytes(array("d", [math.inf] * (PARENTS + parents)).tobytes())
         return cls(path)
 
     def owes(self, place: int, at: float = math.inf) -> None:
