@@ -80,7 +80,7 @@ def open_store(data):
 
 
 def decode(entry):
-    written = next(each for each in (entries, entries_2, entries_1) if entry.data[:1] == each.FORMAT)
+    written = next((each for each in (entries_2, entries_1) if entry.data[:1] == each.FORMAT), entries)
     return written.decode(entry.data)[1]
 
 
@@ -109,7 +109,7 @@ def kinds_in(value):
 
 
 def test_every_release_is_on_file():
-    assert {"0.1.0", "0.2.0", "0.3.0", "0.4.0"} <= {release.name for release in RELEASES}
+    assert {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} <= {release.name for release in RELEASES}
 
 
 def test_every_kind_of_entry_follows_the_snapshot(files):

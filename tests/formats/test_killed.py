@@ -1,4 +1,4 @@
-"""Three replicas of 0.4.0 were killed while a VM was being created. Only this release is there to open their files."""
+"""Three replicas of a release were killed while a VM was being created. Only today's code opens their files."""
 
 import json
 import shutil
@@ -15,13 +15,19 @@ from tests.formats import killed
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.test_upgrade import is_migrated, stop
 
-FILES = Path(__file__).parent / "0.4.0/killed"
-ANSWERS = json.loads((FILES / "answers.json").read_text())
+
+@pytest.fixture(params=["0.4.0", "0.5.0"])
+def files(request):
+    return Path(__file__).parent / request.param / "killed"
 
 
-def put_back(cloud, replica):
+def recorded(files):
+    return json.loads((files / "answers.json").read_text())
+
+
+def put_back(cloud, files, replica):
     """The release's data and configuration, beside new credentials."""
-    old, new = (site / f"replica-{replica}" for site in (FILES / "rollcall-site", cloud.site))
+    old, new = (site / f"replica-{replica}" for site in (files / "rollcall-site", cloud.site))
     shutil.rmtree(new / "data")
     shutil.copytree(old / "data", new / "data")
     text = (old / "server.toml").read_text()
@@ -29,31 +35,32 @@ def put_back(cloud, replica):
 
 
 @pytest.fixture
-def cloud(tmp_path):
+def cloud(tmp_path, files):
     with Cloud(tmp_path) as cloud:
         for replica in cloud.replicas:
-            put_back(cloud, replica)
+            put_back(cloud, files, replica)
         yield cloud
         assert not cloud.tracebacks()
 
 
-def check(cloud):
+def check(cloud, files):
     cloud.ready()
     for replica in cloud.replicas:
-        assert json.loads(json.dumps(killed.answers(cloud, replica))) == ANSWERS
+        assert json.loads(json.dumps(killed.answers(cloud, replica))) == recorded(files)
 
 
-def test_every_replica_answers_as_the_release_did_also_from_its_new_snapshot_or_a_disk_from_before(cloud):
+def test_every_replica_answers_as_the_release_did_also_from_its_new_snapshot_or_a_disk_from_before(cloud, files):
     cloud.start(*cloud.replicas)
-    check(cloud)
-    until(lambda: is_migrated(cloud))
+    check(cloud, files)
+    until(lambda: files.parent.name == "0.5.0" or is_migrated(cloud))  # That needs no conversion.
     stop(cloud)
-    put_back(cloud, 2)
+    put_back(cloud, files, 2)
     cloud.start(*cloud.replicas)
-    check(cloud)
+    check(cloud, files)
 
 
-def test_a_crash_at_any_stage_of_the_conversion_loses_nothing(cloud):
+@pytest.mark.parametrize("files", ["0.4.0"], indirect=True)
+def test_a_crash_at_any_stage_of_the_conversion_loses_nothing(cloud, files):
     def has_said(text):
         return lambda: any(text in cloud.log(replica) for replica in cloud.replicas)
 
@@ -67,28 +74,31 @@ def test_a_crash_at_any_stage_of_the_conversion_loses_nothing(cloud):
             cloud.signal(replica, signal.SIGKILL)
         stop(cloud)
     cloud.start(*cloud.replicas)
-    check(cloud)
+    check(cloud, files)
 
 
-def test_its_configuration_loads():
+def test_its_configuration_loads(files):
     kinds = {"server": config.ServerConfig, "agent": config.AgentConfig, "client": config.ClientConfig}
-    assert len([config.load(path, kinds[path.stem]) for path in FILES.rglob("*.toml")]) == 10
+    assert len([config.load(path, kinds[path.stem]) for path in files.rglob("*.toml")]) == 10
 
 
-def test_an_agent_remembers_the_create_that_it_began(tmp_path):
-    memory = StateFile(shutil.copytree(FILES / "agents/b/state", tmp_path / "state")).read()
-    assert (memory.store, memory.generation) == (ANSWERS["status"]["store"], ANSWERS["status"]["generation"])
+def test_an_agent_remembers_the_create_that_it_began(tmp_path, files):
+    memory = StateFile(shutil.copytree(files / "agents/b/state", tmp_path / "state")).read()
+    assert (memory.store, memory.generation) == (
+        recorded(files)["status"]["store"],
+        recorded(files)["status"]["generation"],
+    )
     assert [made for _, made in memory.creates] == [False] and memory.signed
 
 
-def test_its_plans_keep_their_ids_and_approvals():
-    applied, drafted = (PlanFile.load(FILES / name) for name in ("applied.json", "drafted.json"))
+def test_its_plans_keep_their_ids_and_approvals(files):
+    applied, drafted = (PlanFile.load(files / name) for name in ("applied.json", "drafted.json"))
     applied.check_approved()
-    assert any(what.startswith(f"Applied plan {applied.id[:16]}") for _, _, what in ANSWERS["audit"])
+    assert any(what.startswith(f"Applied plan {applied.id[:16]}") for _, _, what in recorded(files)["audit"])
     assert [(step.action, step.host, step.kept["vms"][0][1]) for step in drafted.plan.steps] == [("delete", "b", "a")]
 
 
-def test_its_export_serves_as_a_backup():
-    backup = read_backup([FILES / "export"])
-    assert backup.epoch == ANSWERS["status"]["generation"]
+def test_its_export_serves_as_a_backup(files):
+    backup = read_backup([files / "export"])
+    assert backup.epoch == recorded(files)["status"]["generation"]
     assert (backup.rows["hosts"], backup.rows["volumes"], backup.rows["attachments"]) == (4, 1, 1)

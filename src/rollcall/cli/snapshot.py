@@ -19,7 +19,7 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.state import State
-from rollcall.replica.formats.snapshot import MAGIC
+from rollcall.replica.formats.snapshot import MAGIC, READABLE
 from rollcall.replica.log import admin, revoked
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
@@ -60,9 +60,9 @@ def save(
 def _read(file: Path) -> bytes:
     try:
         with file.open("rb") as opened:
-            if opened.read(len(MAGIC)) != MAGIC:
+            if (magic := opened.read(len(MAGIC))) not in READABLE:
                 raise BadInput(f"{file} is no snapshot of this version. Nothing was changed.", code="bad-snapshot")
-            return MAGIC + opened.read()
+            return magic + opened.read()
     except OSError as error:
         raise BadInput(f"cannot read {file}: {error}") from error
 

@@ -17,7 +17,8 @@ from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.requests.state import Choice
 from rollcall.replica.facts.standby import Name
 
-FORMAT = b"\x03"
+FORMAT = b"\x04"
+READABLE = (b"\x03", FORMAT)  # Format 4 only adds fields and effects.
 SECRET_BYTES = 16
 
 
@@ -158,6 +159,6 @@ def encode(entry: Entry, at: float) -> bytes:
 
 
 def decode(data: bytes) -> tuple[float, Entry]:
-    if data[:1] != FORMAT:
+    if data[:1] not in READABLE:
         raise ValueError(f"the log holds an entry of format {data[:1].hex()}, which this version does not read")
     return _decoder.decode(memoryview(data)[1:])

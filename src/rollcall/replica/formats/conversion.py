@@ -57,7 +57,7 @@ def _unknown(what: str) -> UnknownFormat:
 
 def is_old(entry: log.Entry) -> bool:
     """Whether it holds data of 0.4.0 or an earlier release."""
-    if entry.kind != "data" or entry.data[:1] == entries.FORMAT:
+    if entry.kind != "data" or entry.data[:1] in entries.READABLE:
         return False
     if bytes(entry.data[:1]) not in _OLD_ENTRIES:
         raise _unknown(f"entry {entry.index} of the log has the format {int.from_bytes(entry.data[:1])}")
@@ -82,7 +82,7 @@ class Conversion:
             if (magic := file.readline(100)) in _OLD_SNAPSHOTS:
                 file.seek(0)
                 self._replay = _replay(file)
-            elif magic != snapshot.MAGIC:
+            elif magic not in snapshot.READABLE:
                 raise _unknown(f"the snapshot {path} has the format {magic.strip()!r}")
         return self._replay is not None
 

@@ -1,8 +1,8 @@
 """The ledger as bytes.
 
-Format 5 is the line `rollcall ledger 5`, and then `frames`. The first two hold MessagePack: how many rows there are,
+Format 6 is the line `rollcall ledger 6`, and then `frames`. The first two hold MessagePack: how many rows there are,
 and a `Header`. The rest hold the columns, raw and little-endian, 4 MiB to a frame. Threads load and index those while
-the header is read. `rollcall.replica.formats` reads the earlier formats.
+the header is read. Format 5 only lacks some fields. `rollcall.replica.formats` reads the earlier formats.
 """
 
 import io
@@ -30,7 +30,8 @@ from rollcall.replica.facts.state import State
 from rollcall.replica.formats import frames
 from rollcall.replica.rules.world import World
 
-MAGIC = b"rollcall ledger 5\n"
+MAGIC = b"rollcall ledger 6\n"
+READABLE = (b"rollcall ledger 5\n", MAGIC)
 _FRAME_BYTES = 4 << 20
 _Counts = tuple[list[int], list[int]]  # Of rows and strings: the agents', and the backup's.
 
@@ -78,7 +79,7 @@ def write(world: World, file: BinaryIO) -> None:
 
 
 def read(file: BinaryIO) -> World:
-    if (magic := file.readline(100)) != MAGIC:
+    if (magic := file.readline(100)) not in READABLE:
         raise ValueError(f"the snapshot begins with {magic!r}, a format that this version does not read")
     try:
         return _load(file)

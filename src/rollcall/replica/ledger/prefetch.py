@@ -17,7 +17,7 @@ def expect(facts: Facts, entry: log.Entry) -> None:
         return
     if entry.kind != "data":
         facts.expected.append(None)
-    elif entry.data[:1] == entries.FORMAT:
+    elif entry.data[:1] in entries.READABLE:
         facts.expected.append(expected := Expected(*entries.decode(entry.data)))
         if isinstance(expected.entry, gateway.Batch):
             _expect_batch(facts, expected, expected.entry)
