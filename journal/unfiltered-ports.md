@@ -17,8 +17,8 @@ the store pays nothing for each port.
 
 A port is filtered only on evidence: Open vSwitch's flows for its MAC, OVN's binding, or a libvirt filter that is given an `IP` and has a rule on it. If filters cannot be read, libvirt's own, such as
 `clean-traffic`, go by their names: doubting those too left a tester's cloud of two filtered routers `blocked`. An allowed pair that is
-a whole range ends that. So a stopped nova VM counts as unfiltered, since its flows are gone, unless the agent saw them. VMs that Rollcall made do not count: the store chose their addresses, and otherwise each
-first provision would close its subnet.
+a whole range ends that. So a stopped nova VM counts as unfiltered, since its flows are gone, unless the agent saw them. VMs that Rollcall made did not count at first, so that no
+first provision would close its subnet. [That gave an address twice](bugs/built-guest-passes-for-filtered.md).
 
 **`complete` waits as well.** The first plan let it pass, since a seal adds nothing to what is known. But `complete` says that every live address is listed, and here only the operator can say so.
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.model import blocks
+from rollcall.model import blocks, builds
 from rollcall.model.machine import Blind, Change, Scan
 from rollcall.model.protocol.agent import Held, Hello, Position, Report
 from rollcall.model.protocol.gateway import (
@@ -100,7 +100,7 @@ class Machine:
     def act(self, action, rows):
         self.acts.append((action, rows))
         if action in ("create", "bind", "export"):
-            self.change(added=rows)
+            self.change(added=builds.split(rows)[0] if builds.shared(rows) else rows)
         else:
             self.change(removed=rows, why="deleted")
 

@@ -1,5 +1,6 @@
 """How a new VM is built. No machine reports that, so it is no part of the VM's rows."""
 
+from collections.abc import Collection
 from typing import Annotated
 
 import msgspec
@@ -12,6 +13,7 @@ NAME = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"  # Of a template or an image. It can b
 Name = Annotated[str, Meta(pattern=rf"^({NAME})?$(?!\n)")]
 MAX_PAYLOAD = 16_384
 _PREFIX = "build_"
+_SHARED = _PREFIX + "shared"
 
 
 class Build(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -29,6 +31,23 @@ def attach(rows: Tables, build: Build) -> Tables:
 
 def split(rows: Tables) -> tuple[Tables, Build]:
     """The rows that a create must make, and how."""
+    rows = _with_marks(rows, ()) if shared(rows) else rows
     fields = row_fields("vms", rows["vms"][0]) if rows.get("vms") else {}
     given = {name: value for name in Build.__struct_fields__ if (value := fields.pop(_PREFIX + name, ""))}
     return rows | {"vms": [make_row("vms", fields)]} if given else rows, msgspec.convert(given, Build, strict=False)
+
+
+def mark_shared(rows: Tables, volumes: Collection[str]) -> Tables:
+    """These volumes are multi-attach, so the VM must not lock them."""
+    return _with_marks(rows, volumes) if volumes else rows
+
+
+def shared(rows: Tables) -> list[str]:
+    """Ask before `split`."""
+    return [row[0] for row in rows.get("attachments", ()) if _SHARED in row_fields("attachments", row)]
+
+
+def _with_marks(rows: Tables, volumes: Collection[str]) -> Tables:
+    found = [row_fields("attachments", row) for row in rows.get("attachments", ())]
+    marked = [make_row("attachments", each | {_SHARED: "true" * (each["volume"] in volumes)}) for each in found]
+    return rows | {"attachments": marked} if marked else rows

@@ -129,7 +129,6 @@ def test_all_of_a_new_vms_disks_are_on_one_kind_of_controller(hv1):
     assert controllers and all("virtio-scsi" in line for line in controllers)
 
 
-@pytest.mark.xfail(strict=True, raises=ActionFailed, reason="journal/bugs/shared-volume-locks-out-its-vm.md")
 def test_two_new_vms_can_have_one_multi_attach_volume(hv1):
     hv1.run("truncate", "-s", "1M", "/run/volume-both")
     quoted = rows("st1", volumes=[{"volume": "both", "multiattach": "true"}])

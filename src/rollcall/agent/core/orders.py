@@ -105,6 +105,8 @@ def _lacks_only_its_start(missing: Tables, rows: Rows) -> bool:
 def for_actuator(order: Order, given: Tables, rows: Rows) -> Tables:
     if order.build and order.action == "create":
         given = builds.attach(given, order.build)
+    if order.action == "create":
+        given = builds.mark_shared(given, [volume for volume, *_ in order.rows.get("volumes", ())])
     if not (order.again and order.action == "create"):
         return given
     (vm,) = given["vms"]

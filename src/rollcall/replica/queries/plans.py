@@ -16,6 +16,7 @@ from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.steps import Move, Steps
 from rollcall.replica.rules import customers
+from rollcall.replica.rules.conflicts.troubles import power_of
 from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -83,6 +84,8 @@ def _start(world: World, steps: Steps, key: Key, copies: list[Claim], title: str
     stopped = [copy for copy in copies if copy.row.power == "stopped"]
     if not stopped:
         _refuse_unknown(verdicts.judge(world, "vms", key), title)
+        stopped = [copy for copy in copies if power_of(copy) == "stopped"]  # All that a migration has left of it.
+    if not stopped:
         return []
     if stopped[1:]:
         hosts = [copy.source.host for copy in stopped[:_MAX_NAMED]]

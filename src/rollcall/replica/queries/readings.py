@@ -20,7 +20,7 @@ from rollcall.replica.queries import reservations
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
-from rollcall.replica.rules.conflicts.troubles import rows_for_holder
+from rollcall.replica.rules.conflicts.troubles import is_leftover, rows_for_holder
 from rollcall.replica.rules.grants.holders import volume_kind
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
@@ -207,6 +207,8 @@ def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Cl
         (reading.fields["volume"],) = world.claims.names.own(table, row[:1])
     if table == "volumes" and (flag := declared_multiattach(world, reading.fields["volume"])):
         reading.fields["multiattach"] = flag
+    if table == "vms" and reading.state == "live" and is_leftover(row[-1]):  # No other host has it.
+        reading.fields["power"] = "stopped"
     reading.source = f"agent:{claim.source.host}" if claim else "backup"
     return _placed(reading)
 

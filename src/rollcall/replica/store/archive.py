@@ -34,6 +34,7 @@ from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries import census, holders, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
+from rollcall.replica.rules.conflicts.troubles import is_leftover
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
@@ -162,6 +163,11 @@ def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array
         shown = pc.replace_with_mask(shown, renamed, own.take(found.filter(renamed)))
     if table == "volumes" and world.state.operator.volume_kinds:
         shown = _with_declared_kinds(world, shown)
+    if table == "vms" and "leftover" in extras.fields:
+        texts, places = side.values(table, width, rows)
+        wanted = np.zeros((len(rows), width), np.bool_)  # As in `readings.show`. The power is the last column.
+        wanted[:, -1] = np.array(list(map(is_leftover, texts)), np.bool_)[places] & (part.label == census.LIVE)
+        shown = pc.if_else(wanted.ravel(), pa.scalar("stopped\0", shown.type), shown)
     return cells.fields(shown, width)
 
 

@@ -42,11 +42,11 @@ class Actions:
 
     def act(self, action: Action, rows: Tables) -> None:
         if action == "create":
-            self._create(*builds.split(rows))
+            self._create(*builds.split(rows), builds.shared(rows))
         else:
             self._call(action, rows)
 
-    def _create(self, rows: Tables, build: builds.Build) -> None:
+    def _create(self, rows: Tables, build: builds.Build, shared: list[str]) -> None:
         if build.payload:
             raise ActionFailed("a payload is for an `act` script, and libvirt creates this host's VMs")
         fields = row_fields("vms", rows["vms"][0])
@@ -56,7 +56,7 @@ class Actions:
         xml, root = "", None
         if again != "start":
             root = root_disks.wanted(rows, build, self._described.root_disks)
-            xml = self._definition(rows | {"vms": [make_row("vms", fields)]}, build.template, root)
+            xml = self._definition(rows | {"vms": [make_row("vms", fields)]}, build.template, root, shared)
         is_new = root and root.make()
         self.withdrawn.discard(uuid := as_uuid(fields["vm"]))
         try:
@@ -80,7 +80,7 @@ class Actions:
         if failure:
             raise calls.FAILURES[failure](why)
 
-    def _definition(self, rows: Tables, name: str, root: root_disks.RootDisk | None) -> str:
+    def _definition(self, rows: Tables, name: str, root: root_disks.RootDisk | None, shared: list[str]) -> str:
         template, path = read_template(self._described.templates, name) if name else None, root.path if root else None
         start_events()
         with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
@@ -88,7 +88,7 @@ class Actions:
                 raise ActionFailed(f"a domain for VM {vm} exists already")
             wire, volumes = partial(self._wire, connection), self._described.volumes
             engine, secret = _engine(connection), self._secret(rows)
-            return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path)
+            return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path, shared=shared)
 
     def stock(self) -> Fields:
         """Its templates and images, so that the store prefers a host that has the ones asked for."""

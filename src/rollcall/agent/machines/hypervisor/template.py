@@ -5,7 +5,7 @@ A template's card, and its disk with no source, are patterns for the VM's own. N
 
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from copy import deepcopy
 from dataclasses import dataclass
 from pathlib import Path
@@ -85,6 +85,7 @@ def domain_xml(
     *,
     template: Element | None = None,
     root_disk: Path | None = None,
+    shared: Collection[str] = (),
 ) -> str:
     """`secret` is the value of the one that `volumes` names. It serves only to read a volume's header."""
     created = {table: fields_of(rows, table) for table in ("vms", "ports", "ips", "attachments")}
@@ -110,6 +111,9 @@ def domain_xml(
         SubElement(_add_disk(devices, disk, "file", "qcow2"), "source", file=str(root_disk))
     for attachment in created["attachments"]:
         _add_volume(devices, disk, attachment["volume"], volumes, secret)
+        if attachment["volume"] in shared:  # QEMU must neither lock it, nor cache what another host may write.
+            _child(devices[-1], "shareable")
+            _child(devices[-1], "driver").set("cache", "none")
     _add_controllers(devices)
     own_disks = [each for each in devices.iterfind("disk") if each not in templates_own]
     boot.set_order(devices, ["hd"] * bool(root_disk) + order, own_disks)

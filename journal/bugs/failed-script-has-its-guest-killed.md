@@ -1,0 +1,14 @@
+# A script that fails has its guest killed
+
+**Found by** an independent tester (a model). Fixed.
+
+**How it showed.** An `act` script started a guest and exited with 1. The agent waited out `act_timeout_s`, and killed the guest.
+
+**Cause.** The guest held the script's pipes, which were let go only after status 0.
+
+**Fix.** They are let go after any exit, and nothing is killed. If something runs on after a failure, the outcome is uncertain unless the scan shows it done. A script
+that is cut short, or whose keeper dies, is killed alone if a guest is among its processes.
+
+**Cost.** The keeper lists the processes five times a second. A guest under an unknown monitor and without KVM still dies with a script that is cut short.
+
+**Tests.** tests/machines/test_harmless_actions.py. The tester's script `failed_script_has_its_guest_killed` and its control pass.
