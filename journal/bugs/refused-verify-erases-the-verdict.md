@@ -1,0 +1,16 @@
+# A refused `verify` erases the verified script and the signed verdict
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** After `export --verify` and `handback --repair`, the operator ran `verify repair --dump DUMP` again. It exited 3, since
+the store stands by. But `verified.sql` and the verdict were gone, and a standby cannot make them again. They are the only record of the
+SQL that was applied, with its mending and locks, and of the differences that were signed for.
+
+**The promise.** docs/cli.md: with exit code 3, nothing was changed.
+
+**Cause.** `verify_on` calls `forget_verification` before it takes the export. By reading, a store that is merely unreachable now has
+the same effect, and `export --verify` in standby rewrites the folder's other files before it is refused.
+
+**A fix to try.** Ask for the store's phase first, and remove the two files only once a new comparison has found differences.
+
+**Test.** tests/real/machines/test_refused_verify_erases_the_verdict.py
