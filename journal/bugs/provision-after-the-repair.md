@@ -1,6 +1,6 @@
 # A VM made after the repair was verified is handed back with its address free
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** OpenStack's checklist was followed with no fault: `export --format openstack --verify`, `backup restore`,
 `verified.sql`, `handback --repair`. After the first of these, a caller asked Rollcall for a VM, and got `created` with an address.
@@ -17,7 +17,10 @@ that its database lacks.
 only the verdict's generation. The verdict has no log position. By reading, a reservation or an approved `start` in that window
 passes too, and nova would power that VM off.
 
-**A fix to try.** Close and drain provisioning before a repair's export. Sign the export's position into the verdict, and have
-`handback --repair` refuse if a grant or a plan's step has come since.
+**Fix.** `export --verify` and `verify` close and drain provisioning first, and reopen it only if they refuse. The verdict has the log position of the repair's export.
+`verify` and `handback --repair` refuse a repair that is older than the store's last grant or step. A refusal at the hand-back alone would come too late,
+since the control plane starts before that.
+
+**Cost.** Rollcall makes no VM from step 6 on. A step that is approved after it needs a new repair.
 
 **Test.** tests/real/machines/test_provision_after_the_repair.py

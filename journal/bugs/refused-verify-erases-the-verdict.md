@@ -1,6 +1,6 @@
 # A refused `verify` erases the verified script and the signed verdict
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** After `export --verify` and `handback --repair`, the operator ran `verify repair --dump DUMP` again. It exited 3, since
 the store stands by. But `verified.sql` and the verdict were gone, and a standby cannot make them again. They are the only record of the
@@ -11,6 +11,8 @@ SQL that was applied, with its mending and locks, and of the differences that we
 **Cause.** `verify_on` calls `forget_verification` before it takes the export. By reading, a store that is merely unreachable now has
 the same effect, and `export --verify` in standby rewrites the folder's other files before it is refused.
 
-**A fix to try.** Ask for the store's phase first, and remove the two files only once a new comparison has found differences.
+**Fix.** Both commands refuse in standby before they touch the folder. `verify` removes the two files only once it has a new export to compare with.
+
+**Cost.** None.
 
 **Test.** tests/real/machines/test_refused_verify_erases_the_verdict.py

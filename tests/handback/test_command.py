@@ -8,8 +8,11 @@ import typer
 from typer.testing import CliRunner
 
 from rollcall.cli import handback as command
+from rollcall.client.plans import PlanFile
 from rollcall.model import blocks, requests
+from rollcall.model.errors import Refused
 from rollcall.model.views import Problem
+from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, merged, vm
 from tests.standby.test_cycle import Cycle
 
@@ -19,10 +22,13 @@ def desk(monkeypatch, tmp_path):
     desk = Cycle(hypervisors=2)
 
     def decide(what, why="", after=0):
-        assert not isinstance(answer := desk.decide(what), Problem), answer
+        answer = desk.decide(what)
+        assert not isinstance(answer, Problem), answer
+        return answer
 
     def close(*_, **__):
         decide(requests.Close(generation=None if desk.state.in_incident else desk.next_generation()))
+        decide(requests.Roster())  # In place of whole cables.
         desk.work(3)
         desk.settle()
         return desk.progress
@@ -49,7 +55,7 @@ def desk(monkeypatch, tmp_path):
     monkeypatch.setattr(command.procedure, "operator_key", lambda config: KEY)
     monkeypatch.setattr("rollcall.export.archive.unpack", unpack)
     (app := typer.Typer()).command()(command.handback)
-    desk.command = run
+    desk.command, desk.client = run, client
     return desk
 
 
@@ -67,6 +73,32 @@ def test_the_same_options_again_only_follow_it(desk):
 def test_a_release_that_a_colleague_cancels_is_no_success(desk, monkeypatch):
     monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.decide(requests.Reopen()) and desk.progress)
     assert desk.command("--no-compare") == 1
+
+
+@pytest.mark.parametrize("deed", ["create", "reserve", "step", "hold"])
+def test_whatever_touches_a_guest_outdates_a_repair(desk, deed):
+    with command.procedure.closed_for_a_repair(desk.client):
+        written = desk.state.index
+    assert desk.provision("refused").problem.code == "handing-back"
+    desk.decide(requests.Reopen())
+    if deed in ("create", "reserve"):
+        desk.ask("late", reserve=deed == "reserve")
+    else:
+        desk.held -= {"hv01"} if deed == "hold" else set()
+        desk.tell("hv01", vm("on-hv00", "hv01", "stopped"))
+        desk.work(5)
+        about = {"goal": "resolve", "ref": requests.Ref(kind="vm", id="on-hv00"), "keep": "hv00"}
+        plan = PlanFile(plan=plans.draft(desk.world, requests.Goal(**{"goal": "hold"} if deed == "hold" else about)))
+        plan.approve(KEY, 1e12)
+        desk.decide(requests.Apply(approvals=plan.approvals))
+    desk.work(10)
+    assert (desk.acts or deed == "reserve") and (desk.progress.acted > written) == (deed != "hold")
+
+
+def test_a_refused_repair_leaves_provisioning_open(desk):
+    with pytest.raises(Refused), command.procedure.closed_for_a_repair(desk.client):
+        raise Refused("it differs")
+    assert desk.progress.stage == "open"
 
 
 RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")

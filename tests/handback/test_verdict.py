@@ -11,13 +11,13 @@ from rollcall.backup.verdict import VERDICT, Verdict
 from rollcall.cli import handback as command
 
 KEY = Ed25519PrivateKey.generate()
-OPEN = Verdict(7, "", [], [], {"a router": ["net1"], "any host": ["@unlisted"]})
+OPEN = Verdict(7, "", [], [], {"a router": ["net1"], "any host": ["@unlisted"]}, index=40)
 
 
 @pytest.fixture
 def hand_back(tmp_path, monkeypatch):
     """Returns the hosts kept and whether the store stays, or else the code of the refusal."""
-    progress, released = SimpleNamespace(index=1, stage="closed", stop=None, unsettled=[], left={}), []
+    progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, unsettled=[], left={}), []
     client = SimpleNamespace(config=None, handback=lambda: progress, status=lambda **_: SimpleNamespace(generation=7))
     client.hosts = lambda: [SimpleNamespace(host=host) for host in ("hv1", "net1")]
     monkeypatch.setattr(command, "connect", lambda config: client)
@@ -38,6 +38,10 @@ def hand_back(tmp_path, monkeypatch):
 def test_a_host_stays_held_until_its_differences_are_signed_for(hand_back):
     assert hand_back(OPEN) == (["net1"], True)
     assert hand_back(OPEN.accepting(["a router"])) == ([], False)
+
+
+def test_a_repair_from_before_the_stores_last_action_releases_nothing(hand_back):
+    assert hand_back(Verdict(7, "", [], [], {}, index=39)) == "not-verified"
 
 
 def test_nothing_is_released_without_the_operators_verdict_of_this_generation(hand_back):

@@ -53,6 +53,7 @@ def test_a_create_that_a_dark_host_had_in_hand_is_never_ordered_again(had_leave,
         desk.lose()
     else:
         desk.decide(requests.Close(generation=desk.next_generation()))
+        desk.decide(requests.Roster())  # In place of whole cables.
     desk.held = set(desk.daemons)
     if returns == "afterwards":
         desk.connect("hv01", boot="second")

@@ -19,6 +19,7 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     locked: list[str]  # The VMs that differ, besides those that the repair locks, each with how.
     accepted: list[str]
     waiting: dict[str, list[str]]  # The other differences, each with the hosts whose daemons would act on it.
+    index: int = 0  # The log position of the export that the repair was written from.
 
     @property
     def held(self) -> dict[str, list[str]]:
@@ -36,6 +37,16 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
 
     def signed_with(self, key: Ed25519PrivateKey) -> str:
         return msgspec.json.encode(signed.sign(self, key)).decode()
+
+
+def require_current(repair: Path, index: int, acted: int) -> None:
+    """OpenStack would give out again what was granted after the repair's export, and undo a later step."""
+    if acted > index:
+        raise Refused(
+            f"Rollcall has granted or changed something since the repair in {repair} was written",
+            code="not-verified",
+            next_step="Keep OpenStack's APIs stopped. Write the repair again with --verify, and apply that one.",
+        )
 
 
 def read_verdict(repair: Path, key: Ed25519PublicKey) -> Verdict:

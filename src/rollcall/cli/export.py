@@ -131,6 +131,7 @@ def say_verdict(verdict: "Verdict", repair: Path) -> None:
     from rollcall.backup.openstack.verify.steps import DIFFERENCES
 
     say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
+    say("Provisioning is closed, since the repair would lack any further VM.")
     for vm in verdict.locked:
         say(f"  Locked, because it differs: {vm}")
     for host, lines in sorted(verdict.held.items()):
@@ -179,12 +180,15 @@ def _repair(
     from rollcall.backup.openstack.repair.steps import REPORT, VERIFIED
     from rollcall.backup.openstack.verify.rehearsal import rehearsing
     from rollcall.backup.openstack.verify.steps import verify_on
+    from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
     from rollcall.export.archive import MANIFEST, Manifest
 
     key = operator_key(load(find_config(config), ClientConfig)) if verify else None
     server = rehearsing(dumps) if verify else nullcontext()
-    with exporting(connect(config), northbound) as take_export, server as rehearsal:
+    client = connect(config)
+    closed = closed_for_a_repair(client) if verify else nullcontext(0)
+    with closed as acted, exporting(client, northbound) as take_export, server as rehearsal:
         export = cache(take_export)  # The repair calls it, once it has begun to read the dumps.
         counts = write_repair(export, dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
         done = _done(Format.OPENSTACK, str(out), msgspec.json.decode((export() / MANIFEST).read_bytes(), type=Manifest))
@@ -192,7 +196,7 @@ def _repair(
             say(_EXPORTED.format_map(done))
             for heading, count in counts.items():
                 say(f"  {heading}: {count:,}")
-        verdict = verify_on(rehearsal, take_export, out, key, northbound) if rehearsal else None
+        verdict = verify_on(rehearsal, take_export, out, key, northbound, acted=acted) if rehearsal else None
     if as_json:
         print_json(done | {"repair": counts} | ({"verdict": msgspec.structs.asdict(verdict)} if verdict else {}))
     elif verdict:

@@ -29,6 +29,7 @@ from rollcall.model.handback import HandBack, Terms
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup
+    from rollcall.backup.verdict import Verdict
 
 DEFAULT_OUT = Path("handback")
 HOLDING_S = 60.0
@@ -75,13 +76,16 @@ def handback(
             print_json(client.handback()) if json else say("Cancelled. `rollcall plan hold` holds what was released.")
         )
     has_work = _has_work(client, progress, releases, again)
-    if repair and (has_work or progress.stage == "releasing") and (unverified := _still_held(client, repair)):
+    verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
+    if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work:
         stands_by = progress.stage == "open" and not progress.in_incident
         if reloaded and stands_by:  # Closing would fence every host anew.
             _gate(client, progress, reloaded, accept, json)
         progress = _close_and_export(client, out, why, show)
+        if repair:  # Again, now that nothing more can be granted.
+            _verdict(client, repair)
         if reloaded and not stands_by:
             _gate(client, progress, reloaded, accept, json)
         if releases:
@@ -178,15 +182,20 @@ def _put_earlier_records_aside(out: Path, generation: int) -> None:
     say(f"Moved the records of an earlier hand-back to {aside}.", stderr=True)
 
 
-def _still_held(client: Client, repair: Path) -> list[str]:
-    """The hosts whose daemons would change something that is neither mended nor signed for."""
-    from rollcall.backup.verdict import read_verdict
+def _verdict(client: Client, repair: Path) -> "Verdict":
+    from rollcall.backup.verdict import read_verdict, require_current
     from rollcall.client.rebuild import operator_key
 
     verdict = read_verdict(repair, operator_key(client.config).public_key())
     if verdict.generation != client.status(allow_stale=False).generation:
         next_step = "Give the repair of this incident, or a --backup."
         raise Refused(f"{repair} was verified in another generation", code="not-verified", next_step=next_step)
+    require_current(repair, verdict.index, client.handback().acted)
+    return verdict
+
+
+def _still_held(client: Client, verdict: "Verdict") -> list[str]:
+    """The hosts whose daemons would change something that is neither mended nor signed for."""
     held = verdict.held
     hosts = sorted(held.keys() & {each.host for each in client.hosts()}) if held else []
     for host in hosts[:_MOST_NAMED]:

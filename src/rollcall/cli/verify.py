@@ -35,12 +35,18 @@ def verify(
     from rollcall.backup.openstack.repair.steps import VERIFIED
     from rollcall.backup.openstack.verify import steps
     from rollcall.backup.openstack.verify.rehearsal import rehearsing
+    from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
 
     key = operator_key(load(find_config(config), ClientConfig))
     if dumps:
-        with exporting(connect(config), northbound) as take_export, rehearsing(dumps) as rehearsal:
-            verdict = steps.verify_on(rehearsal, take_export, repair, key, northbound, mend, accept)
+        client = connect(config)
+        with (
+            closed_for_a_repair(client) as acted,
+            exporting(client, northbound) as take_export,
+            rehearsing(dumps) as rehearsal,
+        ):
+            verdict = steps.verify_on(rehearsal, take_export, repair, key, northbound, mend, accept, acted)
     elif accept and not (mend or northbound):
         verdict = steps.sign_for(repair, key, accept)
     else:

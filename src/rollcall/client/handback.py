@@ -3,12 +3,12 @@
 import contextlib
 import secrets
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from rollcall.client import Client
 from rollcall.client.rebuild import new_generation, operator_key, wait_settled
 from rollcall.model import requests
-from rollcall.model.errors import Unavailable
+from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.handback import HandBack
 from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, sign
 
@@ -41,11 +41,33 @@ def close(client: Client, why: str = "", timeout_s: float = 600, show: OnProgres
     if status.generation_signed_at and time.time() - status.generation_signed_at > FRESH_FOR_S / 2:
         renewed = sign(Generation(status.generation, status.store, time.time()), key)
         client.decide(requests.Epoch(generation=renewed), "so that agents with no memory obey the hand-back")
+    progress = _drain(client, timeout_s, show)
+    wait_settled(client, timeout_s=timeout_s, answered=client.decide(requests.RollCall(), "for the hand-back").index)
+    return progress
+
+
+def _drain(client: Client, timeout_s: float, show: OnProgress | None = None) -> HandBack:
     if (progress := wait(client, lambda each: not each.draining, timeout_s, show)).draining:
         message = f"provisioning is closed, but has not drained after {timeout_s:g} s"
         raise Unavailable(message, code="not-drained", evidence=progress.draining, next_step="Run it again.")
-    wait_settled(client, timeout_s=timeout_s, answered=client.decide(requests.RollCall(), "for the hand-back").index)
     return progress
+
+
+@contextlib.contextmanager
+def closed_for_a_repair(client: Client, timeout_s: float = 600) -> Iterator[int]:
+    """Provisioning stays closed unless the repair is refused. Gives the position at which the store last acted."""
+    if not (progress := client.handback()).in_incident:
+        message = "no repair is verified outside a rebuild, because nothing is fenced"
+        raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
+    is_open = progress.stage == "open"
+    closed_at = client.decide(requests.Close(), "for the repair", after=progress.index).index if is_open else 0
+    try:
+        yield _drain(client, timeout_s).acted
+    except (Refused, BadInput):
+        if closed_at:
+            with contextlib.suppress(Refused):  # A colleague has gone on with the hand-back.
+                client.decide(requests.Reopen(), "the repair was refused", after=closed_at)
+        raise
 
 
 def release(

@@ -7,7 +7,6 @@ from tests.openstack import samples
 from tests.outsider.small_cloud import provision, setting_up
 from tests.real.machines import sampled
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/provision-after-the-repair.md")
 SUBNET = "c035e3dc-9772-467a-8db7-6912a628dc8f-v4"
 
 
@@ -19,7 +18,7 @@ def is_free_for_neutron(server, ip):
     return server.execute([query], "a query").split()[-1] != "0"
 
 
-@pytest.mark.parametrize("late", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("late", [True, False])
 def test_the_cloud_is_not_handed_back_with_a_running_vms_address_free(tmp_path, late):
     """Steps 6 to 8 of the checklist. In the control, the VM is made before step 6."""
     with sampled.rebuilt(tmp_path) as cloud, scratch_server() as server:

@@ -6,10 +6,8 @@ from tests.openstack import samples
 from tests.outsider.small_cloud import setting_up
 from tests.real.machines import sampled
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/refused-verify-erases-the-verdict.md")
 
-
-@pytest.mark.parametrize("again", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("again", [True, False])
 def test_a_refusal_changes_nothing(tmp_path, again):
     with sampled.rebuilt(tmp_path) as cloud:
         with setting_up():

@@ -181,6 +181,7 @@ def test_a_repair_that_is_verified_at_once_is_compared_with_a_newer_export(chang
     monkeypatch.setattr(cli, "exporting", lambda *_: nullcontext([second.folder, first.folder].pop))
     for name in ("connect", "find_config", "load"):
         monkeypatch.setattr(cli, name, lambda *_: None)
+    monkeypatch.setattr("rollcall.client.handback.closed_for_a_repair", lambda _: nullcontext(0))
     monkeypatch.setattr("rollcall.client.rebuild.operator_key", lambda _: KEY)
     with pytest.raises(Refused, match="not verified") if changes else nullcontext():
         cli.export(cli.Format.OPENSTACK, tmp_path / "out", dumps=[samples.DUMP], verify=True)

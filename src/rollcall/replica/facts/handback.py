@@ -40,3 +40,4 @@ class HandBack(msgspec.Struct):
     owed: dict[str, list[str]] = {}  # By host: the daemons that a batch has released, until a batch of it has passed.
     left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.
     scripted: dict[str, list[str]] = {}  # By host: the daemons that its scripts reported when it was told to hold.
+    acted: int = 0  # When the store last granted something, or sent or heard the end of an order on a guest's things.

@@ -4,7 +4,7 @@ from rollcall.model.handback import Stop
 from rollcall.model.machine import SCRIPT_HOLDS, UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
-from rollcall.model.signed import Permit, contents
+from rollcall.model.signed import ON_DAEMONS, Permit, contents
 from rollcall.replica.facts import clock, effects, eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
@@ -20,7 +20,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
         case effects.ProvisioningClosed(is_late):
             back.closed, back.is_late = state.index, is_late
         case effects.ProvisioningReopened():
-            state.handback = HandBack(owed=back.owed, scripted=back.scripted)
+            state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted)
         case effects.ReleaseBegan(permit, watch_s, hosts, stays):
             back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays)
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
@@ -105,11 +105,18 @@ def note_step(facts: Facts, host: str, action: str) -> None:
 
 def note_sending(facts: Facts, source: Source, action: str) -> None:
     """Likewise. A script that has held a daemon no longer reports it."""
-    if action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
+    if action not in ON_DAEMONS:
+        note_action(facts)
+    elif action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
         others = {name for each in ("unheld", UNHOLDABLE) for name in attribute(row, each).split()}
         if attribute(row, SCRIPT_HOLDS) and (names := set(source.legacy) - others):
             scripted = facts.state.handback.scripted
             scripted[source.host] = sorted(names.union(scripted.get(source.host, ())))
+
+
+def note_action(facts: Facts) -> None:
+    """It outdates every repair that was written before."""
+    facts.state.handback.acted = facts.state.index
 
 
 def _forget_daemons(back: HandBack, host: str) -> None:

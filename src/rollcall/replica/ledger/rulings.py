@@ -20,6 +20,8 @@ def take(facts: Facts, judged: entries.Judged) -> None:
 
 def _record(facts: Facts, effect: effects.Effect) -> None:
     state = facts.state
+    if isinstance(effect, effects.Granted | effects.ReservationMade):
+        handback.note_action(facts)
     if isinstance(effect, effects.OfJobs):
         jobs.record(facts, effect)
     elif isinstance(effect, effects.OfReservations):

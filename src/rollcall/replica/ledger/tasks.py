@@ -7,7 +7,7 @@ whether it took effect and after which it never can.
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.pending import of_step
 from rollcall.model.protocol.agent import Outcome, Report
-from rollcall.model.signed import Approval, contents
+from rollcall.model.signed import ON_DAEMONS, Approval, contents
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
@@ -28,6 +28,8 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
                 task.asks, facts.state.requests.due[task.vm] = True, None
             continue
         source.tasks.remove(task)
+        if task.order.action not in ON_DAEMONS:
+            handback.note_action(facts)
         if task.plan:
             if restarted and not outcome and task.order.approval:  # This agent's disk may be new, or old.
                 pending.note(facts, source, of_step(contents(task.order.approval, Approval)))

@@ -68,6 +68,7 @@ def progress(world: World) -> HandBack:
         stop=stop,
         unheld=unheld(world),
         to_hold=to_hold(world),
+        acted=back.acted,
         terms=_terms(release) if release else None,
     )
 

@@ -34,7 +34,7 @@ from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, 
 from rollcall.backup.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.backup.openstack.verify.rehearsal import Rehearsal, rehearsing
 from rollcall.backup.openstack.verify.scratch import Scratch
-from rollcall.backup.verdict import VERDICT, Verdict, read_verdict
+from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
 from rollcall.model.errors import BadInput, Refused
 
 DIFFERENCES = "differences.txt"
@@ -72,8 +72,11 @@ def verify_on(
     northbound: Path | None = None,
     mend: Path | None = None,
     accept: Path | None = None,
+    acted: int = 0,
 ) -> Verdict:
-    """The export is taken and read while the script is tried, so it is newer than the repair and costs no time."""
+    """The export is taken and read while the script is tried, so it is newer than the repair and costs no time.
+
+    `acted` is the log position at which the store last granted or changed something."""
     script = _read(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
     word = re.search(f"^{PREMISES}(.*)", script, re.MULTILINE)
@@ -85,12 +88,13 @@ def verify_on(
         raise BadInput(f"{repair / SCRIPT} has damaged premises: {error}") from error
     head += f"\n\n-- Mended by the operator\n{_read(mend)}\n;" if mend else ""
     agreed = _accepted(repair, accept) if accept else set()
-    forget_verification(repair)
+    require_current(repair, premises.index, acted)
     tried = rehearsal.begin([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
     evidence = Evidence(take_export())
     if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
         message = "no repair is verified while the store stands by, because nothing is fenced"
         raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
+    forget_verification(repair)
     running = ovn.read_northbound(evidence, northbound)
     work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
     locks, locked = _lock_what_differs(work)
@@ -107,7 +111,7 @@ def verify_on(
         )
     generation, digest = msgspec.convert(evidence.manifest["generation"], int), hashlib.sha256(script.encode())
     waiting = {line: list(each.hosts) for line, each in found.items()}
-    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting).accepting(agreed)
+    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index).accepting(agreed)
     if not key:
         return verdict
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]
