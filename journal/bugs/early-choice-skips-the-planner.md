@@ -25,7 +25,8 @@ The fourth rests on `State.cold_before_loss`, which older snapshots lack, so `ap
   address or volume uses it. An answer that tips it lets through the requests that were already open, each with all its proofs.
 - `creates_on` only ranks hosts. One that cannot wire the port refuses the order.
 
-**Not covered,** by reading. A replica may lag so far that it chooses before an advance, and its entry is logged after the store has settled again.
+**A lagging replica** may choose before an advance, and have its entry logged after the store has settled again. By reading, that skips no check any more:
+`apply` grants nothing, and a choice only gives the planner's draft its first host and call.
 
 **Cost.** Each choice repeats three checks in `apply`, on every replica. A store that has once proved to be rolled back takes one more commit for every
 provision from then on. Neither was measured.

@@ -105,6 +105,7 @@ def test_opposite_plans_at_one_time_leave_a_copy(outcome):
     first, second = (approved(desk, resolving(VM, keep)) for keep in "ab")
     start(desk, first)
     start(desk, second)
+    desk.connections["a"] = desk.connections.pop("a")  # The plan whose kept side answers last goes first.
     answer(desk)
     assert sent(desk) == [("b", "delete")]
     if outcome == "done":

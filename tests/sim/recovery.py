@@ -177,6 +177,8 @@ class Recovery:
             operator.decide(requests.Retire(hosts=gone))
         elif attested := [host for host, view in hosts.items() if view.attested]:
             operator.decide(requests.Readmit(hosts=attested))
+        elif operator.given_up and any(item.cause == "barred" for item in reader.queue()):
+            operator.decide(requests.Readmit(hosts=sorted(present)))
         elif doubled and _answering(reader, doubled[0]):
             operator.decide(requests.Retire(hosts=doubled[:1]))
         elif self._may_need_a_roster() and _asks_for(reader, "rollcall roster confirm"):

@@ -51,8 +51,7 @@ def test_but_not_if_a_lost_history_gave_that_host_an_address(word, agents):
     copy = copy_of_store(sim)
     sim.agents["hv1"].start()
     sim.clock.run(6)
-    if word is requests.Attest:
-        sim.decide(requests.Readmit(hosts=["hv1"]))
+    sim.decide(requests.Readmit(hosts=["hv1"]))
     assert sim.provision(host="hv1", ip=IP).outcome == "created"
     sim.agents["hv1"].kill()
     sim.cut(*sim.agents)

@@ -125,6 +125,20 @@ def test_events_give_causes_and_what_came_and_went(hv1):
         assert causes(machine.scan(), "vms") == {C.vm: ""}
 
 
+def test_a_domain_that_was_never_defined_is_only_powered_off_by_a_destroy(hv1):
+    boot(hv1, A)
+    xml = virsh(hv1, "dumpxml", "--inactive", A.name)
+    virsh(hv1, "destroy", A.name)
+    virsh(hv1, "undefine", A.name)
+    hv1.path("/run/transient.xml").write_text(xml)
+    virsh(hv1, "create", "/run/transient.xml")
+    with watch(hv1) as machine:
+        machine.scan()
+        virsh(hv1, "destroy", A.name)
+        scan = machine.scan()
+        assert causes(scan, "vms") == {A.vm: ""} and not scan.lost_events
+
+
 def test_a_live_migration_is_never_at_rest_on_both_hosts_or_on_neither(hv1, hv2):
     boot(hv1, A)
     plug(hv2, A)

@@ -60,6 +60,8 @@ class AgentCore:
         self._busy = False  # With a `Look` or an `Act`,
         self._busy_since = now.steady  # since then.
         self._seen_at = now.steady  # The inventory holds every change before then.
+        self._scanned_s = 0.0  # How long the last scan took, with the rest after it.
+        self._excused_s = 0.0  # So much of being busy adds nothing to its date's age.
         self._hung_at, self._hung_reason = inf, ""
         self._saving: int | None = None
         self._saving_notes: dict[str, str] = {}
@@ -139,8 +141,9 @@ class AgentCore:
         return wire.Pong(now.steady, line.gateways_clock.least_at(line.answered_as_of))
 
     def as_of(self, line: Line, now: Now) -> float:
-        """A scan or an action adds nothing to a date's age. Each has a deadline of its own, and then it is blind."""
-        seen_at = self._seen_at + (now.steady - self._busy_since if self._busy else 0.0)
+        """A scan or an action adds nothing to a date's age, up to its deadline. A scan may have read the machine as it
+        began, so the last one and this one share one deadline."""
+        seen_at = self._seen_at + (min(now.steady - self._busy_since, self._excused_s) if self._busy else 0.0)
         if line.session:
             return line.session.as_of(self.inventory, seen_at, now.steady)
         return now.steady if line.hello_at == inf else -inf  # Until its `Hello`, the last session seems to stand.
@@ -210,7 +213,7 @@ class AgentCore:
         self._commands.fail_unsynced(f"cannot-save: {why}", now)
 
     def scanned(self, scan: Scan, now: Now) -> None:
-        late = self._hung_at == inf
+        late, self._scanned_s = self._hung_at == inf, now.steady - self._busy_since + scan.rests_s
         self._busy, self._hung_at, self._seen_at = False, inf, now.steady
         # Even a scan that proves nothing is applied: the collector's next one may be a difference from it.
         self.inventory.apply(scan, now.steady)
@@ -450,6 +453,7 @@ class AgentCore:
 
     def _occupy(self, effect: Effect, deadline_s: float, name: str, now: Now) -> None:
         self._busy, self._busy_since, self._hung_at = True, now.steady, now.steady + deadline_s
+        self._excused_s = max(deadline_s - self._scanned_s, 0.0) if isinstance(effect, Look) else inf
         self._hung_reason = f"{name} has taken over {deadline_s:g} s"
         self._effects.append(effect)
 

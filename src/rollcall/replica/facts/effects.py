@@ -176,6 +176,7 @@ class Retired(Message, frozen=True):
     sources: dict[str, list[int]]  # By host. One that has no other is retired with them.
     uncabled: dict[str, bool]  # For `Map.retired_uncabled`.
     waits: dict[str, Wait]
+    barred: tuple[str, ...] = ()  # For `Operator.barred`.
 
 
 class RetirementsLapsed(Message, frozen=True):

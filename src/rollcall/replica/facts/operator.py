@@ -65,6 +65,7 @@ class Operator(msgspec.Struct):
     roster: bool = False  # The list of hosts is whole.
     attested: dict[str, bool] = {}  # Hosts said to be off. False once one has been heard from.
     once_attested: set[str] = set()
+    barred: set[str] = set()  # Retired, and not readmitted. Should one come back, it gets no new VM.
     written_off: int = 0  # The last time that a host was attested or retired.
     sealed: dict[str, int] = {}  # Subnets of which the store is the only allocator.
 

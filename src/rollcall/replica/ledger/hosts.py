@@ -28,7 +28,8 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
             _write_off(facts)
         case effects.Readmitted(hosts):
             for host in hosts:
-                if state.operator.attested.pop(host):  # It has not been heard from.
+                state.operator.barred.discard(host)
+                if state.operator.attested.pop(host, False):  # It has not been heard from.
                     state.map.excused[host] = state.index
                 suspension.note_return(state, host)
                 topology.touch(host)
@@ -96,6 +97,7 @@ def _enrol(facts: Facts, row: HostRow) -> None:
     """A host that was retired is waited for again."""
     state = facts.state
     if state.map.retired.pop(row.host, None):
+        state.operator.barred.discard(row.host)
         state.fleet.changed_index = state.index
     state.map.roster_hosts[row.host] = row
     state.map.pulled_before_roster[row.host] = facts.topology.pulled_from(row.host)
@@ -109,6 +111,7 @@ def _write_off(facts: Facts) -> None:
 def _retire(facts: Facts, effect: effects.Retired) -> None:
     state = facts.state
     state.map.retired_uncabled |= effect.uncabled
+    state.operator.barred.update(effect.barred)
     waits.begin(facts, effect.waits)
     for host, sources in effect.sources.items():
         for source in sources:

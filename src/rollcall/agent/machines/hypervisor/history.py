@@ -15,6 +15,7 @@ class Trace:
     """What the events have said of one domain."""
 
     running: bool | None = None
+    was_undefined: bool = False
     why: Why = ""  # The cause, should the domain turn out to be gone.
     destination: str = ""  # Of its latest migration, if that was seen.
     sightings: list[Domain] = field(default_factory=list)  # Its XML at the events since the last scan.
@@ -26,6 +27,7 @@ class History:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._traces: dict[str, Trace] = {}
+        self._defined: dict[str, bool] = {}  # By domain: whether it can go only by a migration or an `undefined`.
         self._room = MAX_SIGHTINGS
         self.has_news = False
 
@@ -33,7 +35,7 @@ class History:
         """An incoming migration starts too, and may yet fail: this proves no move."""
         with self._lock:
             trace = self._trace(uuid)
-            trace.running, trace.why, trace.destination = True, "", ""
+            trace.running, trace.why, trace.destination, trace.was_undefined = True, "", "", False
 
     def leaving(self, uuid: str, destination: str) -> None:
         with self._lock:
@@ -44,11 +46,27 @@ class History:
             trace = self._trace(uuid)
             trace.running, trace.why = False, why
 
+    def destroyed(self, uuid: str) -> None:
+        """A cloud that never defines its domains powers a VM off in this way, so alone it is no deletion."""
+        with self._lock:
+            trace = self._trace(uuid)
+            trace.running, trace.why = False, "deleted" if trace.was_undefined else ""
+
+    def listed(self, uuid: str, is_defined: bool) -> None:
+        """The events know best: they may be newer than the listing."""
+        with self._lock:
+            self._defined.setdefault(uuid, is_defined)
+
+    def defined(self, uuid: str) -> None:
+        with self._lock:
+            self._defined[uuid], self._trace(uuid).was_undefined = True, False
+
     def undefined(self, uuid: str) -> None:
         """It may run on as a transient domain. If it has migrated, this only clears away what it left."""
         with self._lock:
             trace = self._trace(uuid)
             trace.why = trace.why or "deleted"
+            self._defined[uuid], trace.was_undefined = False, True
 
     def touched(self, uuid: str, sighting: Domain | None = None) -> None:
         with self._lock:
@@ -66,7 +84,8 @@ class History:
     def unexplained(self, gone: Collection[str]) -> bool:
         """Whether the event that ended one of these is still on its way."""
         with self._lock:
-            return any(self._traces[uuid].running for uuid in gone)
+            traces = ((self._traces[uuid], self._defined.get(uuid)) for uuid in gone)
+            return any(trace.running or (is_defined and not trace.why) for trace, is_defined in traces)
 
     def settle(self, present: Collection[Domain], gone: Collection[str]) -> tuple[dict[str, Trace], bool]:
         """The traces of all these domains since the last call, and whether any sighting was dropped."""
@@ -79,6 +98,7 @@ class History:
                     trace.why = "migrated" if "leftover" in domain.fields else trace.why
                 trace.destination = domain.destination or trace.destination
                 taken[domain.uuid], trace.sightings = Trace(sightings=trace.sightings), []
+            self._defined = {uuid: each for uuid, each in self._defined.items() if uuid in self._traces}
             overflowed, self._room = self._room < 0, MAX_SIGHTINGS
             return taken, overflowed
 

@@ -22,14 +22,10 @@ from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import Layout
 from rollcall.agent.machines.source import Fields
-from rollcall.model.machine import UNSTARTED, Blind, Why
+from rollcall.model.machine import UNSTARTED, Blind
 
 _AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
 _KEEPALIVE = (2, 2)  # Seconds and tries, after which a call to a hung daemon fails.
-_STOP_CAUSES: dict[int, Why] = {
-    libvirt.VIR_DOMAIN_EVENT_STOPPED_MIGRATED: "migrated",
-    libvirt.VIR_DOMAIN_EVENT_STOPPED_DESTROYED: "deleted",
-}
 _PAUSED_BY_MIGRATION = (
     libvirt.VIR_DOMAIN_PAUSED_MIGRATION,
     libvirt.VIR_DOMAIN_PAUSED_POSTCOPY,
@@ -152,6 +148,7 @@ class Watch:
                 state = tuple(handle.state())
                 if state[0] == libvirt.VIR_DOMAIN_SHUTOFF and not handle.isPersistent():
                     continue  # A transient domain, just before it starts or just after it ends.
+                self.history.listed(handle.UUIDString(), bool(handle.isPersistent()))
                 guest = guests.get(handle.UUIDString())
                 power, is_leftover = self._power(handle, state, guest), self._is_leftover(handle, state)
                 read = functools.partial(_read, handle, power, is_leftover, servers, self._naming)
@@ -239,14 +236,18 @@ class Watch:
 
     def _on_lifecycle(self, connection: object, handle: libvirt.virDomain, event: int, detail: int, _: object) -> None:
         uuid = handle.UUIDString()
-        if event == libvirt.VIR_DOMAIN_EVENT_STOPPED:
-            self.history.stopped(uuid, _STOP_CAUSES.get(detail, ""))
+        if (event, detail) == (libvirt.VIR_DOMAIN_EVENT_STOPPED, libvirt.VIR_DOMAIN_EVENT_STOPPED_DESTROYED):
+            self.history.destroyed(uuid)
+        elif event == libvirt.VIR_DOMAIN_EVENT_STOPPED:
+            self.history.stopped(uuid, "migrated" if detail == libvirt.VIR_DOMAIN_EVENT_STOPPED_MIGRATED else "")
         elif event == libvirt.VIR_DOMAIN_EVENT_UNDEFINED:
             self.history.undefined(uuid)
             self._leftovers.forget(uuid)
         else:
             if event == libvirt.VIR_DOMAIN_EVENT_STARTED:
                 self.history.started(uuid)
+            elif event == libvirt.VIR_DOMAIN_EVENT_DEFINED:
+                self.history.defined(uuid)
             self._on_change(connection, handle)
 
     def _on_iteration(self, _: object, handle: libvirt.virDomain, iteration: int, *details: object) -> None:

@@ -62,7 +62,8 @@ def attest(world: World, what: requests.Attest, ruling: Ruling) -> Result:
 
 
 def readmit(world: World, what: requests.Readmit, ruling: Ruling) -> Result:
-    hosts = [host for host in _chosen(world, what) if host in world.state.operator.attested]
+    operator = world.state.operator
+    hosts = [host for host in _chosen(world, what) if host in operator.attested or host in operator.barred]
     if not hosts:
         raise Refused("None of those hosts is attested.", code="not-attested")
     ruling.effects.append(effects.Readmitted(hosts))
@@ -92,7 +93,7 @@ def retire_some(world: World, hosts: list[str], ruling: Ruling) -> list[str]:
     silent = {host: [source.id for source in sources.get(host, ()) if is_silent(source)] for host in hosts}
     gone = [host for host in hosts if all(map(is_silent, sources.get(host, ())))]
     ruling.hosts = news.presence(world, hosts)
-    ruling.effects.append(effects.Retired(silent, _uncabled(world, gone), waiting.needed(world, hosts)))
+    ruling.effects.append(effects.Retired(silent, _uncabled(world, gone), waiting.needed(world, hosts), tuple(gone)))
     return hosts
 
 

@@ -3,14 +3,17 @@
 Steps that run side by side share one call, for a few seconds.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.rules.grants.grounds import Witnesses
 from rollcall.replica.rules.world import World
 
 FRESH_S = 5.0  # From the first step that a call has let pass.
+WATCH_S = 1.0  # Between the calls of a kept side, while the step that rests on it is at its agent.
 PATIENCE_S = 60.0  # A step that has waited this long lapses.
 
 
@@ -22,6 +25,9 @@ class LastCall:
     used_at: float | None = None
     waits_since: float | None = None  # None: the next step waits only for those before it.
     checked: int = 0  # The steps under way still had their grounds at this index.
+    outwaited: bool = False  # The witnesses have answered, and the step's own host has not.
+    lagged: int = -1  # The place of the step for which they have been called a second time.
+    watched_at: float = 0.0
 
 
 def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, *, everyone: bool) -> str:
@@ -41,6 +47,23 @@ def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, 
         if (hosts := None if everyone or witnesses.hosts is None else uncalled) != []:
             ruling.effects.append(effects.Called(hosts))
     return sources[0].host if sources else "every host"
+
+
+def lags(world: World, call: LastCall, source: Source, place: int, ruling: Ruling) -> bool:
+    """Whether a step's own host has yet to answer. It is called too, so that no step waits at a host that is busy."""
+    if call.lagged == place or not call.index or source.round >= call.index:
+        return False
+    if max(source.called, world.state.fleet.round) < call.index:
+        ruling.effects.append(effects.Called([source.host]))
+    return True
+
+
+def watch(world: World, call: LastCall, hosts: Iterable[str], ruling: Ruling) -> None:
+    """Call again those that have answered. Otherwise only their next poll could take a step back."""
+    if clock.now(world.state) >= call.watched_at + WATCH_S:
+        call.watched_at, sources = clock.now(world.state), filter(None, map(world.topology.agent, sorted(set(hosts))))
+        if idle := [source.host for source in sources if source.reachable and source.round >= source.called]:
+            ruling.effects.append(effects.Called(idle))
 
 
 def is_pausing(world: World, host: str) -> bool:

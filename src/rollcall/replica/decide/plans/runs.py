@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollcall.model.signed import Approval, contents
-from rollcall.model.tables import Key, row_key
+from rollcall.model.signed import ON_DAEMONS, Approval, contents
+from rollcall.model.tables import COLUMNS, Key, row_key
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.plans.last_calls import LastCall
 from rollcall.replica.facts import clock, effects, news
@@ -20,10 +20,12 @@ from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.plans import Run
+from rollcall.replica.facts.rows.claim import last_mention
 from rollcall.replica.rules import customers
 from rollcall.replica.rules.grants import starts
 from rollcall.replica.rules.grants.grounds import Grounds, needs_proof
 from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
 
 MAX_UNDER_WAY = 64  # So fewer than this can still take effect once a failure is known.
@@ -49,6 +51,7 @@ def advance(world: World, run: Run, call: LastCall) -> list[Ruling]:
         ruling.effects += recalls
     else:
         call.checked = world.state.index
+        last_calls.watch(world, call, _keepers(run), ruling)
     sent = [] if progress.problem or recalls else _send(world, run, call, ruling, is_new)
     return [ruling, *sent] if ruling.effects else sent
 
@@ -59,7 +62,7 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
     for place in _turns(run):
         found = _prove(world, run, call, grounds, place, ruling)
         if isinstance(found, Source):
-            call.waits_since = None
+            call.waits_since, call.watched_at = None, clock.now(state)
             subjects = customers.touched(world, (step := _as_named_now(world, run.step(place))).rows)
             sent.append(_guarded(world, step, effects.StepSent(run.progress.plan, place, found.id, subjects)))
             continue
@@ -110,6 +113,13 @@ def _recall(world: World, run: Run, since: int) -> list[effects.SessionEnded]:
     return ended
 
 
+def _keepers(run: Run) -> Iterator[str]:
+    """The hosts of the sides that are to stay, for the steps under way."""
+    for place in run.under_way:
+        for table, rows in run.step(place).kept.items():
+            yield from (row[HOST_COLUMN[table]] for row in rows if len(row) > HOST_COLUMN.get(table, len(row)))
+
+
 def _turns(run: Run) -> Iterator[int]:
     """The steps that there is room for."""
     sent = Counter(run.under_way.values())
@@ -146,15 +156,33 @@ def _prove(
     if not source.reachable:
         call.index = 0
         return _Late(step.host, True)
+    if len(world.topology.sources[step.host]) > 1 and step.action not in ON_DAEMONS:
+        return f"two machines report as {step.host}"
+    if place not in run.unheard and _has_changed_back(world, step, source):
+        return f"what it would {step.action} has changed since the draft"
     if not needs_proof(step):
         return source
     if not world.state.reports_count:
         return verdicts.why_not_counting(world)
     witnesses, shared = grounds.witnesses(step), run.side_by_side and step.action in _OVERLAPPING
-    if host := grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, ruling, everyone=shared):
+    if call.outwaited and source.round >= call.index > 0:  # Their answers have grown old meanwhile.
+        call.index, call.outwaited, call.lagged = 0, False, place
+    host = grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, ruling, everyone=shared)
+    lags = bool(step.kept) and not shared and last_calls.lags(world, call, source, place, ruling)
+    if host:
         return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
-    may_be_over = place in run.unheard or _follows_its_unassign(run, place)
-    return grounds.objection(step, witnesses, repeated=may_be_over) or source
+    may_be_over, call.outwaited = place in run.unheard or _follows_its_unassign(run, place), lags
+    return grounds.objection(step, witnesses, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
+
+
+def _has_changed_back(world: World, step: Approval, source: Source) -> bool:
+    """Its agent compares only the present rows with the approved ones."""
+    for table in step.rows.keys() & {"vms", "ports", "attachments"}:
+        for row in (row for row in step.rows[table] if len(row) > len(COLUMNS[table])):
+            own = [each for each in world.claims.find(table, row[:1]) if each.source is source and each.row == row]
+            if last_mention(own) > step.drafted > 0 and not all(each.ending for each in own):
+                return True
+    return False
 
 
 def _follows_its_unassign(run: Run, place: int) -> bool:

@@ -51,6 +51,7 @@ _HOST_ADVICE = {
     ],
     "declined": ["If a newer store exists, use that one. `epoch advance` fences every other store out."],
     "returned": ["Addresses given out while it was attested may now be claimed twice. They will appear here."],
+    "barred": ["It gets no new VM. If the machine is no longer yours, `revoke` its certificate and retire it again."],
     "unsure": ["What it could hold reads unknown. Mend what the agent reads: this item then clears by itself."],
     "unfit": ["New VMs go elsewhere, unless they need it. Mend its disk or its link: this item then clears by itself."],
     "legacy": ["The plan holds those daemons, and touches no guest."],
@@ -129,7 +130,9 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     fences = world.state.epoch.signed and not world.state.handback.release
     if source and source.reachable and fences and (source.legacy or not source.obeys):
         return "legacy" if source.legacy else "stale-generation", ""
-    return ("unsure", "") if view.host in world.topology.unsure and source and source.reachable else None
+    if view.host in world.topology.unsure and source and source.reachable:
+        return "unsure", ""
+    return ("barred", "") if source and view.kind == "hypervisor" and view.host in world.state.operator.barred else None
 
 
 def _groups(world: World) -> sites.Groups:
@@ -233,6 +236,7 @@ def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> Qu
         "displaced": (f"{who}: rebooted or replaced, and something is missing", [command("abandon", *names)]),
         "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),
         "returned": (f"{who}: back after being attested as off", [command("readmit", *which)]),
+        "barred": (f"{who}: back after being retired", [command("readmit", *which)]),
         "legacy": (f"{who}: old management daemons could still act", [command("plan", "hold", "--out", "hold.json")]),
         "stale-generation": (f"{who}: obeys only a freshly signed generation", [command("epoch", "renew")]),
     }[cause]

@@ -512,6 +512,9 @@ def check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obst
     source = commandable(world, host, "hypervisor")
     if isinstance(source, Obstacle):
         return source
+    if host in world.state.operator.barred:
+        next_step = f"If it is in service again, run `{command('readmit', '--host', host)}`."
+        return Obstacle("host-retired", f"{host} was retired", next_step)
     for subnet in subnets:
         if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
             return obstacle
