@@ -34,13 +34,12 @@ After any cold start, a create that had timed out with nothing to show was calle
 Now each of its rows is pending until it shows. That keeps the VM's id, addresses and volumes, and the request stays `uncertain`, as within its own era.
 `abandon` ends it, also where only the agent knows of it. The agent never hears of that word, so a wholly new store needs it again.
 
-A create is noted only when it ends uncertain. If its agent dies first, the next one waits for the program, and a roll call decides, as before.
-That is wrong only if the program also ended ahead of its work. Under libvirt, that work could only define a stopped domain.
-No step rests on a `link-up`, an `unexport` or a leftover's `unbind` not happening, so those get no note.
+At first a create was noted only when it ended uncertain, which was [too late for a script's](lapsed-request-makes-its-vm.md).
+We also guessed that no step rests on a `link-up` not happening, but a start does. An `unexport` and a leftover's `unbind` get no note.
 
 **Cost.** Two small files are replaced and synced for each step. An agent that dies just before an action holds up its rivals needlessly, until that step is repeated.
 
-**What stays.** The doubt is lost if the store's history, `state` and `credentials` are all lost before any store has heard of it. Even then the new agent waits for the action's program.
+**What stays.** The doubt [is lost](every-record-of-a-step-is-lost.md) if the store's history, `state` and `credentials` are all lost before any store has heard of it. Even then the new agent waits for the action's program.
 
 **Tests.** Without the fix, 13 of the 15 in `tests/sim/test_pending_steps.py` fail. The other two check a late order, and that a doubt ends.
 `tests/outsider/test_restore_forgets_a_start.py` has real processes, and also empties the agent's `state`. It started both copies.

@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from rollcall.agent.core.effects import Act
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Permit, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY, Store
 from tests.agent.test_guards import STRANGER, ask, started
+from tests.agent.test_outcomes import baseline_after_restart
 
 
 def order(world, id="release", does="restart", key=OPERATOR, **changes):
@@ -53,3 +55,15 @@ def test_it_is_worth_nothing_in_a_later_incident_even_to_a_new_agent_process():
     world, agent = started(agent.disk, Store(number=101))
     assert ask(world, agent, earlier) == "wrong-generation"
     assert ask(world, agent, order(world, "fresh", generation=101)) == ""
+
+
+@pytest.mark.parametrize(("free", "code"), [([], "approval-used"), (["manager"], "")])
+def test_a_restarted_agent_does_not_release_again_and_says_whether_the_daemons_are_free(free, code):
+    world, agent = started()
+    agent.holding = (Act,)
+    world.store.order(order(world))
+    world.run()
+    assert agent.held
+    agent.machine.legacy = free
+    baseline_after_restart(world, agent)
+    assert ask(world, agent, order(world)) == code and not agent.machine.acts

@@ -98,6 +98,17 @@ def test_no_rival_starts_while_that_host_is_silent_nor_once_it_has_told_and_lost
     assert HELD_UP in ending(sim, goal("start", "w", "hv2"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/every-record-of-a-step-is-lost.md")
+def test_no_rival_starts_when_the_store_and_the_agent_have_both_lost_the_first():
+    sim, copy = rivals()
+    stall(sim)
+    ending(sim, goal("start", "v", "hv1"))
+    sim.agents["hv1"].swap_disk(None)
+    restart(sim, "hv1")
+    restore(sim, copy)
+    assert ending(sim, goal("start", "w", "hv2")) != "done"
+
+
 def test_an_order_of_the_lost_history_that_arrives_late_does_nothing():
     sim, copy = rivals()
     agent, late = sim.agents["hv1"], []

@@ -11,7 +11,7 @@ from rollcall.agent.machines import open_machine
 from rollcall.agent.machines.processes import arguments_of
 from rollcall.common.config import AgentConfig
 from rollcall.model.actions import subject
-from rollcall.model.machine import ActionFailed, Blind, Scan
+from rollcall.model.machine import ActionFailed, Blind, HalfDone, Scan
 from rollcall.model.tables import Tables
 
 
@@ -69,7 +69,7 @@ class RemoteMachine:
         self._send(*call)
         failure, result = msgspec.json.decode(self._process.stdout.readline())
         if failure:
-            raise {"Blind": Blind, "ActionFailed": ActionFailed, "TimeoutError": TimeoutError}[failure](result)
+            raise {each.__name__: each for each in (Blind, ActionFailed, HalfDone, TimeoutError)}[failure](result)
         return result
 
 
@@ -83,7 +83,7 @@ def serve(host, described):
             arguments[1] = msgspec.convert(arguments[1], Tables)
         try:
             answer = "", getattr(machine, method)(*arguments)
-        except (Blind, ActionFailed, TimeoutError) as error:
+        except (Blind, ActionFailed, HalfDone, TimeoutError) as error:
             answer = "Blind" if isinstance(error, Blind) else type(error).__name__, str(error)
         print(msgspec.json.encode(answer).decode(), file=answers, flush=True)
 

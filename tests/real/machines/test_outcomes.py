@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from rollcall.model.machine import AGAIN, ActionFailed
+from rollcall.model.machine import AGAIN, ActionFailed, HalfDone
 from rollcall.model.tables import make_row, row_fields
 from tests.machines.samples import NETWORK, Guest, as_created, create_order, some_uuid
 from tests.real.lab.hypervisor import start_libvirt
@@ -74,6 +74,22 @@ def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv
     finally:
         hook.unlink()
     assert names(hv1) == [A.name]
+
+
+def test_a_link_or_a_start_whose_saved_half_fails_is_half_done(hv1):
+    boot(hv1, A)
+    virsh(hv1, "autostart", A.name)
+    with watch(hv1) as machine:
+        machine.change("stop", vms=[(A.vm,)])
+        hv1.run("mount", "--bind", "-o", "ro", "/etc/libvirt/qemu", "/etc/libvirt/qemu")
+        try:
+            with pytest.raises(HalfDone, match="autostart"):
+                machine.change("start", vms=[(A.vm,)])
+            with pytest.raises(HalfDone, match="saved definition"):
+                machine.change("link-down", ports=[(A.port,)])
+        finally:
+            hv1.run("umount", "/etc/libvirt/qemu")
+    assert virsh(hv1, "domif-getlink", A.name, A.mac).split()[1] == "down"
 
 
 def again(order, how):

@@ -418,6 +418,7 @@ class AgentCore:
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
         self._commands.prepare_create(self.inventory.rows, now)
+        may_tell = self._disk_trouble or not self.pending.outlasts_a_step
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes
@@ -426,7 +427,11 @@ class AgentCore:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:
                 self._hello(line, now)
-            elif line.session and (message := line.session.next_message(self.inventory, self._audit, now.steady)):
+            elif (
+                may_tell
+                and line.session
+                and (message := line.session.next_message(self.inventory, self._audit, now.steady))
+            ):
                 self._send(line, message)
         self._save_if_due(now)
         if self._may_scan and (self._scan_at <= now.steady or self._commands.needs_scan):

@@ -17,6 +17,7 @@ class PendingSteps:
         self._in_hand: dict[str, list[Pending]] = {}  # By order. A later process must take these for uncertain.
         self.uncertain = frozenset(fence.memory.pending if fence.memory else ())
         self.revision = 0  # The memory should soon be on disk up to here.
+        self._done_revision = 0
 
     @property
     def to_save(self) -> tuple[Pending, ...]:
@@ -31,11 +32,16 @@ class PendingSteps:
             self._fence.revision += 1
 
     def end(self, order: str, *, is_done: bool, is_uncertain: bool) -> None:
-        """A step that is done can wait for the next save: a later process would see its result."""
         if pending := self._in_hand.pop(order, None):
             self.recall(pending * is_uncertain)
-            self._fence.revision += 1
-            self.revision = self.revision if is_done or is_uncertain else self._fence.revision
+            self.revision = self._fence.revision = self._fence.revision + 1
+            if is_done and pending[0].action != "create":  # The store passes over a VM that it knows to be made.
+                self._done_revision = self.revision
+
+    @property
+    def outlasts_a_step(self) -> bool:
+        """The disk still has one that is done. Should its result be undone, a later process would doubt it for good."""
+        return self._fence.synced < self._done_revision
 
     def add(self, pending: list[Pending]) -> None:
         self.recall(pending)

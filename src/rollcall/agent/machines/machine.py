@@ -19,6 +19,7 @@ from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
+_OF_CREATES = ("migrations", "starts")  # These are true only of the VMs that their own source makes.
 _MAX_CHANGES = 100_000
 LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
@@ -201,6 +202,8 @@ class Machine:
         described = self._described
         configured = {"rack": described.rack or None, "vcpus": described.vcpus, "ram_mb": described.ram_mb}
         fields = {name: value for reading in readings for name, value in reading.about_host.items()}
+        creating = [each for source, each in zip(self._sources, readings, strict=True) if "create" in source.actions]
+        fields |= {name: each.about_host.get(name, "") for each in creating[:1] for name in _OF_CREATES}
         fields |= {name: str(value) for name, value in configured.items() if value is not None}
         for name in _LISTS:
             own = held if name == "held" else ()

@@ -1,5 +1,6 @@
 """The beginning of an era. See `gaps`."""
 
+from rollcall.model.actions import has_run
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts import suspension
 from rollcall.replica.facts.facts import Facts
@@ -37,8 +38,14 @@ def _keep_doubts(facts: Facts) -> None:
     """A create that was uncertain stays so, even if its agent has lost its record."""
     for job in facts.state.requests.jobs.values():
         if job.phase is Phase.UNCERTAIN and job.shows_by is None and not pending.is_deleted(facts, job.request.vm):
+            ran = any(has_run(each.row) for each in facts.claims.find("vms", (job.request.vm,)))
+            lacking = [
+                each
+                for each in unreported.ordered(job)
+                if not (ran if each.table == "vms" else unreported.is_named(facts, each))
+            ]
             for source in facts.topology.sources.get(job.host, ()):
-                pending.note(facts, source, (p for p in unreported.ordered(job) if not unreported.is_named(facts, p)))
+                pending.note(facts, source, lacking)
 
 
 def end_jobs(facts: Facts, why: str) -> None:

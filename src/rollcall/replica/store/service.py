@@ -403,10 +403,8 @@ class StoreService:
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
-        answer = provisions.to_tell(node.world, request)
-        if answer.outcome == "reserved":  # A cancel can end that, so it needs a quorum's word like any read.
-            return provisions.to_tell(await self._world(), request)
-        return answer
+        # A cancel changes a reservation's answer, even once that is `created`. So it needs a quorum's word.
+        return provisions.to_tell(await self._world() if request.reserve else node.world, request)
 
     async def reservations(self) -> list[views.ReservationView]:
         return await self._surveys.ask(reservations.listing)

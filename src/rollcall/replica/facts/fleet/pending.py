@@ -26,8 +26,13 @@ def take(facts: Facts, source: Source, report: Report) -> None:
     for action in report.pending.keys() & CHANGED:
         tables = blocks.decode(report.pending[action], CHANGED[action])
         note(facts, source, (Pending(action, table, row) for table, rows in tables.items() for row in rows))
-    if source.pending:
-        source.pending = [each for each in source.pending if _stands(facts, source, _renamed(facts, each))]
+    for other in list(_sources(facts)) if source.pending or report.removed else ():
+        if other is source or any(each.action in _ASKED_OF_THE_GUEST for each in other.pending):
+            _review(facts, other)
+
+
+def _review(facts: Facts, source: Source) -> None:
+    source.pending = [each for each in source.pending if _stands(facts, source, _renamed(facts, each))]
     if not source.pending:
         facts.state.fleet.with_pending.pop(source.id, None)
 
@@ -78,6 +83,13 @@ def of(facts: Facts, source: Source) -> list[Pending]:
         asked = (_renamed(facts, each) for each in other.pending if each.action in _ASKED_OF_THE_GUEST)
         own += (each for each in asked if _went_along(facts, other, each) and _rows(facts, source, each))
     return own
+
+
+def is_in_hand(facts: Facts, source: Source, table: str, row: Row) -> bool:
+    """Whether a step that has no outcome yet names this thing, in whatever state and under whatever id."""
+    orders = (task.order for task in source.tasks if task.plan)
+    named = (Pending(each.action, table, own) for each in orders for own in renamed(facts, each.rows).get(table, ()))
+    return any(each.is_about(table, row) for each in named if len(each.row) == len(row))
 
 
 def renamed(facts: Facts, tables: Tables) -> Tables:

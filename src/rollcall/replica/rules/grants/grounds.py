@@ -168,7 +168,7 @@ class Grounds:
             return starts.starting_a_rival(self._world, step.rows)
         for table, row in _kept(step):
             for source in self._world.topology.sources.get(_host(table, row), ()):
-                if any(task.plan and _among(row, task.order.rows.get(table, [])) for task in source.tasks):
+                if pending.is_in_hand(self._world, source, table, row):
                     return source.host
         return ""
 

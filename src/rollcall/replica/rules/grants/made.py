@@ -122,9 +122,11 @@ def would_show(world: World, source: Source) -> bool:
 
 
 def misspelt(world: World, request: Provision, host: str) -> proofs.Obstacle | None:
-    """libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another."""
+    """libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another.
+    A host's `node` is libvirt's name for it."""
     agent, digits = world.topology.agent(host), request.vm.replace("-", "")
-    if not (request.reserve and agent and would_show(world, agent) and re.fullmatch("[0-9a-fA-F]{32}", digits)):
+    row = world.state.map.reported_hosts.get(agent.id) if agent and request.reserve else None
+    if not (row and ranges.listed(row, "node") and re.fullmatch("[0-9a-fA-F]{32}", digits)):
         return None
     if (usual := str(UUID(digits))) == request.vm:
         return None
@@ -170,7 +172,9 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     seen = [each for each in claims.find("vms", (request.vm,)) if each.source.host in hosts or each in finished]
     seen = [each for each in seen if not _is_unstarted(each.row) and _may_be_as_asked(job, each.row)]
     was_away = is_earlier or job.create_unheard
-    ran = [each.source.host for each in seen if has_run(each.row) or (was_away and _was_stopped(world, each))]
+    ran = [
+        each.source.host for each in seen if has_run(each.row) or (was_away and _was_stopped(world, each, is_earlier))
+    ]
     marked = [made_with(each.row.attributes)[1].split() for each in finished]
     had = [
         [ip for ips in marked for ip in ips[place : place + 1]]
@@ -191,8 +195,12 @@ def _lacks_a_part(world: World, job: Job) -> bool:
     return any(each.vm == job.request.vm and not unreported.is_named(world, each) for each in pending.creates(world))
 
 
-def _was_stopped(world: World, copy: Claim[VmRow]) -> bool:
-    return copy.row.power == "stopped" and not copy.ending and would_show(world, copy.source)
+def _was_stopped(world: World, copy: Claim[VmRow], is_earlier: bool) -> bool:
+    """libvirt marks one that never started. Elsewhere its create would still be pending, in a later era too."""
+    if copy.row.power != "stopped" or copy.ending:
+        return False
+    is_over = is_earlier and all(each.vm != copy.row.vm for each in pending.creates(world, "vms"))
+    return is_over or would_show(world, copy.source)
 
 
 def _is_own(address: Claim[IpRow]) -> bool:

@@ -55,7 +55,8 @@ def starting_a_rival(world: World, rows: Tables) -> str:
     """A host that has another start in hand. Its outcome will show."""
     names = at_stake(world, rows)
     for source in world.state.fleet.sources.values():
-        if any(task.order.action == "start" and names & at_stake(world, task.order.rows) for task in source.tasks):
+        starting = (pending.renamed(world, task.order.rows) for task in source.tasks if task.order.action == "start")
+        if any(names & at_stake(world, each) for each in starting):
             return source.host
     return ""
 
