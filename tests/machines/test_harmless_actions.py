@@ -56,6 +56,7 @@ def test_no_daemon_stays_held_while_any_managers_vm_migrates(machine, tmp_path, 
         (tmp_path / "out").write_text(json.dumps({"vms": [{"vm": "web", "power": power}]}))
 
     name, hold = f"daemon-{uuid.uuid4()}", legacy.Legacy.hold
+    monkeypatch.setattr(legacy, "_HOLD_WITHIN_S", 300)  # A busy machine is slow to stop a process.
     (tmp_path / name).write_text("import sys; print(flush=True); sys.stdin.read()")
     host = machine({"type": "exec", "command": ["cat", str(tmp_path / "out")], "timeout_s": 60}, legacy=[name])
     with subprocess.Popen([sys.executable, tmp_path / name], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as daemon:

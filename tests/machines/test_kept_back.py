@@ -90,3 +90,13 @@ def test_no_client_id_hides_its_ports_address(client):
 def test_an_options_text_hides_no_address_and_keeps_back_no_span(server):
     kept = one(server("--dhcp-option=66,a#b,10.1.0.8", "--dhcp-option=67,10.1.0.9..10.1.0.250"), "subnets")["kept_back"]
     assert set(kept.split()) == {"10.1.0.53", "10.1.0.7", "10.1.0.8", "10.1.0.9", "10.1.0.250"}
+
+
+def test_no_hosts_own_address_is_given_out_whatever_device_it_is_on():
+    desk = Desk(rows(hosts=[host_row("hv")], subnets=[SMALL | {"cidr": "10.0.3.0/30"}]))
+    desk.connect("hv")
+    desk.report("hv", rows(hosts=[host_row("hv") | {"aliases": "10.0.3.1"}]))
+    desk.settle()
+    assert desk.provision("chosen", subnet="s", ip="10.0.3.1").problem.code == "ip-taken"
+    assert desk.provision("first", subnet="s").ip == "10.0.3.2"
+    assert desk.provision("second", subnet="s").outcome == "refused"

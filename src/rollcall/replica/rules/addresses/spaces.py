@@ -543,8 +543,11 @@ class Spaces:
         return key[1] in self.gateways(key[0])
 
     def may_be_gateway(self, subnet: Subnet, ip: str) -> bool:
-        """Also of a subnet that shares its network, or may, although one of the two does not state that."""
-        if self.is_gateway((subnet.name, ip)):
+        """Also of a subnet that shares its network, or may, although one of the two does not state that.
+
+        So may any host's own address, since its device may lead to this network.
+        """
+        if self.is_gateway((subnet.name, ip)) or self._topology.hosts_named(ip):
             return True
         ours = set(self.networks(subnet))
         for name in self._loose if subnet.row.network else self.mates(subnet):
