@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from rollcall.agent.memory import NOTES_FILE, StateFile
+from rollcall.agent.memory import NOTES_FILE, NoteFiles, StateFile
 from tests.sim import estates
 from tests.sim.agents import OLD_MEMORY
 from tests.sim.scheduler import Scheduler
@@ -27,6 +27,13 @@ def test_a_reservation_is_confirmed_only_once_its_host_has_saved_it():
 def test_notes_of_any_size_outlast_the_agent_and_their_loss_costs_no_other_memory(tmp_path):
     memory = replace(OLD_MEMORY, notes=(("first", "x" * 10_000), ("second", "y")))
     StateFile(tmp_path).write(memory)
-    assert StateFile(tmp_path).read() == memory
-    (tmp_path / NOTES_FILE).write_text("{")
-    assert StateFile(tmp_path).read() == OLD_MEMORY
+    (credentials := tmp_path / "credentials").mkdir()
+    NoteFiles(tmp_path, credentials).write(memory.notes)
+    for folder in (tmp_path, credentials):  # Each copy mends the other.
+        (folder / NOTES_FILE).write_text("{")
+        files = NoteFiles(tmp_path, credentials)
+        assert files.read() == memory.notes
+        assert StateFile(tmp_path).read() == OLD_MEMORY
+        files.write(memory.notes)
+    files.write(())
+    assert NoteFiles(tmp_path, credentials).read() == ()

@@ -22,7 +22,7 @@ from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look,
 from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
-from rollcall.agent.memory import GenerationFile, PendingFiles, StateFile
+from rollcall.agent.memory import GenerationFile, NoteFiles, PendingFiles, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
@@ -99,6 +99,7 @@ class Agent:
         self._polled_at = -inf
         self._state = StateFile(config.state)
         self._generation = GenerationFile(config.credentials)
+        self._notes = NoteFiles(config.state, config.credentials)
         self._pending = PendingFiles(config.state, config.credentials)
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
         self._disk = threading.Lock()
@@ -112,6 +113,7 @@ class Agent:
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
         self._core.fence.recall(self._generation.read())
+        self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recall(self._pending.read())
         self._set_deadline()
         if self._threads in (self._savers, self._probes):
@@ -416,6 +418,7 @@ class Agent:
                     expect(creating)
                 self._generation.write(memory.signed)
                 self._state.write(memory)
+                self._notes.write(memory.notes)
                 self._pending.write(memory.pending)
 
     def _saved(self, result: Exception | None) -> None:

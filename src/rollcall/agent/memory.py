@@ -2,8 +2,11 @@
 
 import errno
 import os
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import structlog
@@ -15,6 +18,8 @@ from rollcall.model.signed import Signed
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
 NOTES_FILE, PENDING_FILE = "reservations-1.json", "pending-1.json"
+Notes = tuple[tuple[str, str], ...]
+T = TypeVar("T")
 
 log = structlog.get_logger()
 
@@ -26,8 +31,6 @@ class StateFile:
         self._path = directory / MEMORY_FILE
         self._name = str(self._path)
         self._synced: int | None = None  # The save that is known to be whole on the disk.
-        self._notes_path = directory / NOTES_FILE
-        self._notes: tuple[tuple[str, str], ...] | None = None  # Likewise.
 
     def read(self) -> Memory | None:
         try:
@@ -46,24 +49,7 @@ class StateFile:
             disk.sync(self._path)
             disk.sync(self._path.parent)
             self._synced = page.save if is_whole(data, page) else None
-        return msgspec.structs.replace(page.memory, notes=self._read_notes())
-
-    def _read_notes(self) -> tuple[tuple[str, str], ...]:
-        try:
-            notes = msgspec.json.decode(self._notes_path.read_bytes(), type=dict[str, str])
-        except FileNotFoundError:
-            return ()
-        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-            log.warning("cannot read the reservations", path=str(self._notes_path), error=str(error))
-            return ()
-        self._notes = tuple(notes.items())
-        return self._notes
-
-    def _write_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
-        self._notes = None
-        if notes or self._notes_path.exists():
-            _write_json(self._notes_path, dict(notes))
-        self._notes = notes
+        return page.memory
 
     def write(self, memory: Memory) -> None:
         synced, self._synced = self._synced, None  # After a failure, nobody knows what the disk holds.
@@ -71,9 +57,7 @@ class StateFile:
             self._synced = synced + 1
         else:
             write_memory(self._path.parent, memory)
-            self._synced, self._notes = 1, None
-        if memory.notes != self._notes:
-            self._write_notes(memory.notes)
+            self._synced = 1
 
     def _overwrite(self, save: int, memory: Memory) -> bool:
         try:
@@ -114,6 +98,29 @@ class GenerationFile:
             log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
 
 
+class NoteFiles:
+    """This host's reservations. They have a second copy with the credentials, for when the state folder is lost."""
+
+    def __init__(self, state: Path, credentials: Path) -> None:
+        self._first, self._second = state / NOTES_FILE, credentials / NOTES_FILE
+        self._held: Notes | None = ()  # None: not known to be the same in both, and synced.
+
+    def read(self) -> Notes:
+        """All that either copy has. The store drops those that have ended."""
+        found: dict[str, str] = {}
+        for copy in _read_copies((self._second, self._first), dict[str, str], "the reservations"):
+            found |= copy
+        self._held = None if found else ()
+        return tuple(found.items())
+
+    def write(self, notes: Notes) -> None:
+        if notes == self._held and (not notes or self._first.exists()):
+            return
+        self._held = None
+        _write_copies(self._first, self._second, dict(notes), "reservations")
+        self._held = notes
+
+
 class PendingFiles:
     """The steps that may yet take effect. Like the generation, they have a second copy with the credentials."""
 
@@ -122,14 +129,7 @@ class PendingFiles:
         self._held: tuple[Pending, ...] | None = ()  # None: not known to be the same in both, and synced.
 
     def read(self) -> list[Pending]:
-        found: list[Pending] = []
-        for path in (self._first, self._second):
-            try:
-                found += msgspec.json.decode(path.read_bytes(), type=list[Pending])
-            except FileNotFoundError:
-                pass
-            except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
-                log.warning("cannot read the pending steps", path=str(path), error=str(error))
+        found = list(chain(*_read_copies((self._first, self._second), list[Pending], "the pending steps")))
         self._held = None if found else ()
         return found
 
@@ -137,12 +137,26 @@ class PendingFiles:
         if pending == self._held:
             return
         self._held = None
-        _write_json(self._first, pending)
-        try:
-            _write_json(self._second, pending)
-        except OSError as error:
-            log.warning("cannot note pending steps beside the credentials", path=str(self._second), error=str(error))
+        _write_copies(self._first, self._second, pending, "pending steps")
         self._held = pending
+
+
+def _read_copies(paths: tuple[Path, Path], shape: type[T], what: str) -> Iterator[T]:
+    for path in paths:
+        try:
+            yield msgspec.json.decode(path.read_bytes(), type=shape)
+        except FileNotFoundError:
+            pass
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
+            log.warning(f"cannot read {what}", path=str(path), error=str(error))
+
+
+def _write_copies(first: Path, second: Path, value: object, what: str) -> None:
+    _write_json(first, value)
+    try:
+        _write_json(second, value)
+    except OSError as error:
+        log.warning(f"cannot note {what} beside the credentials", path=str(second), error=str(error))
 
 
 def _write_json(path: Path, value: object) -> None:

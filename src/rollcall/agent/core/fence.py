@@ -54,6 +54,11 @@ class Fence:
             if signed and (floor := verify(signed, Generation, self.operator)).number > self.generation:
                 self._floor, self._signed_floor = floor, signed
 
+    def recall_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
+        """Those on disk. They count even if the memory is lost."""
+        self.synced_notes = dict(notes)
+        self.memory = self.memory and replace(self.memory, notes=notes)
+
     @property
     def generation(self) -> int:
         return max(self._floor.number, self.memory.generation if self.memory else 0)
@@ -108,7 +113,7 @@ class Fence:
                 (memory.creates, memory.creates_from) if memory and memory.store == admit.store else ((), 0)
             )
             since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
-            kept = creates, since, welcome.generation, memory.notes if memory else ()
+            kept = creates, since, welcome.generation, memory.notes if memory else tuple(self.synced_notes.items())
             self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept))
             self._generation_revision = self.revision
         elif not memory.creates_from:
