@@ -30,7 +30,7 @@ if TYPE_CHECKING:
 UPLOADS_AT_ONCE = 30  # A provision may wait behind them all.
 ORDER_TRIES = 5
 EPOCH_MARGIN = 1_000_000
-SAMPLE_BYTES = 16 << 10  # Of the backup's hosts, in the order.
+SAMPLE_BYTES = 16 << 10  # Of the backup's hosts, or VMs, in the order.
 POLL_S = 0.1
 _AWAITS_BACKUP = "The fleet is reporting, but nothing opens until then. To go without, use --replace-backup alone."
 OnStatus = Callable[[Status], None]
@@ -155,7 +155,9 @@ def order(client: Client, backup: "Backup | None", terms: Terms = USUAL) -> None
     name, blocks, epoch = (backup.id, backup.blocks, backup.epoch) if backup else ("", [], 0)
     with Upload(client, min(len(blocks), UPLOADS_AT_ONCE)) as lanes:  # They open while the order is on its way.
         hosts = [row[0] for row in listed_hosts(backup)] if backup else []
-        before = _order(client, client.status(allow_stale=False), terms, name, len(blocks), epoch, hosts)
+        status = client.status(allow_stale=False)
+        rows = backup.rows if backup and status.phase == "standby" else None
+        before = _order(client, status, terms, name, len(blocks), epoch, hosts, rows=rows)
         if backup and blocks:
             lanes.send(name, blocks, _lacking(client, backup) if before.backup == name else range(len(blocks)))
 
@@ -182,6 +184,10 @@ def _order(
     return begin(client, status, key, order, None if read_as else terms.roster)
 
 
+def sample(ids: list[str]) -> list[str]:
+    return ids[:: math.ceil(len(msgspec.json.encode(ids)) / SAMPLE_BYTES)]
+
+
 def unsigned_order(terms: Terms, name: str, parts: int, epoch: int, hosts: list[str]) -> requests.Rebuild:
     return requests.Rebuild(
         generation=None,
@@ -189,7 +195,7 @@ def unsigned_order(terms: Terms, name: str, parts: int, epoch: int, hosts: list[
         parts=parts,
         backup_epoch=epoch,
         host_count=len(hosts),
-        host_sample=hosts[:: math.ceil(len(msgspec.json.encode(hosts)) / SAMPLE_BYTES)],
+        host_sample=sample(hosts),
         trust=terms.trust,
         replace=terms.replace,
     )

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from rollcall.client import Client, rebuild
 from rollcall.client.upload import Upload
 from rollcall.common.display import clock
+from rollcall.model.blocks import decode, unpack
 from rollcall.model.errors import BadInput, Refused
 
 if TYPE_CHECKING:
@@ -39,6 +40,8 @@ def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.T
     hosts = [row[0] for row in rebuild.listed_hosts(backup)]
     order = rebuild.unsigned_order(terms, backup.id, len(backup.blocks), backup.epoch, hosts)
     order = replace(order, standby=True, taken_at=taken_at, rows=backup.rows, is_a_dump=backup.is_a_dump)
+    vms = decode(block for block in backup.blocks if "vms" in unpack(block).tables).get("vms", [])
+    order = replace(order, vm_sample=rebuild.sample([row[0] for row in vms]))
     rebuild.begin(client, client.status(allow_stale=False), None, order, terms.roster)
     if (status := client.status(allow_stale=False)).next_backup == backup.id:
         with Upload(client, min(len(backup.blocks), rebuild.UPLOADS_AT_ONCE)) as lanes:

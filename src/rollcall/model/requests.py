@@ -118,6 +118,7 @@ class Rebuild(Request, frozen=True, kw_only=True):
     taken_at: Annotated[float, Meta(ge=0, lt=2**35)] = 0  # For a standby: the backup's date, in Unix time.
     is_a_dump: bool = False  # For a standby: it is of OpenStack, so its repair wants a trial.
     after: After = 0
+    vm_sample: list[str] = []  # For a standby: some of the backup's VMs, evenly spread. They tell a twin cloud's.
 
 
 def is_being_read(backup: str) -> bool:

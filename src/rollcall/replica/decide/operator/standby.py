@@ -2,17 +2,22 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.tables import COLUMNS, LIVE_ONLY
 from rollcall.model.views import Trial
+from rollcall.replica.columns.column import view
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.standby import Name
 from rollcall.replica.rules.world import World
 
 OWN = requests.OnDrift, requests.NoteTrial
 ALLOWED = requests.Close, requests.RollCall, requests.Revoke, requests.Retire, requests.Abandon, requests.Match, *OWN
 FEWEST_ROWS = 10  # A table with fewer can halve in a day.
+MOST_AHEAD_S = 3600  # Until its date, a backup would pass for fresh, and keep every later one out.
 
 
 def need_standby(world: World) -> None:
@@ -51,24 +56,55 @@ def check(world: World, order: requests.Rebuild, changes_backup: bool) -> None:
             code="no-backup",
             next_step="Give one with --backup. To go without, add --replace-backup.",
         )
+    elif state.stands_by and changes_backup and not order.replace:
+        if state.standby.arrivals:
+            raise Refused(
+                "This store stands by with another backup. Nothing was changed.",
+                code="other-backup",
+                next_step="Run `rollcall rebuild` with no --backup. If yours is newer, first give it to "
+                "`rollcall standby`, which checks it. To take it unchecked, add --replace-backup.",
+            )
+        if order.rows:  # The store still has the backup of the last rebuild.
+            _check_size(world, order)
 
 
 def _check_successor(world: World, order: requests.Rebuild) -> None:
     """A nightly job goes on after the loss. Its dump of an empty or restored database must not cost the good one."""
+    if (ahead_s := order.taken_at - world.state.at) > MOST_AHEAD_S:
+        raise Refused(
+            f"This backup is dated {ahead_s / 3600:,.1f} h ahead of the store's clock, so the last one stays.",
+            code="bad-order",
+            next_step="Check the clocks, or give --taken-at.",
+        )
     if order.taken_at < (taken_at := world.state.backup.taken_at) and not order.replace:
         raise Refused(
             f"This backup is {(taken_at - order.taken_at) / 3600:,.1f} h older than the last, which stays.",
             code="older-backup",
             next_step="To go back to it, add --replace-backup.",
         )
-    shrunk = []
-    for table in ("vms", "ports", "ips", "volumes", "attachments"):
-        listed, running = len(world.backup.columns.keys[table]), world.claims.count(table)
-        if 2 * (count := order.rows.get(table, 0)) < min(listed, running) >= FEWEST_ROWS:
-            shrunk.append(f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}.")
+    _check_size(world, order)
+
+
+def _shrinkage(world: World, table: str, count: int) -> str:
+    """Only an agent that saw a row end excuses its loss. Of one that none reports, the backup is the only record."""
+    keys, told = view(world.backup.columns.keys[table]), view(world.claims.columns.keys[table])
+    listed, running = len(keys), world.claims.count(table)
+    if 2 * count >= listed:
+        return ""
+    unreported = listed - int(within(keys, told).sum())
+    standing = unreported + int(within(keys, told[view(world.claims.status[table]) == CURRENT]).sum())
+    is_emptied = unreported and not count and world.state.stands_by
+    if is_emptied or 2 * count < max(standing, min(listed, running)) >= FEWEST_ROWS:
+        return f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}."
+    return ""
+
+
+def _check_size(world: World, order: requests.Rebuild) -> None:
+    found = (_shrinkage(world, table, order.rows.get(table, 0)) for table in COLUMNS if table not in LIVE_ONLY)
+    shrunk = list(filter(None, found))
     if shrunk and not order.trust:
         raise Refused(
-            "This backup lacks most of the cloud, so the standby keeps the last one.",
+            "This backup lacks most of a table, so the standby keeps the last one.",
             code="shrunken-backup",
             evidence=shrunk,
             next_step="Check the database and the backup job. If the backup is right, add --trust-backup.",

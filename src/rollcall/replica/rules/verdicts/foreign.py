@@ -12,6 +12,22 @@ _SHOWN = 3
 
 
 def before_loading(world: World, order: Rebuild) -> list[str]:
+    return _other_hosts(world, order) or _other_vms(world, order)
+
+
+def _other_vms(world: World, order: Rebuild) -> list[str]:
+    """The evidence, if it would replace a good backup, and shares no VM with that or with the reports."""
+    sample, sides = order.vm_sample, (world.claims, world.backup)
+    side = max(sides, key=lambda each: len(each.columns.keys["vms"])).columns
+    if not (sample and world.state.backup.id) or len(side.keys["vms"]) < FEWEST_VMS:
+        return []
+    if any(each.find("vms", (vm,)) for vm in sample for each in sides) or once_reported(world):
+        return []
+    ours = [row[0] for row in side.rows("vms", slice(_SHOWN))]
+    return [_apart("VMs", order.rows.get("vms", len(sample)), sample, len(side.keys["vms"]), ours)]
+
+
+def _other_hosts(world: World, order: Rebuild) -> list[str]:
     """The evidence, if no agent that has connected is among the hosts that the order lists."""
     listed, count, agents = order.host_sample, order.host_count, world.topology.sources
     telling = len(listed) >= count or len(agents) * len(listed) >= _EXPECTED_MATCHES * count
