@@ -148,7 +148,10 @@ def test_a_store_replaces_an_export_that_is_older_than_its_recent_changes(tmp_pa
 
 @pytest.mark.parametrize("theirs", [vm("theirs", "hv"), rows(subnets=[{"subnet": "theirs", "cidr": "10.9.0.0/24"}])])
 def test_nor_does_a_backup_that_only_its_hosts_names_tie_to_a_small_cloud(tmp_path, theirs):
-    write("csv", out := tmp_path / "out")
+    first = Desk()
+    first.join("hv", vm("ours", "hv"))
+    first.state.store, first.state.epoch.generation = "first", 12
+    export(first, out := tmp_path / "out")
     desk = Desk(merged(rows(hosts=[host_row("hv")]), theirs))
     desk.join("hv", vm("ours", "hv"))
     desk.settle()

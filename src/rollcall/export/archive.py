@@ -104,15 +104,15 @@ def replacing(directory: Path, archive: Archive) -> Iterator[Path]:
     """A staged folder for this archive. The export that is there may be the only backup, so a poorer one is refused."""
     with staged_folder(directory) as staged:
         yield staged
-        if (path := directory / MANIFEST).exists() and (why := _why_poorer(archive.manifest, path.read_bytes())):
+        if (directory / MANIFEST).exists() and (why := _why_poorer(archive.manifest, staged, directory)):
             message = f"{directory} holds an export {why}. Nothing was changed."
             trust = " If the backup is right, rebuild from it again with --trust-backup." * (why == _UNCHECKED)
             raise Refused(message, code="poorer-export", next_step=f"Export to a new or empty folder.{trust}")
 
 
-def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
+def _why_poorer(new: Manifest, staged: Path, directory: Path) -> str:
     try:
-        earlier = msgspec.json.decode(earlier_text, type=Manifest)
+        earlier = msgspec.json.decode((directory / MANIFEST).read_bytes(), type=Manifest)
     except msgspec.DecodeError:
         return "whose manifest cannot be read"
     if (new.generation, new.index) < (earlier.generation, earlier.index):
@@ -124,7 +124,26 @@ def _why_poorer(new: Manifest, earlier_text: bytes) -> str:
         return _UNCHECKED
     if new.backup_bare and not is_same_store and _may_have_more(earlier, new):
         return _UNCHECKED
-    return "" if is_same_store or new.backup else "of another store, and this one was rebuilt with no backup"
+    if is_same_store:
+        return ""
+    return (
+        _why_it_has_more(directory, staged)
+        if new.backup
+        else "of another store, and this one was rebuilt with no backup"
+    )
+
+
+def _why_it_has_more(earlier: Path, new: Path) -> str:
+    """Two stores' log positions do not compare, so their rows must."""
+    from pyarrow import ArrowException  # Most exports need no Arrow, which is slow to import.
+
+    from rollcall.export.lost_rows import first_lost
+
+    try:
+        lost = first_lost(earlier, new)
+    except ArrowException:
+        return "of another store, whose tables cannot be read"
+    return lost and f"of another store, with rows that this one lacks, such as {lost}"
 
 
 def _may_have_more(earlier: Manifest, new: Manifest) -> bool:

@@ -19,6 +19,7 @@ from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.grants import owners
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
 
@@ -29,6 +30,7 @@ _MOST_BEHIND = 500_000  # Beyond this many rows that wait, the sweep must keep p
 SLICES_AHEAD, MOST_SLICES_AHEAD = 2, 8  # So that one is committed while the next is judged.
 _LOST_S = 0.5  # A slice that has not been applied by then may be lost. Its rows stay until they are reviewed.
 _Explaining = Callable[[str], Iterable[int]]
+_Owning = Callable[[str], set[tuple[str, int]]]
 
 
 def is_sweeping(world: World) -> bool:
@@ -109,7 +111,7 @@ class Sweeper:
     def next_slice(self, world: World) -> entries.Trimmed:
         notes, unswept, trims = world.claims.notes, self._waiting(world), list[entries.Trim]()
         before, room = _confirmed(world, notes.horizon), _SLICE
-        explaining = cache(partial(traces.explaining, world))
+        explaining, owning = cache(partial(traces.explaining, world)), cache(partial(owners.grounds, world))
         self._proposed = max(self._proposed, notes.sweeps) + 1
         self._trimmed = {name: number for name, number in self._trimmed.items() if number > notes.sweeps}
         for table, waiting in list(unswept.items()):
@@ -120,7 +122,7 @@ class Sweeper:
             for key, rows, due in _resources(world.claims, table, old):
                 if table in JUDGED and (table, key) in self._trimmed:  # That slice has weighed all its rows.
                     continue
-                if spent := _spent(world, table, key, rows, due, before, explaining):
+                if spent := _spent(world, table, key, rows, due, before, explaining, owning):
                     self._trimmed[table, key] = self._proposed
                     trims.append(_trim(world, table, key, rows, spent))
             if waiting:
@@ -151,7 +153,14 @@ def _trim(world: World, table: str, key: Key, rows: list[Claim], spent: set[int]
 
 
 def _spent(
-    world: World, table: str, key: Key, rows: list[Claim], due: list[int], before: int, explaining: _Explaining
+    world: World,
+    table: str,
+    key: Key,
+    rows: list[Claim],
+    due: list[int],
+    before: int,
+    explaining: _Explaining,
+    owning: _Owning,
 ) -> set[int]:
     if table not in JUDGED:
         return {
@@ -162,6 +171,9 @@ def _spent(
     spent = {claim.number for claim in _expendable(world, table, key, rows, before)}
     if table == "attachments" and spent:
         spent.difference_update(explaining(key[0]))
+    if table in ("vms", "attachments") and spent:
+        uses = world.claims.children_of("attachments", key[0]) if table == "vms" else rows
+        spent.difference_update(number for use in uses for kind, number in owning(use.row.volume) if kind == table)
     spent.difference_update(set(latest.needed(world.claims, table, rows, spent)))
     if table in ("vms", "ports") and 0 < len(spent) < len(rows):
         spent.difference_update(claim.number for claim in traces.travels(world, table, key[0]).needed())

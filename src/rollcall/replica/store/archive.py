@@ -35,7 +35,7 @@ from rollcall.replica.queries import census, holders, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
 from rollcall.replica.rules.conflicts.troubles import is_leftover
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import owners, proofs
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 from rollcall.replica.store import cells, child, pending
@@ -139,6 +139,25 @@ def _extras(world: World, part: census.Census) -> _Extras:
     return _Extras(places.astype(np.uint16), by_column, unseen)
 
 
+def _with_owners(world: World, part: census.Census, extras: _Extras) -> _Extras:
+    """A volume's last VM may be gone, and a store that is rebuilt from the export takes no `absent` row."""
+    sides = (world.claims.columns, part.claim), (world.backup.columns, part.backup)
+    unnamed, found = np.ones(len(part.claim), np.bool_), [""] * len(part.claim)
+    for columns, rows in sides:
+        unnamed[rows >= 0] &= blanks.are_empty(columns, "volumes", "project", rows[rows >= 0])
+    columns, rows = sides[0] if part.claim[0] >= 0 else sides[1]
+    for at, (volume,) in zip(np.flatnonzero(unnamed).tolist(), columns.rows("volumes", rows[unnamed], 1), strict=True):
+        found[at] = owners.spell(owners.of_volume(world, volume))
+    if not any(found):
+        return extras
+    return _Extras(
+        np.arange(len(found), dtype=np.uint16),
+        {name: column.take(extras.kind) for name, column in extras.fields.items()}
+        | {owners.LAST_PROJECT: cells.from_rows([found], 1)},
+        {name: np.flatnonzero(np.isin(extras.kind, kinds)).tolist() for name, kinds in extras.unseen.items()},
+    )
+
+
 def _filled(world: World, table: str, claim: int, backup: int) -> tuple[dict[str, str], list[str]]:
     old = world.backup.columns.row(table, backup) if backup >= 0 else None
     if old and claim < 0:
@@ -233,6 +252,8 @@ class _Resources:
     def _measure(self, part: census.Census) -> tuple[_Extras, int]:
         """The size leaves out the columns that only other slices have."""
         extras = _extras(self._world, part)
+        if part.table == "volumes":
+            extras = _with_owners(self._world, part, extras)
         size = cells.size(_own_columns(self._world, part, extras))
         size += cells.size(self._labels, part.label) + cells.size(self._origins, self._origin(part))
         return extras, size + sum(cells.size(column, extras.kind) for column in extras.fields.values())

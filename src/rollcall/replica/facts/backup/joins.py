@@ -14,6 +14,8 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property, lru_cache, partial
 from urllib.parse import unquote
 
+import numpy as np
+
 from rollcall.model.ids import mac_for, subnet_id
 from rollcall.model.made_up import (
     CARD,
@@ -26,6 +28,7 @@ from rollcall.model.made_up import (
     digits,
     made_up_columns,
     renamed,
+    reported_id,
     sure_of_disks,
 )
 from rollcall.model.rows import SubnetRow
@@ -39,7 +42,7 @@ from rollcall.replica.facts.requests.state import Given
 
 Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
 _UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGNORECASE)
-_PATH_COLUMNS = re.compile(r"path|source", re.IGNORECASE)
+_PATH_COLUMNS = re.compile(r"path|(attribute_)?source", re.IGNORECASE)  # An export has a `source` of its own.
 _HEX = re.compile("[0-9a-f]{32}")
 _ALL = slice(None)
 _RECENT = 4096  # Ids. A report names each several times.
@@ -82,6 +85,25 @@ class Joins:
             self._ids[column] = set(self.backup.values(f"{column}s", 0)[0])
         return id in self._ids[column]
 
+    def has_true(self, column: str, id: str) -> bool:
+        """Whether the backup has this id as the cloud's own."""
+        return self.has(column, id) and id not in self.made_up.get(column, ())
+
+    @cached_property
+    def made_up(self) -> dict[str, set[str]]:
+        """By column, the ids that the backup has only because it is an export of agents' rows."""
+        found = {}
+        for column in ("vm", "port"):
+            texts, places = self.backup.values(table := f"{column}s", len(COLUMNS[table]))
+            marked = np.array([column in made_up_columns((text,)) for text in texts], np.bool_)[places]
+            rows = self.backup.rows(table, np.flatnonzero(marked))
+            found[column] = {row[0] for row in rows if reported_id(table, row, column) == row[0]}
+        return found
+
+    @cached_property
+    def made_up_keys(self) -> dict[str, Hashes]:
+        return {column: hash_keys(list(zip(ids))) for column, ids in self.made_up.items()}
+
     def is_matched(self, column: str, key: str) -> bool:
         """Whether the operator has had the last word on it."""
         id = self._matches.get(column, {}).get(key)
@@ -119,7 +141,7 @@ class Joins:
         """By the operator's word, or because the id was right after all. Empty if neither."""
         if self._matches and self.is_matched(column, key):
             return self._matches[column][key] or id
-        return id if self.has(column, id) else ""
+        return id if self.has_true(column, id) else ""
 
     def row(self, table: str, row: Row) -> Row:
         """An agent's row, under the backup's ids."""

@@ -1,16 +1,31 @@
 """Whose a volume is. It holds its owner's data, so it goes to no other project unless the request says so."""
 
+from urllib.parse import quote, unquote
+
+from rollcall.model.made_up import attribute
 from rollcall.model.requests import Provision
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows.claim import Claim
+
+LAST_PROJECT = "last_project"  # In an export, of a volume that names no project: its last VM's. See `spell`.
+
+
+def _last_word(facts: Facts, table: str, id: str) -> list[Claim]:
+    """A departure may be told by the id alone, and that erases no project."""
+    return facts.claims.current(table, (id,)) or [c for c in facts.claims.find(table, (id,)) if c.row.project][-1:]
 
 
 def _project_of(facts: Facts, table: str, id: str) -> set[str]:
     """By its last report. If that names none, every one that the backup gives it."""
-    reported = [claim.row for claim in facts.claims.current(table, (id,)) or facts.claims.find(table, (id,))[-1:]]
     listed = facts.backup.find(table, (id,))
-    reported = blanks.naming_owners(reported, listed)
+    reported = blanks.naming_owners([claim.row for claim in _last_word(facts, table, id)], listed)
     return {row.project for row in reported} - {""} or {row.project for row in listed} - {""}
+
+
+def _last_use(facts: Facts, attachments: list[Claim]) -> Claim | None:
+    """The last by a VM whose project is known."""
+    return next((claim for claim in reversed(attachments) if _project_of(facts, "vms", claim.row.vm)), None)
 
 
 def of_volume(facts: Facts, volume: str) -> list[str]:
@@ -18,8 +33,29 @@ def of_volume(facts: Facts, volume: str) -> list[str]:
     key = facts.claims.names.own("volumes", (volume,))
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
-    rows = [claim.row for claim in facts.claims.find("attachments", key)[-1:]] or facts.backup.find("attachments", key)
-    return sorted({project for row in rows for project in _project_of(facts, "vms", row.vm)})
+    if use := _last_use(facts, facts.claims.find("attachments", key)):
+        return sorted(_project_of(facts, "vms", use.row.vm))
+    exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())
+    listed = (project for row in facts.backup.find("attachments", key) for project in _project_of(facts, "vms", row.vm))
+    return sorted(set(map(unquote, exported)) or set(listed))
+
+
+def spell(projects: list[str]) -> str:
+    return " ".join(map(quote, projects))
+
+
+def grounds(facts: Facts, volume: str) -> set[tuple[str, int]]:
+    """The rows, by table and number, that history must keep for `of_volume` while the volume exists.
+
+    With each goes the last row of the same thing, which tells how that ended."""
+    claims, key = facts.claims, facts.claims.names.own("volumes", (volume,))
+    exists = claims.current("volumes", key) or facts.backup.find("volumes", key)
+    if not exists or _project_of(facts, "volumes", key[0]):
+        return set()
+    if not (use := _last_use(facts, claims.find("attachments", key))):
+        return set()
+    vms = _last_word(facts, "vms", use.row.vm) + claims.find("vms", (use.row.vm,))[-1:]
+    return {("attachments", use.number), *(("vms", claim.number) for claim in vms)}
 
 
 def may_have(request: Provision, owners: list[str]) -> bool:

@@ -25,7 +25,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.joins import Joins, domain_uuids, is_uuid
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
-from rollcall.replica.facts.rows.chains import under, within
+from rollcall.replica.facts.rows.chains import Flags, under, within
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 
 TABLES = {"vms": "vm", "ports": "port"}
@@ -115,9 +115,9 @@ class Lookalikes:
         backup = self._state.backup
         for table in TABLES if backup.meets_made_up_ids and backup.is_in and joins.backup.layout else ():
             if (first := self._seen[table]) < (length := self._claims.length(table)):
-                unlisted = joins.backup.index[table].newest(view(self._claims.columns.keys[table])[first:]) < 0
+                unlisted = self._are_unlisted(table, view(self._claims.columns.keys[table])[first:])
                 if table == "ports":
-                    unlisted |= joins.backup.index["vms"].newest(view(self._claims.parent[table])[first:]) < 0
+                    unlisted |= self._are_unlisted("vms", view(self._claims.parent[table])[first:])
                 self._seen[table], numbers = (
                     length,
                     renaming.marked(self._claims, table, first + np.flatnonzero(unlisted)),
@@ -129,9 +129,17 @@ class Lookalikes:
                         self._take_owner(number, PortRow._make(row))
         return self
 
+    def _are_unlisted(self, table: str, keys: Hashes) -> Flags:
+        joins = self._joins
+        return (joins.backup.index[table].newest(keys) < 0) | within(keys, joins.made_up_keys[TABLES[table]])
+
+    def _were_both_reported(self, table: str, listed: str, reported: str) -> bool:
+        """The backup is an export in which they are two things that agents reported."""
+        return listed in self._joins.made_up[TABLES[table]] and self._joins.has(TABLES[table], reported)
+
     def _is_unjoined(self, table: str, row: Row, column: str) -> bool:
         id = row[ID_COLUMNS[table][column]]
-        if self._joins.has(column, id) or column not in made_up_columns(row):
+        if self._joins.has_true(column, id) or column not in made_up_columns(row):
             return False
         key = (column == "port" and attribute(row, CARD)) or reported_id(table, row, column)
         return not self._joins.is_matched(column, key)
@@ -180,6 +188,7 @@ class Lookalikes:
             if self._claims.status[sign.table][sign.number] != FORGOTTEN:
                 shared[sign.reported].add(sign.shared)
         there = sorted(reported for reported in shared if self._is_there(table, reported))
+        there = [reported for reported in there if not self._were_both_reported(table, listed, reported)]
         rows = self._backup.find(table, (listed,)) if there and table == "vms" else ()
         uuids = [uuid for row in rows for uuid in domain_uuids(row)]
         for reported in there:
