@@ -73,8 +73,19 @@ def _begin(world: World, premises: tuple[str, int, int] | None) -> None:
 def _open(world: World, newest_first: list[Claim[VmRow]]) -> None:
     for claim in newest_first:
         if end := claim.ending:
-            row = claim.row._replace(attributes=pack_attributes({"unseen": attribute(claim.row, "unseen")}))
+            row = _described(world, claim.row)
+            row = row._replace(attributes=pack_attributes({"unseen": attribute(row, "unseen")}))
             world.missing.gaps.setdefault(row.vm, Gap(row, end.log_index, end.at))
+
+
+def _described(world: World, last: VmRow) -> VmRow:
+    """A departure may be told by the id alone, and that erases no field."""
+
+    def has_fields(row: VmRow) -> bool:
+        return any((row.name, row.project, row.vcpus, row.ram_mb))
+
+    earlier = () if has_fields(last) else reversed(world.claims.find("vms", (last.vm,)))
+    return next((claim.row for claim in earlier if has_fields(claim.row)), last)
 
 
 def _note_departures(world: World) -> None:
