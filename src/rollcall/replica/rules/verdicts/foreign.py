@@ -18,7 +18,7 @@ def before_loading(world: World, order: Rebuild) -> list[str]:
 def _other_vms(world: World, order: Rebuild) -> list[str]:
     """The evidence, if it would replace a good backup, and shares no VM with that or with the reports."""
     sample, sides = order.vm_sample, (world.claims, world.backup)
-    side = max(sides, key=lambda each: len(each.columns.keys["vms"])).columns
+    side = max(world.claims.columns, world.backup.columns, key=lambda each: len(each.keys["vms"]))
     if not (sample and world.state.backup.id) or len(side.keys["vms"]) < FEWEST_VMS:
         return []
     if any(each.find("vms", (vm,)) for vm in sample for each in sides) or once_reported(world):
