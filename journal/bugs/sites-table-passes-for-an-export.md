@@ -1,6 +1,6 @@
 # A site's table with `state`, `reason` and `source` loses rows as if it were an export
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** An address manager's ips.csv has those three columns, and a printer whose `state` is `absent`. The row is dropped, and its address
 is `created` for a VM. With `reason` called `comment`, the address is refused.
@@ -10,6 +10,8 @@ is `created` for a VM. With `reason` called `comment`, the address is refused.
 **Cause.** `strip_verdicts` in backup/leftovers.py goes by three columns, where `is_exported` asks for five and then a manifest. By reading, a
 volumes.csv of that shape loses its `source` paths too.
 
-**A fix to try.** Use `is_exported` in both.
+**Fix.** Rows are dropped only from a table that has all five of an export's columns, or lies in an export's folder.
 
-**Test.** tests/outsider/test_sites_table_passes_for_an_export.py, with its control.
+**Tests.** tests/backup/test_limits_are_kept.py, which has the tester's case in one process.
+
+**Cost.** None known.

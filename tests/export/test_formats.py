@@ -57,7 +57,14 @@ def test_no_spreadsheet_cell_is_a_formula_and_the_result_is_no_backup(tmp_path):
     files.write_spreadsheet(arriving(), tmp_path / "out")
     with (tmp_path / "out/vms.csv").open(encoding="utf-8-sig", newline="") as file:
         rows = list(csv.DictReader(file))
-    assert [row["name"] for row in rows[: len(NASTY)]] == ["'=1+1", "'+x", "'-x", "'@x", *NASTY[4:]]
+    assert [row["name"] for row in rows[: len(NASTY)]] == [
+        "'=1+1",
+        "'+x",
+        "'-x",
+        "'@x",
+        "'); DROP TABLE vms;' --",
+        *NASTY[5:],
+    ]
     assert rows[0][f"'{ODD_ATTRIBUTE}"] == "'=2"
     with pytest.raises(BadInput, match="for spreadsheets"):
         read_backup([tmp_path / "out"])

@@ -17,7 +17,7 @@ SEARCH_LINES = 50
 # Further columns that the store acts on. Under another spelling, what they rule out would be given out.
 _MEANINGFUL = {
     "hosts": ("aliases", "known_as", "roles"),
-    "subnets": ("allocation_pools", "gateway_ip", "gateways", "cidrs"),
+    "subnets": ("allocation_pools", "gateway_ip", "gateways", "cidrs", "kept_back"),
     "ips": ("held_for",),
     "volumes": ("backend_id", "held_for"),
 }

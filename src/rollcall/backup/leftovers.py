@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rollcall.backup.columns import without_point
+from rollcall.backup.exported import is_exact, is_exported
 from rollcall.backup.sheet import COUNTS, Piece
 from rollcall.backup.text import EMPTY, text
 from rollcall.model.tables import COLUMNS
@@ -31,7 +32,7 @@ _NO_WORK = pa.array(["", "0", "false", "f", "no", "n", "none", "overlap"], pa.st
 
 def strip_verdicts(piece: Piece) -> None:
     """Turn a table of an export into one of a backup. Other tables stay as they are."""
-    if not set(VERDICT) <= set(piece.names):
+    if not set(VERDICT) <= set(piece.names) or not (is_exported(piece.sheet) or is_exact(piece.sheet.path)):
         return
     present = piece.cells.filter(pc.not_equal(piece.cells["state"], text("absent")))
     piece.cells = present.drop_columns([name for name in PROVENANCE if name in piece.names])

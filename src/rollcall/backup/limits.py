@@ -19,6 +19,7 @@ from rollcall.model.errors import BadInput
 
 _POOLS = "allocation_pools"
 _NO_POOL = ("none", "[]")  # As an export and as neutron say that nothing is to be given out.
+_EVERYTHING = ["0.0.0.0-255.255.255.255", "::-" + ":".join(["ffff"] * 8)]
 _UNREAD = (
     "of its pools cannot be read, and so allow few addresses or none. "
     f"Write each as FIRST-LAST in {_POOLS}, and rebuild with --replace-backup"
@@ -56,15 +57,39 @@ def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
 
 def check_pools(piece: Piece) -> None:
     """The store takes a word that it cannot read for a pool with no address, so none may reach it by a slip."""
-    if _POOLS not in piece.names:
+    _rewrite(piece, _POOLS, partial(_allowed, piece))
+    _rewrite(piece, "kept_back", partial(_kept_back, piece))
+
+
+def _rewrite(piece: Piece, name: str, read: Callable[[str], list[str]]) -> None:
+    if name not in piece.names:
         return
-    cells, read = [], partial(_pools, piece, _ANY_NUMBER)
-    for text, origin in zip(piece.cells[_POOLS].to_pylist(), piece.cells[ORIGIN].to_pylist(), strict=True):
+    cells = []
+    for text, origin in zip(piece.cells[name].to_pylist(), piece.cells[ORIGIN].to_pylist(), strict=True):
         try:
-            cells.append(text if text.strip() in _NO_POOL else " ".join(_read({_POOLS: text}, [_POOLS], read)))
+            cells.append(" ".join(_read({name: text}, [name], read)))
         except BadInput as error:
             raise piece.sheet.error(origin, error.message) from None
-    piece.cells = piece.cells.set_column(piece.cells.column_names.index(_POOLS), _POOLS, pa.array(cells, pa.string()))
+    piece.cells = piece.cells.set_column(piece.cells.column_names.index(name), name, pa.array(cells, pa.string()))
+
+
+def _allowed(piece: Piece, text: str) -> list[str]:
+    if text.strip() in _NO_POOL:
+        return [text]
+    if text.strip().lower() in _NO_POOL and not is_exported(piece.sheet):
+        raise BadInput("write `none` if no address may be given out, or nothing if any may")
+    return _pools(piece, _ANY_NUMBER, text)
+
+
+def _kept_back(piece: Piece, text: str) -> list[str]:
+    """An export is never refused, since earlier releases passed on any text. It then keeps everything back."""
+    found = [] if text.strip().lower() in _NO_POOL else [read_pools(word) for word in respell(text).split()]
+    if all(found):
+        return [word for words in found for word in words or ()]
+    if is_exported(piece.sheet):
+        piece.remarks[f"{piece.sheet.path.name}:", "of its kept_back cannot be read, and so allow no address"] += 1
+        return _EVERYTHING
+    raise BadInput("write each as an address or as FIRST-LAST, with a space between two")
 
 
 def _read(row: dict[str, str], names: list[str], read: Callable[[str], list[str]]) -> list[str]:
@@ -89,6 +114,8 @@ def _addresses(text: str) -> list[str]:
 
 def _gateways(text: str) -> list[str]:
     """A cell with no address in it, such as a gateway's id, limits nothing."""
+    if any(map(_is_like_address, re.findall(r"([\w.:]+)(?:\s*[-\u2013\u2014]\s*|\s+to\s+)(?=[\d.]|[\w.]*:)", text))):
+        raise BadInput("write each gateway's address, and no range")
     return list(map(canonical_ip, _addresses(text)))
 
 

@@ -60,6 +60,7 @@ class Sheet:
         """Nothing is kept, so a large file never lies in memory as columns."""
         columns, plain = _parse(self, self.bounds[number], self.bounds[number + 1])
         cells = _tidy(self, number, columns, plain)
+        _check_no_row_is_swallowed(self, cells)
         piece, spaced = Piece(self, number, cells, {}, len(cells)), spaced_ids(cells)
         for name, rows in spaced.items():
             piece.remark(f"{'kept' if self.exact_ids else 'dropped'} spaces around {name} in", rows, "rows")
@@ -277,6 +278,16 @@ def _tidy(sheet: Sheet, number: int, columns: list[pa.ChunkedArray], plain: bool
         if place and not name and len(stray := piece[ORIGIN].filter(pc.invert(_spelled(piece.column(place), "")))):
             raise sheet.error(stray[0].as_py(), f"field {place + 1} has a value, but the header gives it no name")
     return piece.select([place for place, name in enumerate(piece.column_names) if name])
+
+
+def _check_no_row_is_swallowed(sheet: Sheet, cells: pa.Table) -> None:
+    """Databases write tabs and bars with no quoting. There a quote may be a part of a name, and so may a later one."""
+    delimiter, in_a_row = sheet.header.delimiter, len(sheet.header.names) - 1
+    for name in sheet.names if delimiter in "\t|" and in_a_row else ():
+        for row in cells.select([name, ORIGIN]).filter(pc.match_substring(cells[name], "\n")).to_pylist():
+            if row[name].count(delimiter) == row[name].count("\n") * in_a_row:
+                cause = f"{name} begins with a quote, and what that encloses looks like rows; save the file with commas"
+                raise sheet.error(row[ORIGIN], cause)
 
 
 def _spelled(column: pa.ChunkedArray, value: str) -> pa.ChunkedArray:

@@ -47,7 +47,8 @@ def changes(
     if cursor_file and cursor_file.exists():
         cursor = cursor_file.read_text("utf-8", "replace").strip()[:101]
     client = connect(config)
-    client.status(allow_stale=False)
+    if not follow:  # Without a quorum, this gives up sooner.
+        client.status(allow_stale=False)
     client.timeout_s = SURVEY_S
     while True:
         try:

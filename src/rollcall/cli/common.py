@@ -5,12 +5,12 @@ A command raises `RollcallError` to fail: `rollcall.cli.main` prints it and pick
 
 import os
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
 from functools import cache
 from itertools import compress
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import msgspec
 import typer
@@ -22,6 +22,10 @@ if TYPE_CHECKING:
     from rich.console import Console
 
     from rollcall.client import Client
+
+
+Part = TypeVar("Part")
+Done = TypeVar("Done")
 
 
 class Exit(IntEnum):
@@ -47,6 +51,20 @@ UncheckedOption = Annotated[
     bool, typer.Option("--unchecked", help="Take an export with no manifest, or dumps that seem to lack rows.")
 ]
 ExactIdsOption = Annotated[bool, typer.Option("--exact-ids", help="Spaces around an id in a file are a part of it.")]
+
+
+def in_turn(step: Callable[[Part], Done], parts: Sequence[Part]) -> list[Done]:
+    """For a command of several decisions. Once one is saved, a failure must not pass for "nothing was changed"."""
+    done = list[Done]()
+    try:
+        for part in parts:
+            done.append(step(part))
+    except RollcallError as error:
+        if not done:
+            raise
+        message = f"Only the first {len(done):,} of {len(parts):,} decisions were saved. {error.message}"
+        raise RollcallError(message, code=error.code, evidence=error.evidence, next_step=error.next_step) from None
+    return done
 
 
 def exit_code(error: RollcallError) -> Exit:

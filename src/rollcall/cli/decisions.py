@@ -18,6 +18,7 @@ from rollcall.cli.common import (
     UncheckedOption,
     WhyOption,
     connect,
+    in_turn,
     print_json,
     say,
 )
@@ -329,5 +330,4 @@ def abandon(
 ) -> None:
     """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone."""
     client = connect(config)
-    for id in ids:
-        _decide(client, requests.Abandon(vm=id), why, json)
+    in_turn(lambda id: _decide(client, requests.Abandon(vm=id), why, json), ids)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, print_json, say
+from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, in_turn, print_json, say
 from rollcall.client.calls import SURVEY_S
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import MAX_ASSIGNED, Assign, Assignment, QueueQuery
@@ -69,6 +69,6 @@ def assign(
     if unknown := [key for key in keys or () if key not in items]:
         raise Refused(f"The queue has no item {unknown[0]}.", code="no-such-item", next_step="See `rollcall queue`.")
     wanted = _from_file(csv, items, skip) if csv else [_changed(items[key], to, note) for key in keys or ()]
-    for first in range(0, len(wanted), MAX_ASSIGNED):
-        client.decide(Assign(items=wanted[first : first + MAX_ASSIGNED]), why, after=seen)
+    parts = [Assign(items=wanted[first : first + MAX_ASSIGNED]) for first in range(0, len(wanted), MAX_ASSIGNED)]
+    in_turn(lambda part: client.decide(part, why, after=seen), parts)
     print_json(wanted) if json else say(f"Items assigned or annotated: {len(wanted):,}.")

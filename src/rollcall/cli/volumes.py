@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, print_json, say
+from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, in_turn, print_json, say
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.model.views import Decided
@@ -19,7 +19,7 @@ app = typer.Typer(help="Say what no machine can tell of a volume.")
 def _decide_each(client: "Client", ids: list[str], act: Callable[[list[str]], requests.Act], why: str) -> list[Decided]:
     """A decision holds only so many."""
     step = requests.MAX_VOLUMES
-    return [client.decide(act(ids[first : first + step]), why) for first in range(0, len(ids), step)]
+    return in_turn(lambda first: client.decide(act(ids[first : first + step]), why), range(0, len(ids), step))
 
 
 def _tell(decisions: list[Decided], summary: str, json: bool) -> None:

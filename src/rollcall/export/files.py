@@ -13,6 +13,8 @@ from rollcall.export.archive import Archive, replacing
 from rollcall.export.tables import ATTRIBUTES, json_objects, json_text, tables_of, typed
 
 _FORMULA = r"\A(\s*[=+\-@]|[\t\r\n])"
+# Where the separator is no comma, our quotes do not hold, and a cell or a row begins inside the field.
+_LATER_FORMULA = r"""([;\t\r\n])([ "]*[=+\-@])"""
 _WARNING = (
     "These files are for reading in a spreadsheet. Text that would run as a formula has an apostrophe in front,\n"
     "so they are not exact. For a backup or a script, use `rollcall export --format csv`.\n"
@@ -53,7 +55,7 @@ def _json_lines(table: str, batch: pa.RecordBatch) -> bytes:
 def _inert_lines(batch: pa.RecordBatch) -> bytes:
     fields = []
     for column in batch.columns:
-        # Every field is quoted, so that a semicolon or a tab in one starts no cell.
+        column = pc.replace_substring_regex(column, _LATER_FORMULA, r"\1'\2")
         opening = pc.if_else(pc.match_substring_regex(column, _FORMULA), text("\"'"), text('"'))
         fields.append(join(opening, pc.replace_substring(column, '"', '""'), '"'))
     return lines(fields, ",", "\r\n")

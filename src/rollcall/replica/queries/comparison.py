@@ -20,12 +20,15 @@ from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.contradictions import allowed
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
+from rollcall.replica.rules.grants.reservations import port_with
 from rollcall.replica.rules.world import World
 
+_ANY_PORT = "\0"  # No id has this.
 _Record = tuple[str, Key, dict[str, str]]
 
 
@@ -70,7 +73,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
-    doubts += *_reassigned(copy, holders), *_unvouched_subnets(copy, subnets)
+    doubts += *_reassigned(copy, holders), *_unvouched_subnets(copy, subnets), *_rival_subnets(copy, subnets)
     found += (each for each in doubts if (each.kind, each.id, each.within) not in listed)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
@@ -144,7 +147,7 @@ def _of_reservations(world: World) -> list[Difference]:
 
 
 def _on_record(world: World) -> Iterator[_Record]:
-    """Of what runs, the values that only the store's own backup gives, or a new VM's request."""
+    """Of what runs, the values that only the store's own backup gives, a new VM's request, or the operator."""
     claims = world.claims
     for table in ("vms", "ports", "volumes"):
         found = census.take(world, table, census.LIVE)
@@ -156,7 +159,13 @@ def _on_record(world: World) -> Iterator[_Record]:
         found = found.only(is_blank & (found.backup >= 0))
         sides = claims.columns.rows(table, found.claim), world.backup.columns.rows(table, found.backup)
         for row, old in zip(*sides, strict=True):
-            yield table, old[:1], blanks.supplied(table, row, old)
+            supplied = blanks.supplied(table, row, old)
+            if table == "volumes" and readings.declared_multiattach(world, old[0]):
+                supplied.pop("multiattach", None)
+            yield table, old[:1], supplied
+    for volume in world.state.operator.volume_kinds:
+        if declared := readings.declared_multiattach(world, volume):
+            yield "volumes", (volume,), {"multiattach": declared}
 
 
 def _doubt(table: str, key: Key, why: str) -> Difference:
@@ -180,20 +189,28 @@ def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]
     keys = (key for table, key in reserved if table == "ips")
     return {
         key: {row.port for row in (*world.backup.find("ips", key), *(c.row for c in world.claims.find("ips", key)))}
+        | {port for held in reservations.holding(world, "ips", key) for port in _ports_for(world, held, key)}
         for key in keys
     }
 
 
+def _ports_for(world: World, held: Reservation, key: Key) -> set[str]:
+    """Until its VM is built, the caller may give the address any port."""
+    if port := port_with(world, held, key[0], key[1]):
+        return {port}
+    return set() if world.claims.current("vms", (held.request.vm,)) else {_ANY_PORT}
+
+
 def _reassigned(copy: World, holders: dict[Key, set[str]]) -> Iterator[Difference]:
-    held = _held(copy)
     for key, ports in sorted(holders.items()):
         others = {row.port for row in copy.backup.find("ips", key)} - ports - {""}
-        if others and ("ips", key) not in held:
+        if others and _ANY_PORT not in ports:
             yield _doubt("ips", key, f"the store holds it reserved, but not for port {min(others)}")
 
 
 def _subnets_on_record(world: World) -> dict[str, SubnetRow]:
-    rows = (world.state.map.backup_subnets | world.state.map.added_subnets).items()
+    reported = {name: min(rows) for name, rows in world.state.map.reported_subnets.items() if rows}
+    rows = (reported | world.state.map.backup_subnets | world.state.map.added_subnets).items()
     return {name: row for name, row in rows if readings.read(world, Ref(kind="subnet", id=name)).state != "absent"}
 
 
@@ -206,18 +223,33 @@ def _unvouched_subnets(copy: World, on_record: dict[str, SubnetRow]) -> Iterator
         gateways = {ip for row in reported for ip in ranges.gateways(row)} or set(
             ranges.gateways(old) if is_current else ()
         )
-        pools = ranges.pools(old) if is_current and all(ranges.pools(row) is None for row in reported) else None
+        stated = _pools(reported) or _pools([old] * is_current)
         if not new:
             why = "the store has it on record, and the database lacks it"
         elif not reported and (new.cidr, new.network) != (old.cidr, old.network or new.network):
             why = f"the store has it as {old.cidr} on network {old.network}, which no machine shows"
         elif lacking := gateways.difference(ranges.gateways(new)):
             why = f"the database lacks its gateway, {min(lacking)}"
-        elif pools is not None and ranges.common(allowed(new), pools) != ranges.common(allowed(new), allowed(new)):
-            why = "the store has narrower allocation pools for it, which no machine shows"
+        elif any(ranges.without(allowed(new), pools) for pools in stated):
+            why = "the store has narrower allocation pools for it"
         else:
             continue
         yield Difference(kind="subnet", id=name, project="", change="unknown", after={"why": why})
+
+
+def _pools(rows: Iterable[SubnetRow]) -> list[list[range]]:
+    return [pools for row in rows if (pools := ranges.pools(row)) is not None]
+
+
+def _rival_subnets(copy: World, on_record: dict[str, SubnetRow]) -> Iterator[Difference]:
+    """A subnet that no machine uses yet may be new. But over the range of another, it would give addresses twice."""
+    listed = copy.state.map.backup_subnets
+    for name in sorted(listed.keys() - on_record.keys()):
+        own = ranges.extent(listed[name])
+        near = (row for row in on_record.values() if row.network == listed[name].network)
+        if rivals := [row.subnet for row in near if ranges.common(ranges.extent(row), own)]:
+            why = f"only the database has it, and it overlaps subnet {min(rivals)}"
+            yield Difference(kind="subnet", id=name, project="", change="unknown", after={"why": why})
 
 
 def _replace_backup(copy: World, parts: list[bytes]) -> None:
@@ -240,7 +272,9 @@ def _unknown(host: str, why: str) -> Difference:
 def _unseen(world: World) -> dict[str, Difference]:
     """Wherever something may run that neither side lists."""
     topology = world.topology
-    whys = dict.fromkeys(topology.unsure, "its agent cannot see everything")
+    guests = topology.unsure_guests.by_owner.items()
+    whys = {host: "one of its VMs may have more" for host, tables in guests if {"attachments", "ports"} & {*tables}}
+    whys |= dict.fromkeys(topology.unsure, "its agent cannot see everything")
     whys |= {host: "it does not answer" for host in topology.hosts if not topology.answers(host)}
     if not is_settled(world):
         whys["*"] = "reports are still coming in"

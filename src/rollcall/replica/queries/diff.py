@@ -102,7 +102,10 @@ def _seen(table: str, row: Row) -> list[int]:
 
 
 def differing(table: str, row: Row | None, old: Row | None) -> list[int]:
-    return [at for at in _seen(table, row) if row[at] != old[at]] if row and old else []
+    if not (row and old):
+        return []
+    found = (at for at in _seen(table, row) if row[at] != old[at])
+    return [at for at in found if COLUMNS[table][at] != "mac" or row[at].lower() != old[at].lower()]
 
 
 def sides_of(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
@@ -163,6 +166,9 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
         same = columns.same(table, [at], claim[changed], world.backup.columns, listed[changed])
         if COLUMNS[table][at] == "host" and PARENT_TABLE.get(table) == "vms":
             same |= _are_on_their_vms_host(world, table, claim[changed], listed[changed])
+        for place in np.flatnonzero(~(same | lacking["mac"])) if COLUMNS[table][at] == "mac" else ():
+            entry = changed[place]
+            same[place] = at not in differing(table, *sides_of(world, table, int(claim[entry]), int(listed[entry])))
         is_same &= same | lacking[COLUMNS[table][at]]
     changes[changed[is_same]] = -1
     if table == "ips":  # So may an address that its port's host cannot see.

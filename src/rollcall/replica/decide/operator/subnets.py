@@ -9,7 +9,7 @@ from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
-from rollcall.replica.facts.fleet.catalogue import Subnet
+from rollcall.replica.facts.fleet.catalogue import Subnet, racks_in
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
@@ -81,6 +81,10 @@ def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result
         raise Refused(f"Subnet id {what.subnet} is in use.", code="subnet-exists", next_step="Choose another id.")
     if unknown := [rack for rack in what.racks if rack not in topology.racks]:
         raise Refused(f"No agent is known in rack {unknown[0]}.", code="no-such-host")
+    spaced = [rack for rack in topology.racks if rack.split() != [rack]]
+    if others := racks_in(row.racks, topology.racks, spaced).difference(what.racks) if what.racks else None:
+        message = f"Spaces part a subnet's racks, so {row.racks!r} would also reach rack {min(others)!r}."
+        raise BadInput(message, next_step="Give the rack a name with no space.")
     new = ranges.parse_range(row.cidr)
     if not ranges.without([ranges.span(row.cidr)], [ranges.MAPPED]):
         raise BadInput(f"{what.cidr} holds only IPv4-mapped addresses.", next_step="Write it as an IPv4 range.")

@@ -33,7 +33,7 @@ def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], n
     else:
         return None
     reach = (
-        {rack for row in rows for rack in _racks_in(row.racks, racks, spaced_racks)}
+        {rack for row in rows for rack in racks_in(row.racks, racks, spaced_racks)}
         if all(row.racks for row in rows)
         else ()
     )
@@ -41,7 +41,7 @@ def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], n
     return Subnet(rows[0], source, tuple(sorted(reach)), max(row.registrar for row in rows), contradicted)
 
 
-def _racks_in(reach: str, racks: Container[str], spaced_racks: Collection[str]) -> set[str]:
+def racks_in(reach: str, racks: Container[str], spaced_racks: Collection[str]) -> set[str]:
     """Spaces part the racks of a reach, but a rack's own name may hold one. Every reading of the text counts."""
     if not spaced_racks:
         return set(reach.split())
