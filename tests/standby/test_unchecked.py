@@ -1,9 +1,13 @@
 """Checks that pass what they have not looked at, and readers that disagree."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
 import pytest
 
 from rollcall.model import requests
 from rollcall.replica.queries import lists
+from rollcall.replica.store.service import StoreService
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.plain import exported
 from tests.standby.nights import SUBNET
@@ -28,6 +32,14 @@ def test_a_reserved_address_is_listed(desk):
     if desk.read("ip", "10.0.0.9", "s") != "reserved":
         raise RuntimeError("the set-up failed")
     assert [each.id for each in lists.listing(desk.world, requests.Filter(kind="ip")).readings] == ["10.0.0.9"]
+
+
+@BUG
+def test_the_audit_log_ends_with_the_newest_record(desk):
+    desk.decide(requests.Seal(subnets=["s"]))
+    desk.provision("web")
+    (record,) = asyncio.run(StoreService.audit(Mock(_world=AsyncMock(return_value=desk.world)), "", 1))
+    assert record.kind == "provision"
 
 
 @pytest.mark.parametrize("is_created", [True, pytest.param(False, marks=BUG)])

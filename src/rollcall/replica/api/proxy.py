@@ -101,12 +101,12 @@ class StoreLink:
     def _lost(self) -> None:
         self._link, self._asks, self._reads, self.pid = None, None, [], 0
         self.replica = msgspec.structs.replace(self._away, term=self.replica.term)
-        failed = msgspec.msgpack.encode(Failed.of(self._unavailable()))
+        failed = msgspec.msgpack.encode(Failed.of(self._unavailable("uncertain")))
         for answer in self._waiting.values():
             answer.put("failed", failed)
 
-    def _unavailable(self) -> Unavailable:
-        return Unavailable(f"Replica {self.replica.replica} is waiting for: {STARTING}", code="no-quorum")
+    def _unavailable(self, code: str = "no-quorum") -> Unavailable:
+        return Unavailable(f"Replica {self.replica.replica} is waiting for: {STARTING}", code=code)
 
     def _next_frame(self) -> Asks:
         if self._asks is None:

@@ -275,7 +275,9 @@ class StoreService:
         return self._surveys.snapshot()
 
     def _not_done(self, serial: str) -> RollcallError:
-        return Revoked.certificate(serial) if self.revoked(serial) else self._no_quorum()
+        """Its entry may have gone to the leader, and be saved yet."""
+        unsure = Unavailable(self._no_quorum().message, code="uncertain", next_step="Send the same request again.")
+        return Revoked.certificate(serial) if self.revoked(serial) else unsure
 
     async def _decide(self, id: str, entry: entries.Written, serial: str) -> views.Decided:
         is_written = await self._write(id, entry, serial, lambda: self._node.world.state.operator.has_in_hand(id))

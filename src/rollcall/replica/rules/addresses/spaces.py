@@ -513,7 +513,7 @@ class Spaces:
 
     def allocatable(self, subnet: Subnet) -> list[range]:
         """Its range, within its allocation pools if any source states some. Most agents cannot see those.
-        What a registrar keeps back on its network is left out."""
+        What a registrar or the backup keeps back on its network is left out."""
         spans = [ranges.usable(subnet.row.cidr)]
         if ranges.version(subnet.row.cidr) == 6:
             spans = ranges.without(spans, [ranges.MAPPED])
@@ -523,7 +523,8 @@ class Spaces:
                     spans = ranges.common(spans, pools)
                 break
         for name in (subnet.name, *(each.name for each in self.neighbours(subnet))):
-            for row in next(filter(None, self.descriptions(name)), ()):
+            listed = self._state.map.backup_subnets.get(name)
+            for row in filter(None, (*next(filter(None, self.descriptions(name)), ()), listed)):
                 spans = ranges.without(spans, ranges.kept_back(row)) if "kept_back" in row.attributes else spans
         return spans
 

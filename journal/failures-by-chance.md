@@ -1,0 +1,44 @@
+# Why did CI fail by chance, and what ends that?
+
+Three of four whole runs failed in tests that had just passed. An independent tester (a model) made most of them fail at will, with slow syncs and few cores,
+and found no wrong answer from the store. The faults were the drill's, the checker's and the tests'.
+
+## Events went by the clock alone
+
+The conductor, the agents' parents and the senders of requests are separate processes. Each played its events when its clock said so, whatever the others had done.
+
+| Race | Change | Before | After |
+| --- | --- | --- | --- |
+| A read overtook the kill of all replicas | No event overtakes an earlier change or fault: `drill/progress.py` | 14 of 16 failed, four on one core | 0 of 4, two on one core |
+| `queue` ran before a conflict was queued | An estate can `wait` until the rebuild has settled | 8 of 8, with 0.1 s more for each sync | 0 of 4 |
+| An agent was blinded before it had reported | The same | 4 of 4, with 0.4 s | 0 of 4 |
+| A provision overtook `roster confirm`, which took 5.8 s | A command can be `awaited` | Seen once, while the first two changes were checked | Not forced |
+| A kill caught a create | [The checker](bugs/checker-blames-an-open-provision.md) | 6 of 24, with 5 to 50 ms | 0 of 12 for this cause; one for the backlog, below |
+
+"Before" is the tester's count, on another machine. tests/drill/test_order.py makes each process late on purpose.
+
+`tests/drills.py` adds the `wait` where an estate leaves the rebuild alone for 2 s, and `awaited` where a quick command has a second to itself on a healthy store.
+Estates that strike sooner keep their times. A store that settles in time is not waited for, so the workload is then the same.
+
+- **A wait in mid-estate** was dropped. It would stretch a pause or a migration, and so make an estate's `gap_s` false.
+- **Faults that wait for earlier requests** were dropped. With 2,000 requests a second, a late sender would hold up the faults.
+
+## The suite starved itself
+
+Linux shares the processor among sessions. All workers, with every `Cloud` and conductor, were one session, and each replica of a drill another.
+Now each worker, drill and process of a `Cloud` leads its own. [quick-ci.md](quick-ci.md) had dismissed this. The tester measured a fifteenth of a share for the crowded session.
+
+Tests with real processes now have all cores to themselves, and the labs follow beside the simulated tests. A small drill no longer syncs the whole machine's disks.
+These three were not measured apart. A network namespace for each worker was left out, since `make test` needs no root.
+
+## Two tests
+
+- The storms compared three exports that were taken in turn. A turn now counts only if the first replica's export is the same before and after it, and a difference is printed.
+  That a hold ended between two exports is still inferred. If replicas really differ, this check fails as before.
+- 0.2.0 takes a departure that is told again for a new one. Its test's script now tells it once. The other scripts still repeat theirs.
+
+## What can still fail
+
+With about a quarter of a core for each drill, three estates still failed, since their subject is what a store does within some seconds:
+`flapping`'s last provision met a backlog, two replicas with bad disks had not rejoined before a third was killed, and a cut leader was not replaced before the cut healed.
+Their limits were left alone.
