@@ -155,28 +155,27 @@ class Machine:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
         free = self._legacy.survey()[0]
         scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
-        if free or scripts:
-            self._check_hold()
+        self._check_hold(has_daemons=bool(free or scripts))
         for script in scripts:
             script.act("hold", {})
         self._legacy.hold()
         try:
             if free or scripted:
-                self._check_hold()
+                self._check_hold(has_daemons=True)
         except ActionFailed:  # Those that were held before stay held.
             Legacy(free).unhold()
             for script in (each for each in scripted if each.offers("unhold", {})):
                 script.act("unhold", {})
             raise
 
-    def _check_hold(self) -> None:
+    def _check_hold(self, *, has_daemons: bool) -> None:
         """A daemon may lead a migration through each phase, or wire the port once the guest has moved."""
         if migrating := [vm for source in self._sources for vm in self._migrating(source)] or self._leaving():
             raise ActionFailed(
                 f"VM {migrating[0]} is migrating, and holding the daemons now could leave it paused or cut off; "
                 "hold them when it has arrived"
             )
-        for source in self._sources:
+        for source in self._sources if has_daemons else ():
             source.check_hold()
 
     def _migrating(self, source: Source) -> list[str]:
