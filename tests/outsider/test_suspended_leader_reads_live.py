@@ -1,0 +1,70 @@
+"""See journal/bugs/suspended-leader-reads-live.md."""
+
+import signal
+import struct
+import subprocess
+import time
+
+import pytest
+
+from tests.outsider.cloud import Cloud, until
+from tests.outsider.small_cloud import SUBNET, guest, setting_up, state
+
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/suspended-leader-reads-live.md")
+ASLEEP_S = 15
+# Linux leaves a suspend out of CLOCK_MONOTONIC. The time of day and CLOCK_BOOTTIME stay right.
+SHIM = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+static volatile long long *slept;
+__attribute__((constructor)) static void begin(void) {
+    slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SLEPT"), O_RDONLY), 0);
+}
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int failed = syscall(SYS_clock_gettime, clock, now);
+    if (!failed && slept && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) now->tv_sec -= *slept;
+    return failed;
+}
+int sem_clockwait(void *sem, clockid_t clock, const struct timespec *end) {
+    int (*real)(void *, clockid_t, struct timespec *) = dlsym(RTLD_NEXT, "sem_clockwait");
+    return real(sem, clock, &(struct timespec){end->tv_sec + *slept * (clock == CLOCK_MONOTONIC), end->tv_nsec});
+}
+"""
+
+
+def first_read_after_a_sleep(cloud, slept, suspended):
+    with setting_up():
+        cloud.signal("hv", signal.SIGCONT)
+        until(lambda: state(cloud, "vm", "vm") == "live")
+        for name in (*cloud.replicas, "hv"):  # A host that loses its power closes no connection.
+            cloud.signal(name, signal.SIGSTOP)
+        time.sleep(ASLEEP_S + 1)
+        (before,) = struct.unpack("q", slept.read_bytes())
+        with slept.open("r+b") as file:
+            file.write(struct.pack("q", before + ASLEEP_S * suspended))
+        for number in cloud.replicas:
+            cloud.signal(number, signal.SIGCONT)
+        return state(cloud, "vm", "vm")
+
+
+@pytest.mark.parametrize("suspended", [pytest.param(True, marks=BUG), False])
+def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monkeypatch, suspended):
+    """The control is a pause of the same length, which every clock counts."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "shim.so"], input=SHIM.encode(), check=True)
+    (slept := tmp_path / "slept").write_bytes(bytes(8))
+    with Cloud(tmp_path) as cloud:
+        with setting_up():
+            with monkeypatch.context() as patch:
+                patch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
+                patch.setenv("SLEPT", str(slept))
+                cloud.start(*cloud.replicas)
+            cloud.add_agents({"hv": ("hypervisor", guest("vm", "hv", "10.1.0.5"))})
+            cloud.rebuild({"subnets": [SUBNET]})
+        for _ in range(3):  # On a busy machine, one first read may come too late to show it.
+            assert first_read_after_a_sleep(cloud, slept, suspended) == "unknown"
