@@ -19,7 +19,7 @@ def saved_and_gone_on(size, compact_every):
 
 def restore(cluster, machine, entry):
     storage, saved = machine.open(), cluster.states[entry.index] * 70
-    begin_at(storage, storage.open(), "simulated", saved, (entry.term, entry.index), b"restored", cluster.random)
+    begin_at(storage, storage.open(), "simulated", saved, (entry.term, entry.index), b"restored", cluster.random, 0)
 
 
 @pytest.mark.parametrize("compact_every", [5, 10**9])

@@ -10,7 +10,6 @@ import pytest
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, guest, setting_up, state
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/suspended-leader-reads-live.md")
 ASLEEP_S = 15
 # Linux leaves a suspend out of CLOCK_MONOTONIC. The time of day and CLOCK_BOOTTIME stay right.
 SHIM = r"""
@@ -53,7 +52,7 @@ def first_read_after_a_sleep(cloud, slept, suspended):
         return state(cloud, "vm", "vm")
 
 
-@pytest.mark.parametrize("suspended", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("suspended", [True, False])
 def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monkeypatch, suspended):
     """The control is a pause of the same length, which every clock counts."""
     subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "shim.so"], input=SHIM.encode(), check=True)

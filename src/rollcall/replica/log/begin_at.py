@@ -7,21 +7,32 @@ from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, Job, Save, State, Stored, Write, WriteChunk
 from rollcall.replica.log.core.messages import STAMP_BITS, Record, Snapshot, term_of
+from rollcall.replica.log.core.overrides import term_at
 from rollcall.replica.log.frames import checksum
 from rollcall.replica.log.storage import Storage
 
 
 def begin_at(
-    storage: Storage, stored: Stored, cluster: str, saved: bytes, at: tuple[int, int], entry: bytes, random: Random
+    storage: Storage,
+    stored: Stored,
+    cluster: str,
+    saved: bytes,
+    at: tuple[int, int],
+    entry: bytes,
+    random: Random,
+    unix_time: float,
 ) -> None:
     """Sets the `stored` log aside, and keeps its members. `at` is the term and the index of what was `saved`.
 
     One file gets one stamp at every replica. The entry after it is each replica's own, and is in a term above the old
-    log's, so that this log wins a cold start over one that was not restored."""
+    log's, so that this log wins a cold start over one that was not restored.
+
+    Elections go on from the clock's term, as after an override. So all that is saved from then on outranks the history
+    that was given up, even if no disk here remembers how far that went."""
     old, (term, index), crc = stored.state, at, checksum(saved)
     last = stored.entries[-1][0] if stored.entries else stored.snapshot.stamp if stored.snapshot else 0
     next_term = max(term, term_of(last)) + (2 if last else 1)  # One with no log knows least of the present.
-    state = State(cluster, old.replica, old.size, max(next_term, old.term + 1), changed=old.changed)
+    state = State(cluster, old.replica, old.size, max(next_term, old.term + 1, term_at(unix_time)), changed=old.changed)
     jobs = deque[Job](
         [
             Save(replace(state, empty=True)),  # Until it is whole.

@@ -42,6 +42,11 @@ _ANNOUNCE_AGAIN_SECONDS = 2
 _UNKNOWN_REQUEST = f"{admin.OVERRIDE_REFUSED}this log does not know that request."
 
 
+def _clock() -> float:
+    """Leases age by it. The loop's own clock leaves out the time for which the machine was suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def run(config: ServerConfig, tuning: Tuning | None = None) -> None:
     """Serves until SIGTERM or SIGINT."""
     admin.check_place(0, len(config.peers))
@@ -131,7 +136,7 @@ class _Driver:
         """Everything that arrives in one turn of the loop shares one flush: that is the group commit."""
         if not self._flush_due:
             self._flush_due = True
-            self._node.member.clock = self._loop.time()  # After a stall, a read may come before the next tick.
+            self._node.member.clock = _clock()  # After a stall, a read may come before the next tick.
             self._loop.call_soon(self._guarded, self._flush)
         self._guarded(handler, *arguments)
 
@@ -180,7 +185,7 @@ class _Driver:
             member = self._node.member
             member.unix_time = time.time()
             member.refusals, member.hours_ahead = self._peers.refusals, self._peers.hours_ahead
-            self._handle(self._node.tick, self._loop.time())
+            self._handle(self._node.tick, _clock())
             if next(ticks) % _TICKS_PER_MEASURE == 0:
                 self._node.raft.spread.round_trips |= self._peers.round_trips()
             if (status := self._node.status()) != self._logged:

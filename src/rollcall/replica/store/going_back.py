@@ -69,7 +69,7 @@ def restore(
         raise Refused("That snapshot is of another store. Nothing was changed.", code="other-store")
     keep(entries.encode(known := _with(known, present.epoch), at))
     entry = entries.encode(replace(known, snapshot=state.index), at)
-    begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random)
+    begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random, at)
     return Restore(state, present.index, unread)
 
 

@@ -219,6 +219,11 @@ class Member:
         voting = self.configuration.voting
         return self.standings([*(n for n in self.peers if n in voting and self.hears(n)), self.id])
 
+    def in_touch(self) -> list[int]:
+        """Those whose logs count in a recovery. Without a running quorum, so do the logs of spares and learners."""
+        present = self.present()
+        return list(present) if self.warm(present) else [*filter(self.hears, self.peers), self.id]
+
     def standings(self, numbers: Iterable[int]) -> dict[int, Standing]:
         return {number: self.standing if number == self.id else self.peers[number].standing for number in numbers}
 
@@ -247,7 +252,7 @@ class Member:
 
     def override_among(self) -> set[int]:
         """The replicas whose entries an override must keep. One that it named stays here if it falls silent."""
-        return set(self.present()).union(*(hello.named for hello in [self.hello(), *self.hellos()]))
+        return set(self.in_touch()).union(*(hello.named for hello in [self.hello(), *self.hellos()]))
 
     def rolled_back(self, members: Collection[int]) -> list[int]:
         caught = {boot for hello in [self.hello(), *self.hellos()] for boot in hello.rolled_back}

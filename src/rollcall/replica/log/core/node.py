@@ -212,15 +212,16 @@ class Node:
                     f"only {running} of {len(half)} replicas are running and in touch; an override needs"
                     f" {quorum.majority(len(half))}, so start more, with empty disks if need be"
                 )
-        if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in present):
+        named = sorted(member.in_touch())
+        if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in named):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
         rivals = overrides.rivals_of(member.lineage, logs) if split and keep_own else {}
         if overrides.need_a_choice(member, {number: log for number, log in logs.items() if number not in rivals}):
             raise NoOverride(choice(member) + ". This replica's log is part of more than one" * keep_own)
         member.override_until = member.clock + member.tuning.override_lasts
-        member.override_named, member.override_gives_up = sorted(present), tuple(rivals.values())
+        member.override_named, member.override_gives_up = named, tuple(rivals.values())
         aside = "".join(f"Replica {number} sets its log aside. " for number in sorted(rivals))
-        return f"{aside}Replicas {', '.join(map(str, sorted(present)))} go on with the longest history among them."
+        return f"{aside}Replicas {', '.join(map(str, named))} go on with the longest history among them."
 
     def status(self) -> LogStatus:
         member, leader = self.member, self.raft.leader

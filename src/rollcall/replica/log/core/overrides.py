@@ -22,13 +22,13 @@ class NoOverride(Exception):
     """Why an override was refused. Nothing was changed."""
 
 
-def _term_at(unix_time: float) -> int:
+def term_at(unix_time: float) -> int:
     term = (unix_time - _FIRST_DAY) * _TERMS_PER_S
     return int(term) if 0 < term < _LAST_TERM else 0
 
 
 def check_clock(unix_time: float) -> None:
-    if not _term_at(unix_time):
+    if not term_at(unix_time):
         raise NoOverride("this machine's clock is years off, and overrides are ordered by the clock; set it first")
 
 
@@ -58,13 +58,13 @@ def may_replace(winner: Lineage, loser: Lineage) -> bool:
 
 
 def present_logs(member: Member) -> dict[int, Lineage]:
-    hellos = {number: member.peers[number].hello for number in member.present() if number != member.id}
+    hellos = {number: member.peers[number].hello for number in member.in_touch() if number != member.id}
     return {number: hello.lineage for number, hello in hellos.items() if hello} | {member.id: member.lineage}
 
 
 def need_a_choice(member: Member, logs: dict[int, Lineage]) -> bool:
     """Whether rivals keep each of these logs from being elected."""
-    standings = member.present()
+    standings = member.standings(logs)
     for number, log in logs.items():
         voters = {voter: standings[voter] for voter, other in logs.items() if may_replace(log, other)}
         if len(voters) == len(logs) or (standings[number] is Standing.CURRENT and member.warm(voters)):
@@ -78,7 +78,7 @@ def rivals_of(own: Lineage, logs: dict[int, Lineage]) -> dict[int, Lineage]:
 
 def next_term(member: Member) -> int:
     """Runs ahead of the clocks only where they are plainly wrong, since a later override must be able to pass it."""
-    now = max(_term_at(hello.unix_time) for hello in [member.hello(), *member.hellos()])
+    now = max(term_at(hello.unix_time) for hello in [member.hello(), *member.hellos()])
     if now and member.term <= now + _SKEW:
         return max(now, member.term + 1)
     return member.term + _SKIPPED

@@ -157,7 +157,8 @@ class Raft:
             self.leading.flush()
             self.answers += self.leading.own_reads
             self.leading.own_reads.clear()
-            self._change_members(self.leading)
+            if self.member.votes:
+                self._change_members(self.leading)
         elif self.following:
             self.following.flush()
         self.spread.flush()
@@ -226,6 +227,8 @@ class Raft:
     def _should_resign(self, leading: Leader) -> bool:
         """Heartbeats show that a leader is there, not that it gets anything done."""
         member = self.member
+        if not member.votes and leading.can_be_spared():  # It has lent its log.
+            return True
         if member.disk_trouble == HUNG and leading.disk_holds_others_up() and not member.is_alone:
             return True
         if member.disk_full and not leading.is_opening and not member.is_alone:
@@ -359,7 +362,9 @@ class Raft:
 
     def _may_campaign(self) -> bool:
         member = self.member
-        if member.installing or not member.state.cluster or not member.votes:
+        if member.installing or not member.state.cluster:
+            return False
+        if not (self._has_the_log_to_keep() if member.overridden() and not self._warm_possible() else member.votes):
             return False
         if member.saving or member.disk_trouble:
             return self._must_lend_its_log()
@@ -367,6 +372,12 @@ class Raft:
             return member.current
         settled = member.is_alone or member.now >= member.last_boot_seen_at + member.tuning.settle
         return settled and all(hello.last <= member.log.position for hello in member.hellos())
+
+    def _has_the_log_to_keep(self) -> bool:
+        """Under an override, a replica with no vote leads if its log is the longest, until the voters have a copy."""
+        member, logs = self.member, overrides.present_logs(self.member)
+        ranks = {number: (log.last, number in member.configuration.voting) for number, log in logs.items()}
+        return member.belongs and ranks[member.id] == max(ranks.values())
 
     def _must_lend_its_log(self) -> bool:
         """A cold start needs the longest log. If its disk cannot write, it leads until the others have a copy."""

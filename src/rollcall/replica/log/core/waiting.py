@@ -39,7 +39,7 @@ def waiting_for(raft: Raft) -> str:
         return f"an operator: {choice(member)}"
     if member.warm(present):
         return "an election among the replicas that are up"
-    if silent := [number for number in member.override_among() if number not in present]:
+    if silent := list(member.override_among().difference(member.in_touch())):
         return f"{names(silent)}, named by the override but silent since. {_way_out(member, present)}"
     if member.cold_quorum(present, member.overridden()):
         return _deaf(member) or "the election that ends a cold start"
