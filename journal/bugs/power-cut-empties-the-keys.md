@@ -1,6 +1,6 @@
 # A power cut soon after `init` or `enroll` leaves every key empty
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** `rollcall init` exits with 0 on ext4 with its default options. The power fails before the kernel has written
 back, which takes about 30 s. Of the site's 46 files, 43 then have no bytes, among them `root.key`, `agents.key` and
@@ -15,6 +15,8 @@ taken; `enroll agents`, `gateway` and `client`; `operator.pub` of `enroll signin
 
 **Cause.** `pki.write_private`, `write_credentials`, `Issuer.save`, `config.save` and `layout.init` never sync.
 
-**A fix to try.** Sync the files and their folders before each command says that it is done. For thousands of agents, one `syncfs`.
+**Fix.** Each folder's keys are synced before its config is written, and then the config and the folders above it. So is the authority.
+
+**Cost.** About ten syncs for each folder. `syncfs` lost, since it waits for every other program's writes.
 
 **Test.** tests/outsider/test_power_cut_after_set_up.py

@@ -1,6 +1,6 @@
 # A replica with no data takes another cluster's snapshot, and then refuses its own
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** With `data` lost, `snapshot restore` took the snapshot of another cluster, with another authority, and exited 0. The
 right file was then refused: "That snapshot is of another store". With `data` in place, it is the other way round. In another run all
@@ -11,6 +11,7 @@ host's name was in both clouds and read as a clone.
 
 **Cause.** `going_back.restore` compares the snapshot's store only with the replica's own log. A snapshot does not name its cluster.
 
-**A fix to try.** Put the authority's fingerprint in the saved file, and compare it with `credentials/ca.pem`.
+**Fix.** A saved file begins with the lines `rollcall snapshot 1` and `cluster ID`, and a restore compares the id with its authority's.
+A file of 0.5.0 names no cluster, and is still compared only with the log.
 
 **Test.** tests/outsider/test_snapshot_of_another_cluster.py

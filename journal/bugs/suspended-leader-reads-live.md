@@ -1,6 +1,6 @@
 # After a suspend, a dead host's VMs read `live`
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** The replicas' machines sleep for 15 s (or any longer time), and a hypervisor loses its power as they do.
 When they wake, its VM reads `live` for about 5 s more. After a plain pause of the same length the first read is `unknown`.
@@ -13,7 +13,6 @@ and the brief's fourth. The time of day and `CLOCK_BOOTTIME` are right throughou
 **Cause.** `replica/log/process.py` feeds `member.clock` from `loop.time()`, which is `CLOCK_MONOTONIC`. Leases and dates
 (`log/core/leases.py`, `dates.py`) age by it. Agents and gateways use `CLOCK_BOOTTIME`, for just this reason.
 
-**A fix to try.** Give `member.clock` `CLOCK_BOOTTIME` in both places. A frozen VM stops that too, so also take a peer's
-`hello.clock` that has run far ahead of one's own as the end of every date.
+**Fix.** The log's clock is `CLOCK_BOOTTIME`. A VM that its hypervisor freezes may stop that clock too: this fix does not cover it, and it was not tried.
 
 **Test.** tests/outsider/test_suspended_leader_reads_live.py

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from rollcall.model.errors import BadInput
+from rollcall.model.errors import BadInput, UnknownFormat
 from rollcall.replica.log import admin, frames
 from rollcall.replica.log.core.disk import Adopt, Install, Read, Save, State, Trim, Write, WriteChunk
 from rollcall.replica.log.core.messages import Record, Snapshot
@@ -165,7 +165,7 @@ def test_a_newer_format_and_another_replicas_disk_are_refused_untouched(folder, 
     with pytest.raises(BadInput, match="belongs to replica 0 of 3"):
         Storage(folder, 1, 3, SMALL).open()
     monkeypatch.setattr(frames, "VERSION", 0)
-    with pytest.raises(BadInput, match="has format 2"):
+    with pytest.raises(UnknownFormat, match="has format 2"):
         reopen(folder)
     assert folder.names() == names
 

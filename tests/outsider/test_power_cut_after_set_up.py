@@ -6,7 +6,6 @@ import sys
 
 import pytest
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/power-cut-empties-the-keys.md")
 # A copy of the image has only what has reached the disk. Any other program's fsync commits the journal.
 CUT = """
 rollcall() { "$PYTHON" -m rollcall "$@"; }
@@ -27,7 +26,7 @@ STEPS = {
 }
 
 
-@pytest.mark.parametrize("soon", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("soon", [True, False])
 @pytest.mark.parametrize("command", STEPS)
 def test_keys_outlast_a_power_cut(tmp_path, command, soon):
     if not os.access("/dev/loop-control", os.W_OK) or subprocess.call(["unshare", "-m", "true"]):

@@ -7,8 +7,6 @@ import pytest
 from tests.outsider.cloud import Cloud
 from tests.outsider.small_cloud import setting_up
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/snapshot-of-another-cluster.md")
-
 
 @pytest.fixture(scope="module")
 def clusters(tmp_path_factory):
@@ -24,7 +22,7 @@ def clusters(tmp_path_factory):
     return saved("own"), saved("staging")
 
 
-@pytest.mark.parametrize(("replica", "lost"), [pytest.param(0, True, marks=BUG), (1, False)])
+@pytest.mark.parametrize(("replica", "lost"), [(0, True), (1, False)])
 def test_the_right_snapshot_can_follow_another_clusters(clusters, replica, lost):
     own, staging = clusters
     if lost:

@@ -19,8 +19,9 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput, Refused
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.state import State
-from rollcall.replica.formats.snapshot import MAGIC, READABLE
-from rollcall.replica.log import admin, revoked
+from rollcall.replica.formats.snapshot import READABLE
+from rollcall.replica.log import admin, members_file, revoked, site_members
+from rollcall.replica.log.core.overrides import term_at
 from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
@@ -28,6 +29,9 @@ from rollcall.replica.server.layout import cluster_of
 from rollcall.replica.store import going_back
 
 app = typer.Typer(help="Save the whole store to a file while it serves, and restore it from one.")
+
+_HEAD = b"rollcall snapshot 1\n"  # Then a line that names the cluster, and the ledger. 0.5.0 saved only the ledger.
+_LONGEST_LINE = 100
 
 
 def _facts(state: State) -> dict[str, object]:
@@ -43,9 +47,9 @@ def save(
         raise BadInput(f"{file} exists. Nothing was changed.", next_step="Name a new file.")
     try:
         with tempfile.NamedTemporaryFile(prefix=".rollcall-partial-", dir=file.parent) as partial:
-            saved = b"".join(connect(config).snapshot())
+            saved = b"".join((client := connect(config)).snapshot())
             state = going_back.state_of(saved)
-            partial.write(saved)
+            partial.writelines([_HEAD, _label(client.config.credentials), saved])
             partial.flush()
             os.fsync(partial.fileno())
             os.link(partial.name, file)
@@ -57,14 +61,32 @@ def save(
     say(f"Saved the store at log position {state.index:,} to {file} ({len(saved):,} bytes). Keep it private.")
 
 
-def _read(file: Path) -> bytes:
+def _label(credentials: Path) -> bytes:
+    return f"cluster {cluster_of(credentials)}\n".encode()
+
+
+def _read(file: Path, label: bytes) -> bytes:
     try:
         with file.open("rb") as opened:
-            if (magic := opened.read(len(MAGIC))) not in READABLE:
+            if (magic := opened.readline(_LONGEST_LINE)) == _HEAD:
+                if opened.readline(_LONGEST_LINE) != label:
+                    raise Refused("That snapshot is of another cluster. Nothing was changed.", code="other-store")
+                magic = opened.readline(_LONGEST_LINE)
+            if magic not in READABLE:
                 raise BadInput(f"{file} is no snapshot of this version. Nothing was changed.", code="bad-snapshot")
             return magic + opened.read()
     except OSError as error:
         raise BadInput(f"cannot read {file}: {error}") from error
+
+
+def _check_machine(server: ServerConfig) -> None:
+    if not term_at(time.time()):
+        message = "this machine's clock is years off, and histories are ordered by the clock. Nothing was changed."
+        raise Refused(message, next_step="Set the clock, and run it again.")
+    folder = server.data if server.data.exists() else server.credentials
+    if (owner := folder.stat().st_uid) not in (0, os.geteuid()):
+        message = f"{folder} belongs to user {owner}, who could not open the new log. Nothing was changed."
+        raise Refused(message, next_step="Run it as that user.")
 
 
 def _restore(server: ServerConfig, saved: bytes) -> going_back.Restore:
@@ -76,7 +98,10 @@ def _restore(server: ServerConfig, saved: bytes) -> going_back.Restore:
         folder, outside = RealFolder(server.data / "log"), RealFolder(server.credentials)
         storage = Storage(folder, server.replica, len(server.peers), Tuning(), outside)
         cluster = cluster_of(server.credentials)
-        return going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write)
+        done = going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write)
+        if not members_file.read(outside) and (members := site_members.read(server.credentials, len(server.peers))):
+            members_file.write(outside, members)
+        return done
 
 
 @app.command()
@@ -90,7 +115,9 @@ def restore(
 
     The members, the revocations and the highest generation stay as they are now.
     """
-    server, saved = load(config, ServerConfig), _read(file)
+    server = load(config, ServerConfig)
+    saved = _read(file, _label(server.credentials))
+    _check_machine(server)
     if not accept_data_loss:
         raise Refused(
             "a restore loses the decisions that were made since the snapshot. Nothing was changed.",

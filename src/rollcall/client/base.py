@@ -129,7 +129,7 @@ class BaseClient(ABC):
 
     def _learn(self, server: str, call: Call[list[Signed]], known: Documents, reply: "Reply | Failure") -> None:
         """After a failure, the server's next answer has it asked again."""
-        with suppress(msgspec.DecodeError, UnicodeError):
+        with suppress(msgspec.DecodeError, UnicodeError, BadInput):  # The last: operator.pub cannot be read.
             known.learn(msgspec.json.decode(getattr(reply, "body", b""), type=call.answer))
             return self._follow()
         self._fetched.pop((server, call.target), None)

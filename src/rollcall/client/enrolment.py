@@ -7,9 +7,10 @@ certificate: the agent trusts no server but ours, even on first contact.
 import base64
 import hashlib
 import random
+import shutil
 import ssl
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 from urllib.parse import quote
@@ -25,6 +26,7 @@ from rollcall.client.failover import Reply
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import pki, tls
+from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput, Forbidden, Unavailable
@@ -101,6 +103,9 @@ def get_credentials(token: str, host: str, folder: Path) -> Identity:
     csr = x509.CertificateSigningRequestBuilder(x509.Name([])).sign(key, hashes.SHA256())
     application = Application(token=token, host=host, csr=csr.public_bytes(serialization.Encoding.PEM).decode())
     certificate = x509.load_pem_x509_certificate(_apply(ticket, application, folder).certificate.encode())
+    if (folder / "ca.pem").exists() and ticket.root.encode() not in (folder / "ca.pem").read_bytes():
+        with suppress(FileNotFoundError):
+            shutil.rmtree(folder / Directory.folder_name)  # Another site's replicas, whose numbers this one uses too.
     pki.write_credentials(folder, ticket.root.encode(), certificate, key, ticket.operator)
     for path in (*(folder / name for name in ("ca.pem", "cert.pem", "key.pem", "operator.pub")), folder, folder.parent):
         disk.sync(path)  # Or a power cut could bring back a signing key that was replaced.

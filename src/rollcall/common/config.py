@@ -7,6 +7,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 import tomli_w
 
+from rollcall.common import disk
 from rollcall.model.errors import BadInput
 
 
@@ -76,6 +77,8 @@ def load(path: Path, kind: type[C]) -> C:
 def save(config: Config, path: Path) -> None:
     fields = msgspec.to_builtins(config, enc_hook=str)
     path.write_text(tomli_w.dumps({name: value for name, value in fields.items() if value is not None}), "utf-8")
+    disk.sync(path)
+    disk.sync_upwards(path.parent)
 
 
 class BadAddress(BadInput, OSError):

@@ -13,6 +13,15 @@ def sync(path: str | Path) -> None:
         os.close(descriptor)
 
 
+def sync_upwards(folder: Path) -> None:
+    """Flush a directory, and those above it on its file system, any of which may be new."""
+    folder = folder.resolve()
+    for each in (folder, *folder.parents):
+        if each.stat().st_dev != folder.stat().st_dev or not os.access(each, os.R_OK | os.W_OK):
+            return
+        sync(each)
+
+
 def keep_names(folder: Path, names: set[str]) -> None:
     """Make the folder hold an empty file for each, and no other."""
     folder.mkdir(parents=True, exist_ok=True)

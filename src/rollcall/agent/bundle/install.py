@@ -91,7 +91,7 @@ def _configure(manifest: Manifest, host: str, file: Path) -> None:
     file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     fresh = file.with_suffix(".new")
     config.save(AgentConfig(host=host, gateways=ticket.gateways, machine=manifest.machine(host)), fresh)
-    if not _is_enrolled(file.with_name("credentials"), ticket):
+    if not _is_enrolled(file.with_name("credentials"), ticket, host):
         _stale_mark(file).touch()
         enrolment.get_credentials(manifest.token, host, file.with_name("credentials"))
     if file.exists() and file.read_bytes() == fresh.read_bytes():
@@ -102,11 +102,13 @@ def _configure(manifest: Manifest, host: str, file: Path) -> None:
     fresh.replace(file)
 
 
-def _is_enrolled(credentials: Path, ticket: enrolment.Ticket) -> bool:
+def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool:
     try:
         tls.context(credentials, server=False)
         operator = tls.operator_public_key(credentials).public_bytes_raw().hex()
-        lasts = pki.load_certificate(credentials / "cert.pem").not_valid_after_utc.timestamp() > time.time() + RENEW_S
+        if pki.identity(certificate := pki.load_certificate(credentials / "cert.pem")).name != host:
+            return False
+        lasts = certificate.not_valid_after_utc.timestamp() > time.time() + RENEW_S
         return lasts and (credentials / "ca.pem").read_text() == ticket.root and operator == ticket.operator
     except (RollcallError, OSError, ValueError):
         return False

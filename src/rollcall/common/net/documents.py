@@ -8,8 +8,11 @@ import contextlib
 import hashlib
 import logging
 import secrets
+import threading
+import time
+import weakref
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any, ClassVar
@@ -21,6 +24,8 @@ from rollcall.common import disk
 from rollcall.common.net import tls
 from rollcall.model.errors import Forbidden
 from rollcall.model.signed import Signed, contents, verify
+
+_AGAIN_S = 1.0
 
 
 class Documents(ABC):
@@ -34,6 +39,8 @@ class Documents(ABC):
         self._credentials, self._folder = credentials, credentials / self.folder_name
         self._by_name: dict[str, Signed] = {}
         self._digest = 0
+        self._loaded: set[str] = set()  # Files.
+        self.unsaved: set[Signed] = set()
         self.load()
 
     @abstractmethod
@@ -51,10 +58,12 @@ class Documents(ABC):
     def load(self) -> None:
         """Take in what other processes have saved. A damaged file is written again when a server next tells of it."""
         for path in self._folder.glob("*.json"):
-            if path.name not in self._by_name:
+            if path.name not in self._by_name and path.name not in self._loaded:
                 with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                     document = msgspec.json.decode(path.read_bytes(), type=Signed)
-                    self._take(document, checked=path.name == _name(document))
+                    self._take(document, checked=path.name in (_name(document), _hashed(document.payload)))
+                    if _name(document) in self._by_name:
+                        self._loaded.add(path.name)
 
     def learn(self, documents: Iterable[Signed], *, checked: bool = False, saver: Executor | None = None) -> bool:
         """Returns whether any was new. With a `saver` and a key, it never waits for the folder."""
@@ -66,13 +75,20 @@ class Documents(ABC):
         return bool(new)
 
     def _keep(self, documents: list[Signed]) -> None:
-        """One that cannot be saved still counts until this process ends."""
-        for document in documents:
-            try:
-                self._save(document)
-            except OSError as error:
-                # Not structlog, which in a client would write to stdout.
-                logging.getLogger(__name__).warning("cannot save in %s: %s", self._folder, error)
+        """One that cannot be saved still counts, and is tried again for as long as this object lives."""
+        self.unsaved.update(documents)
+        try:
+            self._save_all(documents)
+        except OSError as error:
+            # Not structlog, which in a client would write to stdout.
+            logging.getLogger(__name__).warning("cannot save in %s: %s", self._folder, str(error))
+            again = weakref.WeakMethod(self._save_all), documents
+            threading.Thread(target=_keep_trying, args=again, daemon=True).start()
+
+    def _save_all(self, documents: list[Signed]) -> None:
+        for document in self.unsaved.intersection(documents):
+            self._save(document)
+            self.unsaved.discard(document)
 
     def _take(self, document: Signed, *, checked: bool) -> bool:
         """One that was `checked` before counts even if the signing key has been replaced since."""
@@ -100,5 +116,19 @@ class Documents(ABC):
         disk.sync(self._credentials)
 
 
+def _keep_trying(saving: Callable[[], Callable[[list[Signed]], None] | None], documents: list[Signed]) -> None:
+    while save := saving():
+        with contextlib.suppress(OSError):
+            return save(documents)
+        del save  # Or it would keep its object alive.
+        time.sleep(_AGAIN_S)
+    return None
+
+
 def _name(document: Signed) -> str:
-    return f"{hashlib.sha256(document.payload).hexdigest()}.json"
+    """A new signing key may sign the same words again. Files of 0.5.0 and before are named by the payload alone."""
+    return _hashed(document.payload + document.signature)
+
+
+def _hashed(data: bytes) -> str:
+    return f"{hashlib.sha256(data).hexdigest()}.json"

@@ -184,6 +184,14 @@ def replace_operator_key(authority: Path) -> None:
     fresh.replace(authority / "operator.key")
     disk.sync(authority)
     (authority / "operator.pub").write_text(public_hex(key), "ascii")
+    sync_keys(authority)
+
+
+def sync_keys(folder: Path) -> None:
+    for path in folder.iterdir():
+        if path.suffix in (".pem", ".key", ".pub"):
+            disk.sync(path)
+    disk.sync(folder)
 
 
 @dataclass(frozen=True)
@@ -209,6 +217,7 @@ class Authority:
         self.root.save(folder, "root")
         self.agents.save(folder, "agents")
         write_private(folder / "operator.key", key_pem(self.operator_key))
+        sync_keys(folder)
 
     @cached_property
     def operator_public(self) -> str:

@@ -6,7 +6,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.model import requests
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import BadInput, Refused, Revoked
 from rollcall.model.signed import Approval, Generation, Permit, Revocation, verify
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET
 from rollcall.replica.api.members import Membership
@@ -42,7 +42,15 @@ class Checked(Proxy):
     def __init__(self, link: StoreLink, parts: Parts, membership: Membership, operator: Ed25519PublicKey) -> None:
         super().__init__(link)
         self._key, self.backup_part = operator, parts.save
-        self.members, self.change_members = membership.look, membership.change
+        self.members, self._membership = membership.look, membership
+
+    async def change_members(self, request: requests.ChangeMembers, who: str, *, serial: str) -> object:
+        """The log knows of no client's revocation, so the store must first have caught up."""
+        if request.add or request.remove or request.zones:
+            await self._ask("era")
+            if self.revoked(serial):
+                raise Revoked.certificate(serial)
+        return await self._membership.change(request, who)
 
     def _verify_order(self, order: requests.Rebuild | None) -> None:
         if order and order.generation:

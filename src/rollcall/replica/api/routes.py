@@ -224,7 +224,7 @@ ROUTES = (
           lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
           body=requests.Rebuild),
     Route("POST", "/v1/change-members", "Add and remove replicas, or set zones. Answers once saved. Safe to repeat.",
-          lambda c: c.service.change_members(c.body, c.who), Members, "decide", "operate",
+          lambda c: c.service.change_members(c.body, c.who, serial=c.serial), Members, "decide", "operate",
           body=requests.ChangeMembers),
     Route("PUT", "/v1/backup", "Save one part of the backup that the order names.",
           lambda c: c.service.backup_part(c.query.backup, c.query.part, c.body, serial=c.serial), None, "upload",

@@ -155,7 +155,8 @@ class Api:
         body = route.body and await http.read_body(request, route.body, route.max_bytes)
         caller, since = request[_CALLER], cast(Connection, request.protocol).quiet_since
         result = await route.run(self._call(caller.name, caller.serial, query, body, since))
-        if route.method == "GET":  # A replica that lagged has caught up for this read, and may know of a revocation.
+        # A replica that lagged has caught up for this read, and may know of a revocation.
+        if route.method == "GET" or route.lane == "survey":
             self._check(request)
         if route.answer is None:
             return web.Response(status=204)

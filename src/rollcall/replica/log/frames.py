@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import google_crc32c
 
-from rollcall.model.errors import BadInput
+from rollcall.model.errors import UnknownFormat
 from rollcall.model.protocol.log import Opaque
 
 VERSION = 2  # Format 1 is the same, but its states never hold a configuration.
@@ -51,7 +51,7 @@ def parse(data: Opaque, offset: int) -> Frame | None:
     if magic != _MAGIC:
         return None
     if not 1 <= version <= VERSION:
-        raise BadInput(f"the log on this disk has format {version}, and this release reads up to format {VERSION}")
+        raise UnknownFormat(f"the log on this disk has format {version}, and this release reads up to format {VERSION}")
     body = (memoryview(data) if length > STEP_BYTES else data)[start : start + length]
     return Frame(kind, index, stamp, synced, body) if len(body) == length and checksum(body) == crc else None
 

@@ -24,7 +24,10 @@ class Unwritable(OSError):
 
 def read(folder: Folder) -> Configuration | None:
     """None if it is missing or damaged. The log has a copy, and the other replicas have theirs."""
-    frame = frames.parse(folder.read(NAME, 0, folder.size(NAME)), 0) if NAME in folder.names() else None
+    try:
+        frame = frames.parse(folder.read(NAME, 0, folder.size(NAME)), 0) if NAME in folder.names() else None
+    except frames.Damaged:
+        return None
     return frame and msgspec.msgpack.decode(frame.body, type=Configuration)
 
 

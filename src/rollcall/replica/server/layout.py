@@ -15,7 +15,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from rollcall.common import config
+from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
 from rollcall.common.net import pki
 from rollcall.common.net.directory import Directory
@@ -97,11 +97,14 @@ class Site:
 
     def write_replica(self, folder: Path, replica: int, gateways: int = 2, bind: str = "") -> Path:
         """Config and credentials, but no log: started like this, the replica rejoins as a replacement."""
+        from rollcall.replica.log import site_members
+
         own = self.members[replica]
         credentials = folder / "credentials"
         self.authority.issue(credentials, "replica", str(replica), hosts={split_address(own.api)[0], "localhost"})
         if replica >= len(self.replicas):  # Its own admission tells it that its number is no slip of the pen.
             Directory(credentials).learn(self.changes.admission_of(replica), checked=True)
+        site_members.write(credentials, self.changes.documents)
         if own.enroll:
             self.authority.agents.save(credentials, "agents")
         listen: dict[str, Any] = {
@@ -144,6 +147,8 @@ class Site:
 
 
 def _save(value: config.Config, path: Path) -> Path:
+    pki.sync_keys(path.parent / value.credentials)
+    pki.sync_keys(path.parent)
     config.save(value, path)
     return path
 
@@ -160,7 +165,7 @@ def require_empty(folder: Path) -> None:
 
 def init(directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int = 2, bind: str = "") -> Site:
     """Create a cluster; by default three replicas on loopback. `bind` is a host to listen on instead of their own."""
-    from rollcall.replica.log import admin  # Only this function needs the log's code.
+    from rollcall.replica.log import admin  # Few commands need the log's code.
 
     replicas = list(replicas) or place([LOOPBACK] * 3)
     for replica in replicas:
@@ -171,10 +176,13 @@ def init(directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int =
     site = Site(directory, pki.Authority.create(f"rollcall {cluster}"), cluster, replicas)
     site.authority.save(directory / "authority")
     (directory / "authority" / "site.json").write_bytes(msgspec.json.encode(_Record(1, cluster, replicas)))
+    disk.sync(directory / "authority" / "site.json")
+    disk.sync(directory / "authority")
     for number in range(len(replicas)):
         data = site.write_replica(site.server_config(number).parent, number, gateways, bind).parent / "data"
         data.mkdir(mode=0o700)
         admin.create(data, number, len(replicas), cluster)
+        disk.sync(data.parent)
     for role in CLIENT_ROLES:
         name = {"read": "reader", "provision": "provisioner", "operate": "operator"}[role]
         site.write_client(site.client_config(role).parent, role, name, signs=role == "operate")

@@ -60,6 +60,7 @@ INDEXES_KEPT_S = 200  # Longer than a connection may idle, and then take over a 
 SNAPSHOT_BYTES = 32 << 20  # Of log since the last snapshot.
 SNAPSHOT_CALM_S = 3.0  # A snapshot waits this long after the last bulk of reports, so it stays out of a storm.
 SNAPSHOT_POOL_BYTES_PER_S = 80 << 20  # A snapshot of a ledger with so many bytes of text takes about a second.
+SNAPSHOT_AGAIN_S = 15.0
 PAGES_CALM_S = 2.0
 SETTLING_S = 30.0  # For this long after its last bulk, a rebuild that has not settled counts as a storm.
 SYNC_BYTES = 4 << 20
@@ -102,6 +103,8 @@ class Driver:
         self._bytes_seen = self._signed_told = 0
         self._patience = Patience()  # With the credentials' folder.
         self._revoked_told: object = None
+        self._revocations: Revocations | None = None  # It goes on trying to save those that it could not.
+        self._snapshot_at = 0.0  # After a failure, not before then.
         self._indexes: deque[tuple[float, int]] = deque([(0.0, 0)])
         self._poll: asyncio.TimerHandle | None = None
         self._snapshot: asyncio.Task[None] | None = None
@@ -342,7 +345,8 @@ class Driver:
         # In turn, so that a quorum of disks stays free. Until it is taken, a restart would apply the whole storm again.
         calm_s = (turn_s if node.world.state.epoch.has_settled else SNAPSHOT_CALM_S) * (1 + self._config.replica)
         calm = now > self._busy_at + calm_s or node.applied_bytes > 4 * max(size, SNAPSHOT_BYTES)
-        if not self._snapshot and (self._converted or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
+        is_free = not self._snapshot and now >= self._snapshot_at
+        if is_free and (self._converted or (calm and node.applied_bytes > max(SNAPSHOT_BYTES, size // 4))):
             self._converted = False
             self._snapshot = self.loop.create_task(self._take_snapshot())
 
@@ -357,8 +361,8 @@ class Driver:
 
     def _save_revocations(self, documents: list[Signed]) -> None:
         """The API reads them there."""
-        Revocations(self._config.credentials).learn(documents)
-        self._signed_told = len(documents)
+        (kept := Revocations(self._config.credentials)).learn(documents)
+        self._signed_told, self._revocations = len(documents), kept
 
     def _tell_revoked(self) -> None:
         if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:
@@ -373,7 +377,7 @@ class Driver:
 
     async def _take_snapshot(self) -> None:
         world, path = self.node.world, self._scratch / secrets.token_hex(8)
-        index, self.node.applied_bytes = world.state.index, 0
+        index, covered, self.node.applied_bytes = world.state.index, self.node.applied_bytes, 0
 
         def write(_: BinaryIO) -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -387,6 +391,8 @@ class Driver:
             self._log.send(log.Compact(index, str(path.absolute())))
         except (Unavailable, OSError):
             logger.warning("could not write a snapshot; the log keeps growing until one succeeds")
+            self.node.applied_bytes += covered
+            self._snapshot_at = time.monotonic() + SNAPSHOT_AGAIN_S
             path.unlink(missing_ok=True)
         finally:
             self._snapshot = None

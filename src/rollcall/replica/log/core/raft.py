@@ -212,7 +212,7 @@ class Raft:
         member = self.member
         for number, peer in member.peers.items() if member.state.changed else ():
             if member.belongs or member.hears(number):
-                self._configure_if_behind(number, peer.hello)
+                self._configure_if_behind(number, peer.hello if member.hears(number) else None)  # It may be a new disk.
 
     def _configure_if_behind(self, number: int, hello: Hello | None) -> None:
         member = self.member

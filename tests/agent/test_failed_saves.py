@@ -1,0 +1,90 @@
+"""A fence or a revocation outlasts a full disk, an old state folder and a new signing key, but not its site."""
+
+import errno
+import hashlib
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rollcall.agent.bundle import install
+from rollcall.client import Client, calls, enrolment
+from rollcall.common.net import pki, tls
+from rollcall.common.net.directory import Directory
+from rollcall.common.net.revocations import Revocations
+from rollcall.model.replicas import Addresses
+from rollcall.model.signed import Removal, Revocation, sign
+from rollcall.replica.server import layout
+from tests.api.scripted import eventually
+
+KEY, NEW_KEY = Ed25519PrivateKey.generate(), Ed25519PrivateKey.generate()
+REVOCATION, REMOVAL = Revocation(["ab"]), Removal(3, Addresses.on("host"))
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (tmp_path / "operator.pub").write_text(pki.public_hex(KEY))
+    return tmp_path
+
+
+def full_disk():
+    def fail(_):
+        raise OSError(errno.ENOSPC, "full")
+
+    return mock.patch("os.fsync", fail)
+
+
+@pytest.mark.parametrize(("kind", "said"), [(Revocations, REVOCATION), (Directory, REMOVAL)])
+def test_a_document_is_saved_once_there_is_room(folder, kind, said):
+    known = kind(folder)
+    with full_disk():
+        assert known.learn([sign(said, KEY)]) and not kind(folder).documents
+    assert eventually(lambda: kind(folder).documents) == known.documents
+
+
+def test_a_revocation_that_a_new_key_repeats_is_kept_beside_the_file_of_0_5_0(folder):
+    old, new = sign(REVOCATION, KEY), sign(REVOCATION, NEW_KEY)
+    (folder / "revocations").mkdir()
+    (folder / f"revocations/{hashlib.sha256(old.payload).hexdigest()}.json").write_bytes(msgspec.json.encode(old))
+    (folder / "operator.pub").write_text(pki.public_hex(NEW_KEY))
+    assert Revocations(folder).learn([new]) and set(Revocations(folder).documents) == {old, new}
+
+
+def test_a_client_asks_again_for_revocations_that_it_could_not_check(tmp_path):
+    site = layout.init(tmp_path)
+    reply = SimpleNamespace(body=msgspec.json.encode([sign(REVOCATION, site.authority.operator_key)]))
+    headers = {Revocations.digest_header: "1"}
+    with Client.from_file(site.client_config()) as client:
+        (client.config.credentials / "operator.pub").unlink()
+        assert list(client._must_fetch("server", headers))
+        client._learn("server", calls.REVOCATIONS, client.revocations, reply)
+        assert list(client._must_fetch("server", headers))
+
+
+def enrol(folder, issuer):
+    key = pki.new_key()
+    certificate = issuer.certify(tls.Identity("agent", "hv"), key.public_key())
+    answer = SimpleNamespace(certificate=certificate.public_bytes(pki._PEM).decode())
+    ticket = SimpleNamespace(root=issuer.pem.decode(), operator=pki.public_hex(KEY))
+    with (
+        mock.patch.multiple(enrolment, read_token=lambda *_: ticket, _apply=lambda *_: answer),
+        mock.patch.object(pki, "new_key", lambda: key),
+    ):
+        enrolment.get_credentials("token", "hv", folder)
+    return ticket
+
+
+def test_a_sites_changes_of_members_outlast_a_renewal_but_not_a_move_to_another_site(folder):
+    enrol(folder, issuer := pki.Issuer.create("first"))
+    Directory(folder).learn([sign(REMOVAL, KEY)])
+    enrol(folder, issuer)
+    assert Directory(folder).removed
+    enrol(folder, pki.Issuer.create("second"))
+    assert not Directory(folder).removed
+
+
+def test_a_bundle_takes_no_other_hosts_certificate_for_its_own(folder):
+    ticket = enrol(folder, pki.Issuer.create("root"))
+    assert install._is_enrolled(folder, ticket, "hv") and not install._is_enrolled(folder, ticket, "clone")

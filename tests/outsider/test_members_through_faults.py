@@ -1,0 +1,73 @@
+"""Who may change the members at a replica that lags, and which members a restore on new machines has."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from tests import live
+from tests.outsider.cloud import Cloud, ask, until
+from tests.outsider.small_cloud import setting_up
+
+
+def test_a_revoked_operator_changes_no_member_at_a_replica_whose_store_is_paused(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        cloud.cli("enroll", "client", "leaver", "--role", "operate", "--out", "leaver")
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        lagging = ((leader := cloud.leader()) + 1) % 3
+        connection = cloud.connect(lagging, "leaver")
+        live.send(store := cloud.parts(lagging, "rollcall-store")[:1], signal.SIGSTOP)
+        assert store
+        cloud.cli("revoke", "--cert", "leaver/credentials/cert.pem", "--config", cloud.only(leader))
+        assert ask(connection, "/v1/change-members", {"zones": {"0": "a"}})[0] in (0, 403, 503)
+        connection.close()
+        live.send(store, signal.SIGCONT)
+        cloud.ready()
+        assert cloud.write(leader, "change-members")["configuration"] == 0
+        assert cloud.write(lagging, "change-members", zones={"0": "a"})["members"][0]["zone"] == "a"
+
+
+def test_a_snapshot_and_the_authority_are_enough_after_replacements(tmp_path):
+    with Cloud(tmp_path) as cloud, Cloud(_made(tmp_path / "ports")) as unused:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        cloud.cli("snapshot", "save", "saved")
+        for old in (0, 1):
+            cloud.cli("replicas", "replace", old, "--host", "127.0.0.1", "--port", unused.port + 10 * old)
+            cloud.start(3 + old)
+            cloud.cli("replicas", "wait")
+        for number in range(5):
+            cloud.kill(number)
+            shutil.rmtree(cloud.site / f"replica-{number}")
+        for number in (2, 3, 4):
+            cloud.cli("enroll", "replica", number, "--out", home := cloud.site / f"replica-{number}")
+            restore = "snapshot", "restore", "saved", "--config", home / "server.toml", "--accept-data-loss"
+            if number == 2 and os.geteuid() == 0:
+                os.chown(home / "credentials", 1234, -1)
+                assert "belongs to user 1234" in cloud.cli(*restore, "--json", codes=(3,))
+                os.chown(home / "credentials", 0, -1)
+            cloud.cli(*restore)
+        cloud.start(2, 3, 4)
+        cloud.ready(2)
+        assert until(lambda: cloud.get(2, "members")[1])["removed"] == [0, 1]
+
+
+def _made(folder):
+    folder.mkdir()
+    return folder
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-key-hides-earlier-members.md")
+def test_a_client_with_a_new_signing_key_learns_of_a_replica_that_was_added_before(tmp_path):
+    with Cloud(tmp_path) as cloud, Cloud(_made(tmp_path / "ports")) as unused:
+        with setting_up():
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+            cloud.cli("replicas", "add", "--spare", "--host", "127.0.0.1", "--port", unused.port)
+            until(lambda: all(cloud.read(number, "directory") for number in cloud.replicas))
+            cloud.cli("enroll", "signing-key")
+            cloud.cli("enroll", "client", "new", "--role", "read", "--out", "new")
+            cloud.cli("audit", "--config", "new/client.toml")
+        assert list(tmp_path.glob("new/credentials/directory/*.json"))
