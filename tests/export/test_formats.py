@@ -145,6 +145,16 @@ def test_something_live_twice_fails_the_whole_load(database, table, row):
         query("SELECT * FROM hosts")
 
 
+def test_ids_of_any_length_load(database):
+    load, query = database
+    content, long = sample.tables(), "".join(chr(0x4E00 + n * 7919 % 20_000) for n in range(1500))
+    for id in (f"{long}1", f"{long}2"):
+        content["vms"].append(live(vm=id, host="hv2"))
+        content["attachments"].append(live(volume=id, vm=id))
+    load(arriving(content))
+    assert query("SELECT count(*) FROM vms") == [(len(content["vms"]),)]
+
+
 def test_postgres_tables_are_never_replaced(postgres_url):
     pytest.importorskip("psycopg")
     postgres.load(arriving(), postgres_url, "public")

@@ -8,6 +8,7 @@ import pytest
 from rollcall.backup import read_backup
 from rollcall.export.archive import Archive, unpack
 from rollcall.export.files import write_jsonl, write_spreadsheet
+from rollcall.export.sqlite import write_sqlite
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused
 from rollcall.replica.rules.grants import owners
@@ -28,9 +29,13 @@ WRITERS = {
 }
 
 
-def export(desk, out, form="csv"):
+def streamed(desk):
     archive.write(desk.world, stream := io.BytesIO())
-    WRITERS[form]([stream.getvalue()], out)
+    return [stream.getvalue()]
+
+
+def export(desk, out, form="csv"):
+    WRITERS[form](streamed(desk), out)
 
 
 def from_its_export(desk, out, **held):
@@ -114,3 +119,13 @@ def test_another_store_replaces_an_export_only_if_it_has_all_its_rows(tmp_path, 
     second.state.store, second.state.epoch.generation = "another", 200
     with pytest.raises(Refused, match=r"'web' in vms\.") if is_dark else nullcontext():
         export(second, out, form)
+
+
+@pytest.mark.parametrize("is_dark", [True, False])
+def test_so_does_a_sqlite_export_of_another_generation(tmp_path, is_dark):
+    backup, held = rows(hosts=[{"host": "c", "kind": "hypervisor", "rack": "r1"}]), {"c": vm("web", "c")}
+    write_sqlite(Archive(streamed(cloud(backup, **held))), out := tmp_path / "out.db")
+    second = cloud(backup, **({} if is_dark else held))
+    second.state.epoch.generation = 200
+    with pytest.raises(Refused, match="'web' in vms") if is_dark else nullcontext():
+        write_sqlite(Archive(streamed(second)), out)

@@ -1,5 +1,6 @@
 """What one export has and another lacks."""
 
+import sqlite3
 from pathlib import Path
 
 import pyarrow as pa
@@ -27,6 +28,20 @@ def first_lost(earlier: Path, new: Path) -> str:
             if len(lost := lost.join(now, [*key, place], join_type="left anti")):
                 first = lost.sort_by([(name, "ascending") for name in key])
                 return f"{' '.join(first[name][0].as_py() for name in key)[:200]!r} in {path.name}"
+    return ""
+
+
+def first_lost_in_sql(database: sqlite3.Connection) -> str:
+    """The same for the databases `earlier` and `main`."""
+    for table, place in _PLACES.items():
+        key = ", ".join(COLUMNS[table][: KEY_WIDTH[table]])
+        lost = database.execute(
+            f"SELECT {key} FROM (SELECT {key}, {place} FROM earlier.{table} WHERE state != 'absent'"
+            f" EXCEPT SELECT {key}, {place} FROM main.{table})"
+            f" EXCEPT SELECT {key} FROM main.{table} WHERE source IS NOT 'backup' OR state = 'absent'"
+        ).fetchone()
+        if lost:
+            return f"{' '.join(lost)[:200]!r} in {table}"
     return ""
 
 

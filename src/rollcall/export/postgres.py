@@ -22,6 +22,8 @@ from rollcall.export.threads import read_ahead
 from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 
 _TYPES = {"ip": "inet", "cidr": "cidr", ATTRIBUTES: "jsonb"}
+# An index's row holds at most 2,704 bytes, and an id may be longer.
+_KEY = "(CASE WHEN octet_length({id}) < 1000 THEN {id} ELSE left({id}, 200) || md5({id}) END)"
 _ESCAPES = {"\\": "\\\\", "\t": "\\t", "\n": "\\n", "\r": "\\r"}  # The backslash comes first.
 # For this transaction only. A large index is then sorted in memory by several workers, and ANALYZE takes the small
 # sample that is enough to plan the rechecks.
@@ -97,8 +99,10 @@ def _steps(archive: Archive, schema_name: str) -> Iterator[Step]:
         yield Step(f"{attributes} SET DEFAULT '{{}}'")
         yield from table.convert(partial(_copy, table.name))
         yield Step(f"{attributes} DROP DEFAULT")
-        yield from map(Step, (f"ANALYZE {table.name}", *schema.INDEXES[table.name]))
-    yield from map(Step, (schema.insert_manifest(archive.manifest), *schema.rechecks("attributes ->> 'shareable'")))
+        yield from map(Step, (f"ANALYZE {table.name}", *schema.indexes(table.name, _KEY)))
+    yield from map(
+        Step, (schema.insert_manifest(archive.manifest), *schema.rechecks("attributes ->> 'shareable'", _KEY))
+    )
 
 
 def _copy(table: str, batch: pa.RecordBatch) -> Step:

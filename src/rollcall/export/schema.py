@@ -12,15 +12,15 @@ from rollcall.model.tables import KEY_WIDTH
 _TYPES = dict.fromkeys(COUNTS, "bigint") | dict.fromkeys(FLAGS, "boolean")
 
 # "Exactly once", checked again by a program that shares no code with the ledger. Run these after loading each table,
-INDEXES: dict[str, tuple[str, ...]] = {
-    table: (f"CREATE UNIQUE INDEX {table}_live_once ON {table} ({columns_of(table)[0]}) WHERE state = 'live'",)
+_INDEXES: dict[str, tuple[str, ...]] = {
+    table: (f"CREATE UNIQUE INDEX {table}_live_once ON {table} ({{{columns_of(table)[0]}}}) WHERE state = 'live'",)
     for table in TABLES
     if KEY_WIDTH.get(table) == 1
 } | {
-    "scopes": ("CREATE UNIQUE INDEX scopes_once ON scopes (scope)",),
+    "scopes": ("CREATE UNIQUE INDEX scopes_once ON scopes ({scope})",),
     "ips": (
-        "CREATE UNIQUE INDEX ips_live_once ON ips (subnet, ip) WHERE state = 'live' AND NOT shared",
-        "CREATE UNIQUE INDEX ips_shared_once_a_port ON ips (subnet, ip, port) WHERE state = 'live' AND shared",
+        "CREATE UNIQUE INDEX ips_live_once ON ips ({subnet}, ip) WHERE state = 'live' AND NOT shared",
+        "CREATE UNIQUE INDEX ips_shared_once_a_port ON ips ({subnet}, ip, {port}) WHERE state = 'live' AND shared",
     ),
     "attachments": (),
 }
@@ -30,8 +30,8 @@ _RECHECKS = (
     "ALTER TABLE attachments ADD COLUMN multiattach boolean",
     "UPDATE attachments SET multiattach = volume IN (SELECT volume FROM volumes WHERE multiattach)"
     " WHERE volume IN (SELECT volume FROM volumes)",
-    "CREATE UNIQUE INDEX attachments_live_once ON attachments (volume, vm) WHERE state = 'live'",
-    "CREATE UNIQUE INDEX attachments_one_a_volume ON attachments (volume)"
+    "CREATE UNIQUE INDEX attachments_live_once ON attachments ({volume}, {vm}) WHERE state = 'live'",
+    "CREATE UNIQUE INDEX attachments_one_a_volume ON attachments ({volume})"
     " WHERE state = 'live' AND NOT multiattach AND NOT {shareable}",
     # A disk that every VM calls shareable may have several.
     "CREATE TEMPORARY TABLE recheck (found bigint CONSTRAINT attachments_shared_by_all_or_none CHECK (found = 0))",
@@ -46,9 +46,20 @@ _RECHECKS = (
 )
 
 
-def rechecks(shareable: str) -> list[str]:
+def _keys(key: str) -> dict[str, str]:
+    return {name: key.format(id=name) for name in ("host", "subnet", "vm", "port", "volume", "scope")}
+
+
+def indexes(table: str, key: str = "{id}") -> list[str]:
+    """`key` is the database's expression for an id in an index."""
+    return [statement.format_map(_keys(key)) for statement in _INDEXES[table]]
+
+
+def rechecks(shareable: str, key: str = "{id}") -> list[str]:
     """`shareable` is the database's expression for that attribute's text."""
-    return [statement.format(shareable=f"(coalesce({shareable}, '') = 'true')") for statement in _RECHECKS]
+    return [
+        statement.format(shareable=f"(coalesce({shareable}, '') = 'true')", **_keys(key)) for statement in _RECHECKS
+    ]
 
 
 def create_table(table: str, special_types: Mapping[str, str]) -> str:

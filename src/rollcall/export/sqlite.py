@@ -16,9 +16,10 @@ from adbc_driver_sqlite import dbapi as adbc
 
 from rollcall.export import schema
 from rollcall.export.archive import Archive
+from rollcall.export.lost_rows import first_lost_in_sql
 from rollcall.export.staging import staged_file
 from rollcall.export.tables import tables_of, typed
-from rollcall.model.errors import BadInput
+from rollcall.model.errors import BadInput, Refused
 
 _APPLICATION_ID = b"RCAL"  # At offset 68 of the file, it tells our export from somebody's own database.
 # No journal: the staged file is synced, or thrown away, as a whole.
@@ -33,10 +34,22 @@ def write_sqlite(archive: Archive, out: Path) -> None:
             with closing(sqlite3.connect(staged, isolation_level=None)) as database:
                 _load(archive, database, staged.parent)
             _check_no_journal(out.resolve())
+            if out.exists() and out.stat().st_size:
+                _check_loses_nothing(staged, out, archive.manifest.generation)
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
         except (sqlite3.Error, adbc.Error) as error:
             raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def _check_loses_nothing(staged: Path, out: Path, generation: int) -> None:
+    """The file does not name its store, but another store has another generation."""
+    with closing(sqlite3.connect(staged, isolation_level=None)) as database:
+        database.execute("ATTACH ? AS earlier", [os.fsencode(out.resolve())])
+        is_same = database.execute("SELECT generation FROM earlier.manifest").fetchone() == (generation,)
+        if not is_same and (lost := first_lost_in_sql(database)):
+            message = f"{out} holds an export with rows that this one lacks, such as {lost}. Nothing was changed."
+            raise Refused(message, code="poorer-export", next_step="Export to another file.")
 
 
 def _check_no_journal(out: Path) -> None:
@@ -58,7 +71,7 @@ def _load(archive: Archive, database: sqlite3.Connection, scratch: Path) -> None
             database.execute("ATTACH ? AS part", [os.fsencode(part)])
             run(f"INSERT INTO main.{table.name} SELECT * FROM part.{table.name}", "DETACH part")
             part.unlink()
-        run(*schema.INDEXES[table.name])
+        run(*schema.indexes(table.name))
     run(schema.insert_manifest(archive.manifest), *schema.rechecks("json_extract(attributes, '$.shareable')"))
 
 
