@@ -1,0 +1,14 @@
+# A twin cloud's backup is refused only after it has replaced the good one
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `standby` exited with 3, but the store had the other cloud's backup.
+
+**Cause.** Only hosts' names were compared before the swap.
+
+**Fix.** The order carries a sample of the backup's VMs. It is refused if none is in the last backup or in any report.
+
+**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
+control was not rerun.
+
+**Cost.** Up to 16 KiB more in each night's order. A cloud of under 20 VMs is still not told from its twin.

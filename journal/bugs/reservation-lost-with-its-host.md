@@ -1,0 +1,16 @@
+# A reservation is lost with its host's state folder
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The store was restored, and the agent lost its folder. The address was reserved twice.
+
+**Cause.** That folder had the only other copy.
+
+**Fix.** A second copy lies with the credentials, as the generation's does. Closing the host's subnets until an operator speaks
+was the other option, but that stops a rebuild that should need nobody.
+
+**Tests.** tests/outsider/test_reservation_outlasts_its_folder.py, seen to fail without the fix. The tester's script, unchanged,
+is now right. Its control was not rerun.
+
+**Cost.** One more synced file for each change of a host's reservations. A host that also loses its credentials, or cannot write
+beside them, still loses them.
