@@ -8,6 +8,8 @@
 
 **Fix.** The store notes a script's daemons when it sends the hold, and waits for those. One restored from before the hold, or whose hold was sent by 0.5.0, may not have the names.
 
+The first version also looked for those names in `held` after a void signature, so a script's host never counted as held again. tests/outsider/test_daemons_of_a_script.py showed that.
+
 **Cost.** A script's daemon that is not meant to return needs `--except`.
 
 **Tests.** tests/handback/test_machines.py. The tester's script is right now, and so is its control.

@@ -107,3 +107,15 @@ def test_one_that_tells_of_a_held_daemon_only_in_standby_can_be_released():
     desk.work(3)
     desk.release()
     assert not desk.finish().left and not desk.held
+
+
+def test_after_a_void_signature_a_script_that_reports_no_daemon_counts_as_held():
+    desk = unheld(**{SCRIPT_HOLDS: "true", "held": ""})
+    desk.work(5)
+    desk.hand_back()
+    desk.work_until(lambda progress: progress.watch_left_s)
+    desk.decide(requests.Epoch(generation=desk.next_generation()))
+    assert desk.finish().unheld == ["hv00"]
+    desk.held.add("hv00")
+    desk.tell("hv00")
+    assert not desk.progress.unheld

@@ -30,7 +30,8 @@ def _is_held(world: World, release: Release, host: str, is_signed: bool) -> bool
         return False
     if release.batch and host in release.batch.held_at:
         return True
-    return not is_signed and handing_back.held(world, host).issuperset(state.handback.owed.get(host, ()))
+    held = handing_back.held(world, host).union(state.handback.scripted.get(host, ()))  # A script names none.
+    return not is_signed and held.issuperset(state.handback.owed.get(host, ()))
 
 
 def unheld(world: World) -> list[str]:
