@@ -8,7 +8,7 @@
 
 **Fix.** The same as [for trimming](owner-forgotten-with-history.md).
 
-**Tests.** tests/export/test_second_loss.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/export/test_second_loss.py, seen to fail without the fix. The tester's script, unchanged, is now right, and so is
+its control.
 
 **Cost.** As there.

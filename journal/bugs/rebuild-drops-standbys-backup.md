@@ -9,7 +9,7 @@
 **Fix.** A standby refuses a rebuild with another backup (`other-backup`), and sends the operator to `standby`, which checks it
 and swaps only once it is whole. If no backup has come since a hand-back, the rebuild's own gets the check of its size.
 
-**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right, and
+so is its control.
 
 **Cost.** A newer backup takes one more command, or `--replace-backup`.

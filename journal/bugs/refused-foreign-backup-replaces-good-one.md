@@ -8,7 +8,7 @@
 
 **Fix.** The order carries a sample of the backup's VMs. It is refused if none is in the last backup or in any report.
 
-**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right, and
+so is its control.
 
 **Cost.** Up to 16 KiB more in each night's order. A cloud of under 20 VMs is still not told from its twin.

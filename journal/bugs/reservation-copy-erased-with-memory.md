@@ -9,6 +9,6 @@
 **Fix.** They are read by themselves, told to the store, and carried into the new memory.
 
 **Tests.** tests/outsider/test_reservation_outlasts_its_folder.py, seen to fail without the fix. The tester's script, unchanged,
-is now right. Its control was not rerun.
+is now right, and so is its control.
 
 **Cost.** None known.

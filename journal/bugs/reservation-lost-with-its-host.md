@@ -10,7 +10,7 @@
 was the other option, but that stops a rebuild that should need nobody.
 
 **Tests.** tests/outsider/test_reservation_outlasts_its_folder.py, seen to fail without the fix. The tester's script, unchanged,
-is now right. Its control was not rerun.
+is now right, and so is its control.
 
 **Cost.** One more synced file for each change of a host's reservations. A host that also loses its credentials, or cannot write
 beside them, still loses them.

@@ -10,8 +10,8 @@ which had that rack's newer VM.
 **Fix.** Between two stores the rows are compared before the swap. Each one that is not `absent` must be in the new export, and
 not merely from a backup that puts it elsewhere. Counts would not do: a new VM would hide a lost one.
 
-**Tests.** tests/export/test_second_loss.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/export/test_second_loss.py, seen to fail without the fix. The tester's script, unchanged, is now right, and so is
+its control.
 
 **Cost.** Both exports' keys are read once. A store from an old backup usually needs a new folder. A SQLite file does not name its
 store, so it is compared whenever the generation differs. A PostgreSQL script is not compared.

@@ -11,7 +11,7 @@ unguarded.
 **Fix.** Only rows that an agent saw end are taken off the last backup's count. A table of any size that had unreported rows may
 not become empty.
 
-**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right, and
+so is its control.
 
 **Cost.** A table that really halves unseen needs `--trust-backup`. A loss of less than half still passes for a day's deletions.

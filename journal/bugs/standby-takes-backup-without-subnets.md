@@ -8,7 +8,7 @@
 
 **Fix.** It covers every table of a backup, by [the same rule](standby-takes-backup-without-addresses.md).
 
-**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right. Its
-control was not rerun.
+**Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right, and
+so is its control.
 
 **Cost.** As there.

@@ -9,6 +9,6 @@
 **Fix.** Both read the last row that says something. `get` still shows the bare row of the absent VM.
 
 **Tests.** tests/export/test_second_loss.py and tests/ledger/test_what_a_deletion_tells.py, seen to fail without the fix. The
-tester's script, unchanged, is now right. Its control was not rerun.
+tester's script, unchanged, is now right, and so is its control.
 
 **Cost.** None known.
