@@ -11,3 +11,5 @@
 **Cost.** One more proof for each order. Not measured.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** A transient domain that really was deleted has no cause, so its traces need `plan leftovers`, and its volumes `volume release`.
 
 **Tests.** tests/standby/test_powered_off.py and tests/real/machines/test_hypervisor.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

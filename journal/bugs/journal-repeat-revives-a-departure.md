@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** tests/machines/test_unwatched.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** One more command for a host that returns to service.
 
 **Tests.** tests/ledger/test_late_grounds.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** Such a volume is now a conflict, until its node says `multiattach`.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** A host whose scans take more than half of their deadline, by several seconds, reads unreachable for part of each. Raise its `timeout_s`. It also rests less between them.
 
 **Tests.** tests/agent/test_slow_work.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** While a storage node is dark, no VM starts whose volume no other node reports.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** As for [a running guest's address](start-takes-running-guests-address.md).
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** An address that the VM has since given up can refuse its start. One that nothing has ever named cannot be checked.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** A VM that could safely resume must be resumed by hand.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

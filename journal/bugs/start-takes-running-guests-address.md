@@ -11,3 +11,5 @@
 **Cost.** A stale ARP entry or backup row refuses a start, until that guest is stopped or its link is down.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** A golden image's VM cannot be started while it has clones.
 
 **Tests.** tests/ledger/test_hazards.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

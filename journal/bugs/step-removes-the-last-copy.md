@@ -14,3 +14,5 @@ The same deletion just after the step leaves no copy either. Asking leave after 
 **Cost.** Up to one more roll call for each step of a conflict's plan, and a scan of the kept host each second while it runs. Not measured.
 
 **Tests.** tests/ledger/test_late_grounds.py, with an expected failure for what is left.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

@@ -11,3 +11,5 @@
 **Cost.** A hang on such a host is noticed later.
 
 **Tests.** tests/machines/test_unwatched.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it.

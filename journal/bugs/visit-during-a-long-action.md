@@ -11,3 +11,5 @@
 **Cost.** After a long action, an `exec` hypervisor with no `journal_s` is unsure for its `gap_s`.
 
 **Tests.** tests/machines/test_unwatched.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it. An earlier run of the control, on a loaded machine, gave up as too slow.

@@ -11,3 +11,5 @@
 **Cost.** A scan far slower than the usual ones makes its host unsure, as a pause does.
 
 **Tests.** tests/machines/test_unwatched.py.
+
+**Rerun.** The script showed the bug before the change. It and its control pass after it. Two earlier runs of the script, on a loaded machine, gave up as too slow after reading the VM as `unknown`.
