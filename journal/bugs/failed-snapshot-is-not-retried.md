@@ -11,3 +11,4 @@
 **Cost.** None known.
 
 **Tests.** tests/server/test_failed_snapshot.py.
+The tester's script and its control now pass.

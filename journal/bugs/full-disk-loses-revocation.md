@@ -11,3 +11,4 @@
 **Cost.** A read-only folder keeps a sleeping thread for each batch of documents.
 
 **Tests.** tests/agent/test_failed_saves.py.
+The tester's script and its control now pass.

@@ -11,3 +11,4 @@
 **Cost.** None known.
 
 **Tests.** tests/log/test_storage.py.
+The tester's script and its control now pass.

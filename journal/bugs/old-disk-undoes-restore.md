@@ -14,3 +14,4 @@ its low term, so a replica that knew the present still wins that election. A res
 **Cost.** It rests on clocks. By reading, the old disk still wins if every restored machine's clock is behind the time of that disk's own last restore or override.
 
 **Tests.** tests/log/test_recoveries.py. It first passed without the fix: messages of the dead processes, still on their way, told of the old term.
+The tester's script and its control now pass.

@@ -14,3 +14,4 @@ is elected by the voters, changes no members, and resigns once they can do witho
 **Cost.** A spare that was named and falls silent holds the override up until that is repeated, as a voter does.
 
 **Tests.** tests/log/test_recoveries.py.
+The tester's script and its control now pass.

@@ -11,3 +11,4 @@
 **Cost.** None known.
 
 **Tests.** tests/agent/test_failed_saves.py.
+The tester's script and its control now pass.

@@ -11,3 +11,4 @@
 **Cost.** None known.
 
 **Tests.** tests/outsider/test_members_through_faults.py.
+The tester's script and its control now pass.

@@ -12,3 +12,4 @@ before the request counts. `draft` and `write-off` are checked again after their
 **Cost.** One more read for each change, and a replica whose store is down takes none.
 
 **Tests.** tests/outsider/test_members_through_faults.py.
+The tester's script and its control now pass.

@@ -14,3 +14,4 @@ which any configuration that a leader made outranks.
 **Cost.** Zones and votes are then as at each replica's admission.
 
 **Tests.** tests/outsider/test_members_through_faults.py.
+The tester's script and its control now pass.

@@ -10,12 +10,13 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.agent.bundle import install
+from rollcall.agent.memory import GenerationFile
 from rollcall.client import Client, calls, enrolment
 from rollcall.common.net import pki, tls
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.replicas import Addresses
-from rollcall.model.signed import Removal, Revocation, sign
+from rollcall.model.signed import Generation, Removal, Revocation, sign
 from rollcall.replica.server import layout
 from tests.api.scripted import eventually
 
@@ -34,6 +35,26 @@ def full_disk():
         raise OSError(errno.ENOSPC, "full")
 
     return mock.patch("os.fsync", fail)
+
+
+def generation(number, key=KEY):
+    return sign(Generation(number, "store", 0), key)
+
+
+def test_a_generation_is_saved_once_there_is_room(folder):
+    file = GenerationFile(folder)
+    with full_disk():
+        file.write(generation(7))
+    file.write(generation(7))
+    assert GenerationFile(folder).read() == generation(7)
+
+
+@pytest.mark.parametrize(("signer", "stays"), [(KEY, 7), (NEW_KEY, 6)])
+def test_a_saved_generation_falls_only_if_it_is_another_sites(folder, signer, stays):
+    GenerationFile(folder).write(generation(7, signer))
+    (file := GenerationFile(folder)).read()
+    file.write(generation(6))
+    assert GenerationFile(folder).read() == generation(stays)
 
 
 @pytest.mark.parametrize(("kind", "said"), [(Revocations, REVOCATION), (Directory, REMOVAL)])

@@ -13,8 +13,10 @@ import structlog
 
 from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
 from rollcall.common import disk
+from rollcall.common.net import tls
+from rollcall.model.errors import Forbidden
 from rollcall.model.pending import Pending
-from rollcall.model.signed import Signed
+from rollcall.model.signed import Generation, Signed, contents, verify
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
 NOTES_FILE, PENDING_FILE = "reservations-1.json", "pending-1.json"
@@ -81,21 +83,33 @@ class GenerationFile:
 
     def __init__(self, credentials: Path) -> None:
         self._path = credentials / GENERATION_FILE
-        self._tried: Signed | None = None
+        self._saved: Signed | None = None
+        self._failed: Signed | None = None
 
     def read(self) -> Signed | None:
         with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            self._tried = msgspec.json.decode(self._path.read_bytes(), type=Signed)
-        return self._tried
+            self._saved = msgspec.json.decode(self._path.read_bytes(), type=Signed)
+        return self._saved
+
+    def _is_above(self, signed: Signed) -> bool:
+        """One of another site, or of a key that was replaced, counts for nothing."""
+        with suppress(Forbidden):
+            if self._saved and contents(self._saved, Generation).number > contents(signed, Generation).number:
+                verify(self._saved, Generation, tls.operator_public_key(self._path.parent))
+                return True
+        return False
 
     def write(self, signed: Signed | None) -> None:
-        if signed in (None, self._tried):
+        """It only rises. After a failure, each save of the memory tries again."""
+        if signed is None or signed == self._saved or self._is_above(signed):
             return
-        self._tried = signed
         try:
             _write_json(self._path, signed)
+            self._saved = signed
         except OSError as error:
-            log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
+            if signed != self._failed:
+                log.warning("cannot note the generation beside the credentials", path=str(self._path), error=str(error))
+            self._failed = signed
 
 
 class NoteFiles:

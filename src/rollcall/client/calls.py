@@ -43,6 +43,7 @@ class Call(Generic[T]):
     one_pass: bool = False  # Return such an answer as soon as each replica has had its turn.
     unknown: Callable[[views.Problem], T] | None = None  # Makes the result for a write that got no answer.
     ignored: Callable[[T], bool] = lambda _: False  # If every attempt gets such an answer, it raises `Ignored`.
+    lands_late: bool = False  # The store remembers no refusal of it, so a copy that is still out may take effect.
 
     @property
     def lane(self) -> str:
@@ -107,7 +108,7 @@ def change_members(
 ) -> Call[Members]:
     """Takes signed admissions and removals. The change goes on by itself until the answer waits for nothing."""
     request = requests.ChangeMembers(add=list(add), remove=list(remove), zones=zones or {}, after=after)
-    return Call("POST", "/v1/change-members", Members, _json(request), patience_s=0.75, attempt_s=5)
+    return Call("POST", "/v1/change-members", Members, _json(request), patience_s=0.75, attempt_s=5, lands_late=True)
 
 
 def read(ref: requests.Ref) -> Call[views.Reading]:

@@ -91,7 +91,7 @@ class Failover(Generic[T]):
         self._distrusted: dict[str, bool] = {}  # Whether because it has expired.
         self._unreached: set[str] = set()
         self._last_resort: list[str] = []  # Former addresses, once no present one has been reached.
-        self._maybe_received = False
+        self._maybe_received = self._unanswered = False
         self._broken: set[str] = set()
         self._answers: list[T] = []  # The best so far, if any.
         self.final = False
@@ -169,7 +169,12 @@ class Failover(Generic[T]):
     def over(self, now: float) -> bool:
         all_tried = self._troubles.keys() >= {*self._client.config.servers, *self._last_resort}
         settle = self._call.one_pass and all_tried
-        return self.final or self._error is not None or settle or now >= self.deadline
+        failed = self._error is not None and not (self._pending and self._refusal_may_not_hold)
+        return self.final or failed or settle or now >= self.deadline
+
+    @property
+    def _refusal_may_not_hold(self) -> bool:
+        return self._call.lands_late and isinstance(self._error, Refused) and (self._unanswered or bool(self._pending))
 
     def record(self, server: str, sent: Call[Any], result: Reply | Failure, now: float) -> None:
         if sent is not self._call:
@@ -187,6 +192,8 @@ class Failover(Generic[T]):
             self._declined(server, result, now)
         if self._call.point and not (self.final or self._error):
             self._client.lags.failed(server, now)
+        if self._refusal_may_not_hold:  # It waits for the copies that are out, and sends no more.
+            self._next_at = math.inf
         if self._ready_at > now:
             self.rest()
 
@@ -210,6 +217,7 @@ class Failover(Generic[T]):
 
     def _failed(self, server: str, failure: Failure) -> None:
         self._maybe_received |= failure.sent
+        self._unanswered |= failure.sent
         self._troubles[server] = str(failure.error) or "no answer"
         if self._has_expired():  # A replica just hangs up on it, with no reason given.
             next_step = "Get a new one with `rollcall enroll client`."
@@ -276,6 +284,9 @@ class Failover(Generic[T]):
         if self._answers and (self.final or call.one_pass or call.unknown):
             return self._answers[0]
         in_doubt = call.method != "GET" and (self._maybe_received or bool(self._pending))
+        if self._refusal_may_not_hold:
+            message = "One replica refused, but a copy that went to another got no answer, and may yet take effect."
+            raise Unavailable(message, code="uncertain", evidence=self._evidence(), next_step="Look again later.")
         if self._error and not (in_doubt and call.unknown and not isinstance(self._error, BadInput)):
             raise self._error
         if not (evidence := self._evidence()):

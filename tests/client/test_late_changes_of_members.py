@@ -1,0 +1,29 @@
+"""See journal/bugs/refused-removal-lands-later.md."""
+
+import pytest
+
+from rollcall.client import Client, calls
+from rollcall.client.failover import Failover, Failure, Reply
+from rollcall.model.errors import Refused, Unavailable
+from rollcall.replica.server import layout
+
+REFUSAL = Reply(409, b"no")
+
+
+@pytest.mark.parametrize("refusal_first", [True, False])
+@pytest.mark.parametrize(
+    ("other", "error"),
+    [(Failure(TimeoutError(), sent=True), Unavailable), (Failure(OSError(), sent=False), Refused), (REFUSAL, Refused)],
+)
+def test_a_change_counts_as_refused_only_if_no_copy_is_still_out(tmp_path, other, error, refusal_first):
+    with Client.from_file(layout.init(tmp_path).client_config()) as client:
+        failover = Failover(client, call := calls.change_members(zones={0: "a"}), 0)
+        results = [(failover.due(0)[0], other), (failover.due(1)[0], REFUSAL)]
+        for server, result in reversed(results) if refusal_first else results:
+            assert not failover.over(2)
+            failover.record(server, call, result, 2)
+        assert failover.over(2)
+        with pytest.raises(error) as raised:
+            failover.result()
+        failover.close()
+        assert (raised.value.code == "uncertain") == (error is Unavailable)
