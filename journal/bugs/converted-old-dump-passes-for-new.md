@@ -9,3 +9,5 @@
 **Fix.** The tables get the date of the oldest dump.
 
 **Test.** tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right.

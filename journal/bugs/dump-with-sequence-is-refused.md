@@ -9,3 +9,5 @@
 **Fix.** It is on the list.
 
 **Test.** tests/real/machines/test_stored_programs.py.
+
+**Rerun.** The tester's script and its control are right.

@@ -11,3 +11,5 @@
 **What lost.** Locking every VM whose disk has no base, which is all of them on Ceph or LVM. A single such disk gets the flavor's size. It has no base to lose, and by nova's source too large a size only grows it at a move.
 
 **Test.** tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

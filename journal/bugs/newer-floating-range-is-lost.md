@@ -13,3 +13,5 @@
 **Cost.** Such a cloud needs an operator before step 7.
 
 **Test.** tests/real/machines/test_verify_both_ways.py, which also runs the manual's SQL.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

@@ -9,3 +9,5 @@
 **Fix.** It is asked. A server that skips its accounts shows no events, so the scratch copy now starts with its accounts, and one for the user.
 
 **Test.** tests/real/machines/test_stored_programs.py.
+
+**Rerun.** The tester's script and its control are right.

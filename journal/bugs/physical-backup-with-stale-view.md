@@ -11,3 +11,5 @@
 **What failed.** Finding them by their comments in `information_schema.tables`, which missed the test's view.
 
 **Test.** tests/real/machines/test_stored_programs.py.
+
+**Rerun.** The tester's script and its control are right.

@@ -9,3 +9,5 @@
 **Fix.** The mapping of swap is added, changed or removed as the domain shows, for every VM, since two resizes may lead back to the same flavor. Other swap also counts as a resize.
 
 **Test.** tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

@@ -9,3 +9,5 @@
 **Fix.** Views, routines and events follow the rows, in the dump's order.
 
 **Test.** tests/real/machines/test_stored_programs.py.
+
+**Rerun.** The tester's script and its control are right.

@@ -11,3 +11,5 @@
 **Cost.** A dump that leaves out a table's rows on purpose needs `--unchecked`.
 
 **Tests.** tests/real/machines/test_stored_programs.py and tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right.

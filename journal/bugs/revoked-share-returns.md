@@ -13,3 +13,5 @@
 **Only named.** An external network's share with `*`, since withholding it would end floating IPs for new projects in an ordinary cloud. Also the shares of QoS policies, address groups, scopes and subnet pools. The report lists each.
 
 **Tests.** tests/openstack/test_policy.py, tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

@@ -11,3 +11,5 @@
 **Cost.** On earlier releases, a router with no interface loses source NAT until then.
 
 **Test.** tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

@@ -13,3 +13,5 @@
 **Cost.** A newer subnet is outside its pool and scope until an operator onboards it. Onboarding was tested in SQL, and not through neutron.
 
 **Test.** tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

@@ -13,3 +13,5 @@
 **Cost.** No spare port can be used until the second repair.
 
 **Tests.** tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script is right on real services. Its control was not run again.

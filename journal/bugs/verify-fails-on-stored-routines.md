@@ -11,3 +11,5 @@
 **Cost.** Any other trigger first meets the repair on the real server, within its transaction.
 
 **Test.** tests/real/machines/test_stored_programs.py.
+
+**Rerun.** The tester's script and its control are right.

@@ -11,3 +11,5 @@
 **Cost.** The repair must be written again.
 
 **Test.** tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script is right on real services. Its control was not run again.

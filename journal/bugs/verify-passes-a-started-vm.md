@@ -9,3 +9,5 @@
 **Fix.** A locked VM is skipped only if it is in `ERROR`, has no host, or differs by nothing but leftover ports and volumes. See also [what `verify` compares](../verifying-both-ways.md).
 
 **Test.** tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script is right on real services. Its control was not run again.

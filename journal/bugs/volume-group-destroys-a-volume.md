@@ -11,3 +11,5 @@
 **Cost.** Every volume group is empty until an operator does that.
 
 **Test.** tests/real/machines/test_verify_both_ways.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.

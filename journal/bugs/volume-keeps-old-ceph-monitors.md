@@ -13,3 +13,5 @@
 **Cost.** In that case each such VM is locked.
 
 **Test.** tests/openstack/test_values_that_act.py.
+
+**Rerun.** The tester's script and its control are right on real services. To save time, several scripts' stories shared a cloud.
