@@ -1,0 +1,16 @@
+# Any rule that mentions the card's address passes for an anti-spoofing filter
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A guest's only filter drops outgoing mail: one rule with `srcipaddr='$IP'` and port 25. It may send from any address. Yet the cloud
+is `complete`, no seal is asked for, and any address is given out on a roll call's proof. Without `srcipaddr` in that rule the subnet is blocked until
+a seal. No packet was sent.
+
+**The promise.** docs/machines.md: a guest can use any address unless a filter "stops it", and such a network's subnets need a registrar or a seal.
+
+**Cause.** `Filters.checks_addresses` in agent/machines/hypervisor/filters.py searches the filter's text for `srcipaddr=$IP`. It reads neither the
+rule's action, direction or mask, nor whether anything drops other sources.
+
+**A fix to try.** Count only known shapes: a drop of all other sources, or a rule for `$IP` that a drop of the rest follows.
+
+**Test.** tests/real/machines/test_filter_that_stops_nothing.py, with its control.
