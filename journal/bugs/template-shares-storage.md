@@ -1,0 +1,16 @@
+# A template's SCSI host device gives one writable volume to every new VM
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A template has an iSCSI volume as a `<hostdev type='scsi'>`. Two provisions, for two projects and with no volume, are both
+`created`, and tgt shows both logged in to it. As a `<disk>`, the template is refused.
+
+**The promise.** No volume is double-assigned. docs/provisioning.md: a template's "other disks must be read-only". The agent itself counts such a
+device as an attachment.
+
+**Cause.** `read_template` in agent/machines/hypervisor/template.py checks only `<disk>` and NVRAM. By reading, a writable `<filesystem>`, an NVDIMM's
+file, a writable `<loader>` and a drive in `<qemu:commandline>` pass too.
+
+**A fix to try.** Parse the template as `domain.parse` does, and refuse any writable one of its `disks` or `further_disks`.
+
+**Test.** tests/real/machines/test_template_shares_storage.py, with its control.
