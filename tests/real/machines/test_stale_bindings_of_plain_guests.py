@@ -1,0 +1,31 @@
+"""A hypervisor with no VM of nova's loses OVN's southbound database, and its guest is then renumbered."""
+
+import pytest
+
+from tests.machines.samples import SUBNET, Guest
+from tests.outsider.small_cloud import setting_up
+from tests.real.machines.cluster import Site
+from tests.real.machines.guests import boot
+from tests.real.machines.test_agent import hypervisor
+from tests.real.machines.test_network import ovn
+from tests.real.machines.test_plain_libvirt import roll_call, state
+
+__all__ = ["ovn"]
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/stale-bindings-of-plain-guests.md")
+A = Guest(11)
+
+
+@pytest.mark.parametrize("is_cut", [False, pytest.param(True, marks=BUG)])
+def test_a_complete_cloud_has_the_present_address(hv1, ovn, is_cut):
+    boot(hv1, A, version=None)
+    southbound = {"southbound": {"database": f"tcp:{ovn.address}:6642"}}
+    with Site({hv1: hypervisor(ovs=southbound), ovn: {"kind": "switch", "sources": [{"type": "ovn"}]}}) as site:
+        with setting_up():
+            roll_call(site)
+            assert state(site, "ip", A.ip, "--subnet", SUBNET) == "live"
+            if is_cut:
+                ovn.run("ovs-appctl", "-t", "/run/ovn/sb.ctl", "ovsdb-server/remove-remote", f"ptcp:6642:{ovn.address}")
+            ovn.run("ovn-nbctl", "--wait=sb", "lsp-set-addresses", A.port, f"{A.mac} 10.1.0.60")
+            roll_call(site)
+        live = [ip for ip in (A.ip, "10.1.0.60") if state(site, "ip", ip, "--subnet", SUBNET) == "live"]
+        assert live == ["10.1.0.60"] or (is_cut and site.ask("status")["cloud"] != "complete")
