@@ -1,6 +1,6 @@
 # A built VM whose disk is pointed at another volume does not hold that volume
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** Rollcall builds a VM with the volume `old`. While it is stopped, its disk is pointed at `fast/volume-new`, in another pool, and
 keeps its serial. `reserve` with the volume `new` is then `reserved` for another VM. With the serial removed, it is refused.
@@ -10,6 +10,9 @@ keeps its serial. `reserve` with the volume `new` is then `reserved` for another
 **Cause.** `_add_attachments` in agent/machines/hypervisor/rows.py repeats the ordered row for a disk with the ordered serial, and skips the
 `alias_of` row that any other VM gets for its image. Only an image under `volumes.source` is still held, as one of the host's `bases`.
 
-**A fix to try.** Add the row for `stored_as` also where the volume was ordered.
+**Fix.** If a built VM's disk is not where `volumes.source` puts a volume, the ids in its image's name are held among the host's `bases`.
+A further attachment lost, since a built VM's rows must stay as they were ordered.
+
+**Cost.** The former volume stays attached until the serial is removed.
 
 **Test.** tests/real/machines/test_built_vms_disk_changes_its_image.py, with its control.

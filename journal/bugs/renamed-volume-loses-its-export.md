@@ -1,6 +1,6 @@
 # A logical volume that is renamed while in use is given to a second VM
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A VM runs on the volume `a`, over tgt. An administrator runs `lvrename` to call it `shop-data`, which the guest does not notice. A
 provision with `shop-data` is `created`, and tgt has two logins on one device. The lab has no device mapper, so the test moves the file that stands at
@@ -12,6 +12,9 @@ cannot place is a doubt.
 **Cause.** tgt keeps the device open, and shows the path under which it opened it. `Targets.read` in agent/machines/storage/tgt.py looks targets up by
 each volume's present path, and drops in silence one with a login whose path leads nowhere. The hypervisor still calls the disk `a`.
 
-**A fix to try.** Doubt the node's volumes while a target's path under `devices` is no listed volume's, or match by the devices that tgtd has open.
+**Fix.** A volume whose device tgtd has open, though no target has its path, is exported to its own node with `cannot=unexport`, and an export
+of it is refused. Doubting all the node's volumes lost: it would miss a new volume under the old name. Two served volumes that swap names are still mistaken for each other.
+
+**Cost.** Each scan lists tgtd's open files. A renamed volume is in use until its old target is deleted.
 
 **Test.** tests/real/machines/test_renamed_volume_loses_its_export.py, with its control.

@@ -21,6 +21,7 @@ MADE_UP = "made_up"
 CARD = "card"  # The `card_id` of the row's port, if the port's own id is not that.
 # Quoted paths. The row is unsure of attachments only because nothing tells which volumes these are.
 UNNAMED_DISKS = "unnamed_disks"
+GUESSED = "?"  # In a host's `bases`, before a serial that alone names its disk's volume. No quoted id starts so.
 _DOUBTS = ("unsure", "unsure_why")
 # The columns that may be made up, each with its place.
 ID_COLUMNS = {

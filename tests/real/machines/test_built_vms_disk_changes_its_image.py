@@ -14,10 +14,8 @@ from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 from tests.real.machines.test_storage import POOL
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/built-vms-disk-changes-its-image.md")
 
-
-@pytest.mark.parametrize("keeps_serial", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("keeps_serial", [False, True])
 def test_that_volume_goes_to_no_second_vm(hv1, bare, keeps_serial):
     start_ceph(bare)
     ceph(bare, "osd", "pool", "create", "fast", "8")

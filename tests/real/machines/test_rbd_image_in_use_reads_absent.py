@@ -11,11 +11,10 @@ from tests.real.machines.test_plain_libvirt import roll_call, state
 from tests.real.machines.test_storage import POOL, ceph
 
 __all__ = ["ceph"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rbd-image-in-use-reads-absent.md")
 A = Guest(11)
 
 
-@pytest.mark.parametrize("volume", ["db.main", pytest.param("db.base", marks=BUG), pytest.param("trashed", marks=BUG)])
+@pytest.mark.parametrize("volume", ["db.main", "db.base", "trashed"])
 def test_its_volume_is_not_absent(hv1, ceph, volume):
     ceph.run("rbd", "create", "--size", "1G", image := f"volumes/volume-{volume}")
     source = f"<source protocol='rbd' name='{image}'><host name='{ceph.address}' port='6789'/></source>"

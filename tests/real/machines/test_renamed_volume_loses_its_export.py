@@ -10,10 +10,9 @@ from tests.real.machines.test_storage import tgt, tgtadm
 from tests.real.machines.test_tgt_corners import with_tgt
 
 __all__ = ["tgt"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/renamed-volume-loses-its-export.md")
 
 
-@pytest.mark.parametrize("name", ["a", pytest.param("shop-data", marks=BUG)])
+@pytest.mark.parametrize("name", ["a", "shop-data"])
 def test_it_goes_to_no_second_vm(hv1, tgt, name):
     boot(hv1, Guest(12))  # A new VM's port needs another on its network.
     with with_tgt(hv1, tgt) as site:

@@ -9,11 +9,10 @@ from tests.real.machines.guests import boot, virsh
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/serial-hides-a-volume.md")
 A, B = Guest(11), Guest(12)
 
 
-@pytest.mark.parametrize("serial", ["disk-1", pytest.param(some_uuid("a serial"), marks=BUG)])
+@pytest.mark.parametrize("serial", ["disk-1", some_uuid("a serial")])
 def test_its_volume_goes_to_no_second_vm(hv1, bare, serial):
     start_ceph(bare)
     bare.run("rbd", "create", "--size", "1G", "volumes/volume-data")

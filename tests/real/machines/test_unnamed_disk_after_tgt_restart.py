@@ -11,7 +11,6 @@ from tests.real.machines.test_storage import HV1, tgt, tgtadm
 from tests.real.machines.test_tgt_corners import with_tgt
 
 __all__ = ["tgt"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unnamed-disk-after-tgt-restart.md")
 A, B, TARGET = Guest(11), Guest(12), "iqn.2020-01.example:web-data"
 
 
@@ -28,7 +27,7 @@ def define(hv, node, more=""):
     virsh(hv, "define", "/dev/stdin", input=A.xml(version=None, interface="", disks=disk))
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_its_volume_goes_to_no_second_vm(hv1, tgt, restarts):
     serve(tgt)
     define(hv1, tgt)

@@ -85,6 +85,10 @@ class Disk:
             return named[1]
         return next(iter(volumes_in(self.source)), "")
 
+    @property
+    def is_known_only_by_serial(self) -> bool:
+        return self.volume == self.serial and self.serial not in self.source and not self.stored_as
+
     def is_template_of(self, top: "Disk") -> bool:
         """A volume's nameless base in RBD or on a file server passes for storage's own template. Only the store can
         tell if it is a volume. A local file may yet prove to be another name for one. What lies in the folder of the

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from fnmatch import fnmatchcase
 from glob import escape
 from pathlib import Path
@@ -12,6 +12,7 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor import disks
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import Domain
+from rollcall.model.made_up import GUESSED
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,18 @@ class Naming:
                 yield from disks.possible_ids(disk, self.pattern)
             if (id := self._id_of(disk)) and id != disk.volume:
                 yield quote(id)
+            if not id and disk.volume and disk.serial and domain.manager != "nova":
+                yield from self._despite_serial(domain, disk)
+
+    def _despite_serial(self, domain: Domain, disk: Disk) -> Iterator[str]:
+        """Only nova keeps serials true. Anyone else may make one up, or keep it when the disk gets another image."""
+        if domain.created and disk.stored_as != disk.volume:
+            ids = {quote(disk.stored_as)} if disk.stored_as else disks.possible_ids(disk, self.pattern)
+            yield from ids - {quote(disk.volume)}
+        if disk.is_known_only_by_serial:
+            source = disks.behind_links(disk.source, disks.shared_mounts()) if disk.protocol == "file" else disk.source
+            if disks.unmatched([replace(disk, volume="", serial="", source=source)], is_novas=False):
+                yield GUESSED + disk.serial
 
     def _id_of(self, disk: Disk) -> str:
         """The volume for which this host would give a new VM the very same image."""

@@ -61,10 +61,8 @@ def add_unnamed_disks(reading: Reading, domain: Domain) -> list[str]:
 
 def of_serial(domain: Domain, disk: disks.Disk) -> Fields:
     """For an attachment. Only nova's serials are sure to be volumes' ids, so the backup may know better by the path."""
-    is_guess = domain.manager == "none" and disk.volume == disk.serial and disk.serial not in disk.source
-    return (
-        {MADE_UP: "volume", "source": path} if is_guess and not disk.stored_as and (path := _lasting_path(disk)) else {}
-    )
+    is_guess = domain.manager == "none" and disk.is_known_only_by_serial
+    return {MADE_UP: "volume", "source": path} if is_guess and (path := _lasting_path(disk)) else {}
 
 
 def _lasting_path(disk: disks.Disk) -> str:

@@ -24,7 +24,8 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, spread
 
 _PROBE = Path(__file__).with_name("ceph_probe.py")
-_NOT_VOLUMES = (".deleted", ".base")  # What cinder keeps for the sake of clones and backups.
+_NOT_VOLUMES = (".deleted", ".backup.base")  # What cinder keeps for the sake of clones and backups.
+_IN_TRASH = "/"  # Before a name in the probe's listing.
 _SNAPSHOT = re.compile(f"snapshot-({UUID})")
 # Ceph has no exports to make. A granted one is only remembered, until its client has had time to open the image.
 GRANT_S = 60
@@ -72,11 +73,13 @@ class Pool(Source):
         } - described.clients.keys()
         names = self._listing()
         ids = {
-            name.removeprefix(described.prefix): image
+            name.removeprefix(prefix): image
+            for prefix in (_IN_TRASH + described.prefix, described.prefix)
             for image, name in names.items()
-            if name.startswith(described.prefix) and name != described.prefix and not name.endswith(_NOT_VOLUMES)
+            if name.startswith(prefix) and name != prefix and not name.startswith(prefix + _IN_TRASH)
         }
         self._refresh(ids, began)
+        ids = {volume: image for volume, image in ids.items() if self._is_volume(image, names[image])}
         self._ids = {volume: image for volume, image in ids.items() if image in self._images}
         self._grants = {
             (volume, client): until
@@ -92,6 +95,12 @@ class Pool(Source):
         self._add_unopened(reading, {volume: ids[volume] for volume in ids.keys() - self._ids.keys()})
         self._clients.describe(reading)
         return reading
+
+    def _is_volume(self, image: str, name: str) -> bool:
+        """One that has been put aside still is, while another machine has it open."""
+        if not (name.startswith(_IN_TRASH) or name.endswith(_NOT_VOLUMES)):
+            return True
+        return image in self._images and not self._own.issuperset(map(watcher_address, self._images[image].watchers))
 
     def _listing(self) -> dict[str, str]:
         return msgspec.json.decode(self._probe(), type=dict[str, str])

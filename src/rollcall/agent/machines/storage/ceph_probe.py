@@ -34,7 +34,10 @@ def look(pool: rados.Ioctx, images: "list[str]") -> object:
 
 
 def listing(pool: rados.Ioctx) -> object:
-    return {image["id"] or BY_NAME + image["name"]: image["name"] for image in rbd.RBD().list2(pool)}
+    """Each image's name, by id. That of one in the trash starts with a slash."""
+    names = {image["id"]: "/" + image["name"] for image in rbd.RBD().trash_list(pool)}
+    names.update({image["id"] or BY_NAME + image["name"]: image["name"] for image in rbd.RBD().list2(pool)})
+    return names
 
 
 def main() -> None:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from rollcall.agent.machines import settings
+from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage.clients import Clients, add_volume
@@ -69,10 +69,13 @@ class Targets(Source):
 
     def read(self) -> Reading:
         reading, sizes, served = Reading(self._host), self._sizes(), self._served(self._targets())
+        opened = _opened_by_tgtd()
         for volume, size in sizes.items():
             own = served.get(self._device(volume), [])
             clients = {client for target in own for client in self._clients_of(target)}
             fixed = {client for target in own for client in self._fixed_clients(target)}
+            if not own and self._device(volume) in opened:  # Nothing tells by which target, or for whom.
+                fixed.add(self._host)
             # Its targets live in tgtd's memory alone, so a client may have a volume that no export shows.
             about = {"backend": "lvm", "source": self._path(volume), "exports": "volatile"}
             add_volume(reading, volume, size, clients - fixed, **about)
@@ -117,6 +120,8 @@ class Targets(Source):
             if own:
                 _check_unshared(own[0])
                 self._forget_last_client(own[0])
+            elif self._device(volume) in _opened_by_tgtd():
+                raise ActionFailed(f"tgt serves volume {volume} under a former name; delete that target first")
             number = own[0].number if own else self._new_target(volume, targets)
             for identity in identities:
                 self._change_access("bind", number, identity)
@@ -189,6 +194,12 @@ class Targets(Source):
     def _admin(self, operation: str, mode: str, *options: str) -> str:
         command = ["tgtadm", "--lld=iscsi", f"--op={operation}", f"--mode={mode}", *options]
         return run(command, self._described.timeout_s).decode()
+
+
+def _opened_by_tgtd() -> set[str]:
+    """By their present paths. tgtadm shows those under which they were opened, also after a renaming."""
+    daemons = processes.find(lambda process: process.program == "tgtd")
+    return {path for daemon in daemons for path in processes.open_files(daemon.pid)}
 
 
 def _rests_on(login: tuple[str, str], entries: set[str]) -> bool:

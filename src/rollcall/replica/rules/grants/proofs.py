@@ -26,7 +26,7 @@ from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.grants import holders, owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
-from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume
+from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
 from rollcall.replica.rules.world import World
 
 HANDING_BACK = "the cloud is being handed back"
@@ -469,6 +469,10 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
     if hosts := may_have_volume(world, row):
         message = f"{hosts[0]} cannot see which volumes its VMs have, and one could have {volume}"
         return Obstacle("volume-unknown", message, "See `rollcall queue`.", passing=not world.state.epoch.has_settled)
+    if disk := unproven_serial(world):
+        message = f"A disk of VM {disk.vm} could be {volume}: its serial {disk.volume} is no known volume's id"
+        mend = f"Name it in `volumes.source` or `plain_disks` on {disk.host}, or give its `path` in the backup."
+        return Obstacle("volume-unknown", message, mend, passing=not world.state.epoch.has_settled)
     if may_hide_clients(row) or "attachments" in world.topology.unsure.get(row.host, ()):
         message = f"{row.host} does not see every client, so a VM on a silent host could have volume {volume}"
         if silent := _silent_hypervisors(world, "attachments"):

@@ -33,7 +33,7 @@ def user_of_image(facts: Facts, table: str, key: Key) -> VmRow | None:
     )
     # A disk in one of libvirt's pools is listed by its name alone.
     return next(
-        (vm for vm in vms if any(f"/{path}".endswith(f"/{name}") for name in _nameless(vm) for path in paths)), None
+        (vm for vm in vms if any(f"/{path}".endswith(f"/{name}") for name in nameless(vm) for path in paths)), None
     )
 
 
@@ -54,7 +54,7 @@ def _has_storage(facts: Facts) -> bool:
     return KIND_CODES["storage"] in facts.topology.kinds
 
 
-def _nameless(vm: VmRow) -> list[str]:
+def nameless(vm: VmRow) -> list[str]:
     """The sources of its disks that name no volume. A script may put anything in that attribute."""
     try:
         return [str(disk["source"]) for disk in json.loads(attribute(vm, "disks")) if not disk["volume"]]

@@ -7,7 +7,8 @@ from urllib.parse import quote
 import numpy as np
 
 from rollcall.model.ids import folder_mark
-from rollcall.model.rows import ExportRow, IpRow, VolumeRow
+from rollcall.model.made_up import GUESSED
+from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
@@ -92,12 +93,27 @@ def hosts_resting_on(world: World, volume: str) -> list[str]:
 
 def may_have_volume(world: World, volume: VolumeRow) -> list[str]:
     """The hosts with a disk that could be this volume. If only a VM is in doubt, its disks are open on storage that
-    shows who has them, so that counts only against a node that lists no clients."""
+    shows who has them, so that counts only against a node that lists no clients or may have forgotten them.
+    An image's watch may lapse too, but there the disk has the image's name."""
     topology = world.topology
     hosts = {host for host, tables in topology.unsure.items() if "attachments" in tables}
-    if unpack_attributes(volume.attributes).get("exports") == "unlisted":
+    about = unpack_attributes(volume.attributes)
+    if about.get("exports") in ("unlisted", "volatile"):
         hosts |= {host for host, tables in topology.unsure_guests.by_owner.items() if "attachments" in tables}
+    elif image := about.get("source"):
+        vms = (row for rows in world.state.map.unsure_vms.values() for row in rows if "attachments" in unsure_of(row))
+        hosts |= {vm.host for vm in vms if image in by_path.nameless(vm)}
     return sorted(host for host in hosts if host in topology.hosts and topology.hosts[host].kind != "storage")
+
+
+def unproven_serial(world: World) -> AttachmentRow | None:
+    """A disk that is named only by a serial which no node or backup has as a volume. So it could be any."""
+    for mark in sorted(each for each in world.topology.on_bases.by_owner if each.startswith(GUESSED)):
+        key = (mark.removeprefix(GUESSED),)
+        is_known = world.claims.current("volumes", key) or world.backup.find("volumes", key)
+        if not is_known and (claims := world.claims.current("attachments", key)):
+            return claims[0].row
+    return None
 
 
 def unseen_users(world: World, table: str, row: Row) -> list[str]:
