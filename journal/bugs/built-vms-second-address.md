@@ -1,6 +1,6 @@
 # Under OVN, a built VM's second address is missing from a complete cloud
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** Rollcall builds a VM at 10.1.0.50, and its logical port is then given 10.1.0.60 as well. The cloud is `complete`, but 10.1.0.60
 reads `reserved` and the feed omits it. If the first address is changed too, both read `live` and are in the feed. In one run with no `ovn` agent,
@@ -11,6 +11,8 @@ where the hypervisor read the southbound database itself, 10.1.0.60 read `absent
 **Cause.** In agent/machines/hypervisor/rows.py, `_as_ordered` takes a port whose bound addresses include the promised ones for unchanged. That branch
 of `_add_port` holds further addresses from `heard` and `allowed`, but drops those in `learned.bound`.
 
-**A fix to try.** Compare `learned.bound` with the promised addresses for equality, as is done for `nic.pinned`.
+**Fix.** A port is as ordered only if OVN binds exactly the promised addresses. Otherwise it is reported as it is seen.
+
+**Cost.** None.
 
 **Test.** tests/real/machines/test_built_vms_second_address.py, with its control.

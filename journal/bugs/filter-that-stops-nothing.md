@@ -1,6 +1,6 @@
 # Any rule that mentions the card's address passes for an anti-spoofing filter
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A guest's only filter drops outgoing mail: one rule with `srcipaddr='$IP'` and port 25. It may send from any address. Yet the cloud
 is `complete`, no seal is asked for, and any address is given out on a roll call's proof. Without `srcipaddr` in that rule the subnet is blocked until
@@ -11,6 +11,9 @@ a seal. No packet was sent.
 **Cause.** `Filters.checks_addresses` in agent/machines/hypervisor/filters.py searches the filter's text for `srcipaddr=$IP`. It reads neither the
 rule's action, direction or mask, nor whether anything drops other sources.
 
-**A fix to try.** Count only known shapes: a drop of all other sources, or a rule for `$IP` that a drop of the rest follows.
+**Fix.** `_drops_others` reads each filter's rules by priority, for IPv4 and for IPv6. Other sources must meet a drop before any rule that may pass them.
+Two older tests took a lone `return` of `$IP` for a filter. They now have the drop too. An earlier `accept` in another included filter is still not weighed.
 
-**Test.** tests/real/machines/test_filter_that_stops_nothing.py, with its control.
+**Cost.** A network whose filter has another shape needs a seal.
+
+**Test.** tests/real/machines/test_filter_that_stops_nothing.py, with its control. tests/machines/test_names_that_mislead.py has further shapes.

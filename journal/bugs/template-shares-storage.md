@@ -1,6 +1,6 @@
 # A template's SCSI host device gives one writable volume to every new VM
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A template has an iSCSI volume as a `<hostdev type='scsi'>`. Two provisions, for two projects and with no volume, are both
 `created`, and tgt shows both logged in to it. As a `<disk>`, the template is refused.
@@ -11,6 +11,9 @@ device as an attachment.
 **Cause.** `read_template` in agent/machines/hypervisor/template.py checks only `<disk>` and NVRAM. By reading, a writable `<filesystem>`, an NVDIMM's
 file, a writable `<loader>` and a drive in `<qemu:commandline>` pass too.
 
-**A fix to try.** Parse the template as `domain.parse` does, and refuse any writable one of its `disks` or `further_disks`.
+**Fix.** Another fix had ended it by the time that it was reported: `read_template` refuses a writable SCSI host device, folder, flash or NVDIMM.
+A drive in `<qemu:commandline>` is not checked.
+
+**Cost.** None.
 
 **Test.** tests/real/machines/test_template_shares_storage.py, with its control.

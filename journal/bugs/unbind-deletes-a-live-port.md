@@ -1,6 +1,6 @@
 # An approved unbind of one address deletes a running VM's whole OVN port
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** OVN is the registrar. Rollcall builds a VM at 10.1.0.50. Its logical port later also lists 10.1.0.111, which another guest has. The
 queue advises `resolve ip 10.1.0.111 --keep` that guest's port, and the plan has one step: "unbind 10.1.0.111". It is done, and the built VM's logical
@@ -13,7 +13,8 @@ docs/machines.md: OVN's source "unbinds only what it bound", and Rollcall never 
 address of a port with `rollcall:port` as Rollcall's. The hypervisor does not claim the second address (built-vms-second-address.md), so the binding
 looks stale.
 
-**A fix to try.** Delete the port only if that is its only address, and otherwise refuse. Note the bound address in `external_ids`, and report the
-others with `cannot=unbind`.
+**Fix.** A logical port of Rollcall's with several addresses reports each with `cannot=unbind`, and `_unbind` refuses it too.
+
+**Cost.** The operator takes such an address off the port in OVN.
 
 **Test.** tests/real/machines/test_unbind_deletes_a_live_port.py, with its control.

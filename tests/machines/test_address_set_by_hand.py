@@ -68,7 +68,7 @@ def test_a_host_names_the_networks_of_its_unfiltered_ports(xml, around, networks
 def test_a_filter_of_libvirts_counts_only_if_it_checks_the_source_address():
     known = {
         "clean-traffic": "<filter><filterref filter='empty'/><filterref filter='no-ip-spoofing'/></filter>",
-        "no-ip-spoofing": "<filter><rule action='return'><ip srcipaddr='$IP'/></rule></filter>",
+        "no-ip-spoofing": "<filter><rule action='return'><ip srcipaddr='$IP'/></rule><rule action='drop'/></filter>",
         "empty": "<filter><filterref filter='empty'/></filter>",
     }
     filters = Filters(known.get)

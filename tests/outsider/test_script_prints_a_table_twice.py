@@ -7,10 +7,8 @@ import pytest
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, decide, guest, rebuilt, state
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/script-prints-a-table-twice.md")
 
-
-@pytest.mark.parametrize("key", ["stopped_vms", pytest.param("vms", marks=BUG)])
+@pytest.mark.parametrize("key", ["stopped_vms", "vms"])
 def test_its_running_vm_does_not_read_absent(tmp_path, key):
     """The control's unknown key makes the host blind."""
     tables = guest("web", "a", "10.1.0.5")

@@ -11,10 +11,9 @@ from tests.real.machines.test_network import ovn
 from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 
 __all__ = ["ovn"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/built-vms-second-address.md")
 
 
-@pytest.mark.parametrize("first", ["10.1.0.51", pytest.param("10.1.0.50", marks=BUG)])
+@pytest.mark.parametrize("first", ["10.1.0.51", "10.1.0.50"])
 def test_the_second_address_is_live_and_in_the_feed(hv1, ovn, first):
     """The control replaces the first address too."""
     southbound = {"southbound": {"database": f"tcp:{ovn.address}:6642"}}

@@ -9,7 +9,6 @@ from tests.real.machines.guests import virsh
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import MAC, provision, roll_call
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/card-moved-to-an-unnamed-bridge.md")
 A = Guest(11)
 
 
@@ -17,7 +16,7 @@ def card(bridge):
     return f"<interface type='bridge'><mac address='{MAC}'/><source bridge='{bridge}'/></interface>"
 
 
-@pytest.mark.parametrize("first", ["br-new", pytest.param("br-old", marks=BUG)])
+@pytest.mark.parametrize("first", ["br-new", "br-old"])
 def test_its_address_there_is_not_given_out(hv1, hv2, first):
     for node, bridge in ((hv1, "br-old"), (hv1, "br-new"), (hv2, "br-new")):
         if not node.path(f"/sys/class/net/{bridge}").exists():

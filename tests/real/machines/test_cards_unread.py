@@ -46,11 +46,14 @@ def test_a_guest_is_read_from_its_file_until_its_monitor_adds_a_card(hv1):
         hv1.stop("stray")
 
 
-@pytest.mark.parametrize("rule", ["<rule action='return' direction='out'><ip srcipaddr='$IP'/></rule>", ""])
-def test_a_port_is_filtered_if_its_filter_has_a_rule_on_its_address(hv1, rule):
+PASS_OWN = "<rule action='return' direction='out'><ip srcipaddr='$IP'/></rule>"
+
+
+@pytest.mark.parametrize("rule", [f"{PASS_OWN}<rule action='drop' direction='out'/>", PASS_OWN, ""])
+def test_a_port_is_filtered_if_its_filter_drops_other_addresses(hv1, rule):
     virsh(hv1, "nwfilter-define", "/dev/stdin", input=f"<filter name='own{len(rule)}' chain='ipv4'>{rule}</filter>")
     named = f"<filterref filter='own{len(rule)}'><parameter name='IP' value='{A.ip}'/></filterref>"
     card = f"<interface type='bridge'><mac address='{A.mac}'/><source bridge='br0'/>{named}</interface>"
     virsh(hv1, "define", "/dev/stdin", input=A.xml(version=None, interface=card))
     with RemoteMachine(hv1, "hypervisor", {"type": "libvirt", "networks": {"br0": "front"}}) as machine:
-        assert bool(find(machine.whole(), "hosts", unfiltered="front")) == (not rule)
+        assert bool(find(machine.whole(), "hosts", unfiltered="front")) == ("drop" not in rule)

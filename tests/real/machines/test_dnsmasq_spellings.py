@@ -11,7 +11,6 @@ from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_network import FOLDER, service_port
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/dnsmasq-spellings.md")
 A = Guest(11)
 # By the address that it names: a setting that the agent reads, and one that it misreads.
 SETTINGS = {
@@ -23,7 +22,7 @@ SETTINGS = {
 }
 
 
-@pytest.mark.parametrize("spelling", [0, pytest.param(1, marks=BUG)])
+@pytest.mark.parametrize("spelling", [0, 1])
 def test_no_address_that_its_settings_name_is_given_out(hv1, bare, spelling):
     boot(hv1, A)
     start_ovs(bare)

@@ -9,11 +9,10 @@ from tests.real.machines.guests import virsh
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import MAC, roll_call
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/filter-that-stops-nothing.md")
 A = Guest(11)
 
 
-@pytest.mark.parametrize("source", ["", pytest.param("srcipaddr='$IP'", marks=BUG)])
+@pytest.mark.parametrize("source", ["", "srcipaddr='$IP'"])
 def test_its_network_needs_a_seal(hv1, source):
     name = f"no-mail-{len(source)}"
     rule = f"<rule action='drop' direction='out'><ip {source} protocol='tcp' dstportstart='25'/></rule>"

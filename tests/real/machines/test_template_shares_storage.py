@@ -9,14 +9,13 @@ from tests.real.machines.test_plain_libvirt import provision, roll_call
 from tests.real.machines.test_storage import HV1, IQN, tgt, tgtadm
 
 __all__ = ["tgt"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/template-shares-storage.md")
 FORMS = {
     "disk": "<disk type='network' device='lun'><driver type='raw'/>{}<target dev='sda' bus='scsi'/></disk>",
     "hostdev": "<hostdev mode='subsystem' type='scsi'>{}</hostdev>",
 }
 
 
-@pytest.mark.parametrize("form", ["disk", pytest.param("hostdev", marks=BUG)])
+@pytest.mark.parametrize("form", ["disk", "hostdev"])
 def test_two_vms_do_not_get_one_volume(hv1, tgt, form):
     tgtadm(tgt, "new", "target", "--tid", "4", "-T", f"{IQN}a")
     tgtadm(tgt, "new", "logicalunit", "--tid", "4", "--lun", "1", "-b", "/run/volumes/volume-a")

@@ -14,11 +14,10 @@ from tests.real.machines.test_network import ovn
 from tests.real.machines.test_plain_libvirt import provision, roll_call
 
 __all__ = ["ovn"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unbind-deletes-a-live-port.md")
 A, CONTESTED = Guest(11), "10.1.0.111"
 
 
-@pytest.mark.parametrize("on_its_port", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("on_its_port", [False, True])
 def test_the_vm_keeps_its_port_and_its_own_address(hv1, ovn, on_its_port):
     """In the control, the stale binding is on a port of no VM."""
     boot(hv1, A)

@@ -2,7 +2,9 @@
 
 import contextlib
 import hashlib
+import json
 import time
+from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated, TypeVar
@@ -108,6 +110,7 @@ class Script(Source):
 
     def _parse(self, output: bytes) -> Reading:
         document = msgspec.json.decode(output.decode("utf-8-sig"), type=dict[str, msgspec.Raw])
+        _check_keys_once(output, document)
         if self._lists_exports != ("exports" in document):
             self._lists_exports = "exports" in document
             self._known.pop("volumes", None)
@@ -150,6 +153,15 @@ class Script(Source):
         if not volume.get("multiattach", "").strip():
             volume["unseen"] = " ".join(sorted({"multiattach", *volume.get("unseen", "").split()}))
         return volume if self._lists_exports else {"exports": "unlisted"} | volume
+
+
+def _check_keys_once(output: bytes, document: dict[str, msgspec.Raw]) -> None:
+    """msgspec keeps only the last of two. With the long values cut out, little is left to parse again."""
+    for value in sorted(map(bytes, document.values()), key=len, reverse=True):
+        output = output.replace(value, b"[]") if value.startswith(b"[") else output
+    keys = [key for key, _ in json.loads(output.decode("utf-8-sig"), object_pairs_hook=list, parse_int=str)]
+    if len(keys) > len(document):
+        raise BadInput(f"it has {Counter(keys).most_common(1)[0][0]!r} twice; print all its rows in one list")
 
 
 def _decode(table: str, text: bytes | msgspec.Raw, shape: type[T]) -> T:

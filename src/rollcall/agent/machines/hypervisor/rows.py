@@ -301,7 +301,7 @@ def _is_wired_alike(saved: Nic, live: Nic) -> bool:
 def _as_ordered(domain: Domain, nic: Nic, port: str, learned: _Learned) -> Fields | None:
     """The port that Rollcall created, unless it is now seen with other addresses, or on another network."""
     promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
-    if (nic.pinned and set(nic.pinned) != promised) or (learned.bound and not promised.issubset(learned.bound)):
+    if any(seen and set(seen) != promised for seen in (nic.pinned, learned.bound)):
         return None
     ports = domain.created.get("ports", ())
     return next((each for each in ports if each["port"] == port and learned.network in ("", each["network"])), None)

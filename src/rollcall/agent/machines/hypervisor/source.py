@@ -105,7 +105,8 @@ class Hypervisor(Source):
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)
         self._kept.hold(reading, around, look.kept, heard)
         add_links(reading, "migration", (domain.destination for domain in domains))
-        if around.hidden_ports and any(domain.manager == "nova" for domain in domains):
+        has_bindings = any(port in around.bindings for port, *_ in reading.tables.get("ports", ()))
+        if around.hidden_ports and (has_bindings or any(domain.manager == "nova" for domain in domains)):
             reading.doubt("ports", around.hidden_ports)
         reading.lost_events |= self._lost_events
         if reading.lost_events:

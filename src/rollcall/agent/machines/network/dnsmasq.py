@@ -40,7 +40,11 @@ _MAC = re.compile(r"([0-9a-f]{2}:){5}[0-9a-f]{2}", re.IGNORECASE)
 _COMMENT = re.compile(r"\s#")  # Within a word, it is part of that.
 _RANGE = re.compile(r"--dhcp-range=set:(?P<tag>[^,]+),(?P<start>[^,]+),[a-z-]+,(?P<mask>[\d.]+),")
 _HOST_FILE = re.compile(r"--dhcp-hostsfile=(?P<folder>.*/(?P<network>[^/]+))/host")
-_FILES = re.compile(r"\s*-*(conf-(file|dir)|dhcp-(hosts|opts)(file|dir)|addn-hosts|hostsdir)=(?P<path>/[^,]+).*")
+_FILES = re.compile(
+    r"\s*-*(conf-(file|dir)|dhcp-(hosts|opts)(file|dir)|addn-hosts|hostsdir)"
+    r'\s*=\s*"?(?P<path>/[^,"]+?)"?\s*(,.*|\s#.*)?'
+)
+_SEPARATING_SLASH = re.compile(r"/(?!\d{1,3}(?![\w.:/]))")  # As after a domain or in a URL: no prefix length follows.
 _NEUTRONS = re.compile("/(host|opts|addn_hosts)$|^/dev/null$")
 _ROUTER = re.compile(r"^tag:(?P<tag>[^,]+),option:router,(?P<gateway>[\d.]+)$", re.MULTILINE)
 
@@ -244,9 +248,9 @@ def _kept_back(lines: list[str]) -> Iterator[str]:
     """Every address that its settings name, and each range from which it leases to any card."""
     for line in filterfalse(_is_comment, map(str.strip, lines)):
         setting = _COMMENT.split(line)[0].strip()
-        if not line.lstrip("-").startswith("dhcp-range="):
-            yield from mentioned_in([line], with_spans=False)
-        elif "static" not in setting.split(",") and len(ends := list(mentioned_in([setting]))) > 1:
+        if line.partition("=")[0].strip().lstrip("-") != "dhcp-range":
+            yield from mentioned_in([_SEPARATING_SLASH.sub(" ", line)], with_spans=False)
+        elif "static" not in map(str.strip, setting.split(",")) and len(ends := list(mentioned_in([setting]))) > 1:
             yield from mentioned_in(["..".join(ends[:2])])
 
 

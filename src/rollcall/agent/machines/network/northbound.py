@@ -158,9 +158,10 @@ class Mirror:
     def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
         for port in self.ports(switch):
             ids = port["external_ids"]
-            own = dict(self._own_addresses(port))
+            own = dict(self.own_addresses(port))
             if OURS in ids:  # With no attributes: the agent recognises a repeated order by finding exactly its row.
-                yield from ((ip, {"port": ids[OURS]}) for ip in own)
+                fixed = {"cannot": "unbind"} if len(own) > 1 else {}  # Someone has added one, which would go too.
+                yield from ((ip, {"port": ids[OURS]} | fixed) for ip in own)
                 continue
             about = {
                 "port": legible(port["name"]),
@@ -182,7 +183,7 @@ class Mirror:
         outside |= {uuid: [*map(_without_port, each["vips"])] for uuid, each in self.tables["Load_Balancer"].items()}
         return {uuid: set(addresses_in(words)) for uuid, words in outside.items()}
 
-    def _own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
+    def own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
         """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""
         yield from ((ip, "") for ip in own_addresses_in(port["external_ids"].get("neutron:cidrs", "").split()))
         entries = [entry.split() for entry in members(port["addresses"]) + members(port["dynamic_addresses"])]

@@ -180,5 +180,7 @@ def _unbind(mirror: Mirror, switch: Record, wanted: Fields) -> list[Operation]:
     for port in mirror.ports(switch):
         is_ours = port["external_ids"].get(OURS) == wanted["port"]
         if is_ours and wanted["ip"] in " ".join(members(port["addresses"])).split():
+            if others := sorted(dict(mirror.own_addresses(port)).keys() - {wanted["ip"]}):
+                raise ActionFailed(f"its logical port also has {others[0]}; take {wanted['ip']} off that port in OVN")
             return [_change_ports(switch, "delete", ["uuid", port["_uuid"]])]
     raise ActionFailed(f"{wanted['ip']} is not Rollcall's binding; delete its port in the system that made it")
