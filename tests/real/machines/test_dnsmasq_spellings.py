@@ -43,5 +43,5 @@ def test_no_address_that_its_settings_name_is_given_out(hv1, bare, spelling):
             roll_call(site)
             log = bare.path("/run/dnsmasq.log").read_text()
             assert all(words in log for words in ("10.1.0.100 -- 10.1.0.200", "read /run/printers", "10.1.0.53#53"))
-            assert provision(site, ip="10.1.0.60").outcome == "created"
+            assert (made := provision(site, ip="10.1.0.60")).outcome == "created", made
         assert [ip for ip in SETTINGS if provision(site, ip=ip).outcome != "refused"] == []
