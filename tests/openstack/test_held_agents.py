@@ -163,3 +163,12 @@ def test_a_port_that_was_down_is_active_if_it_is_in_use(repair, complete, power,
     assert count == 1
     is_set = statements(repair(complete, text)[0], "`ports`", "`status` = 'ACTIVE'", port)
     assert bool(is_set) == ((power, cut_off) == ("running", ""))
+
+
+def test_a_server_whose_port_nobody_claims_keeps_its_newer_address(repair, complete):
+    """As on a hypervisor. Its agent would ask for another, and gets none from a range that is withheld."""
+    own = next(row for row in complete.rows("ips", port=DHCP_PORT) if "." in row["ip"])
+    newer = own["ip"].rpartition(".")[0] + ".30"
+    assert not complete.rows("ips", ip=newer)
+    unshow(complete, dhcp=[{"host": "net1", "subnet": own["subnet"], "ip": newer}])
+    assert statements(repair(complete)[0], "INSERT", "`ipallocations`", DHCP_PORT, f"'{newer}'")
