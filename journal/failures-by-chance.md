@@ -28,7 +28,7 @@ Estates that strike sooner keep their times. A store that settles in time is not
 Linux shares the processor among sessions. All workers, with every `Cloud` and conductor, were one session, and each replica of a drill another.
 Now each worker, drill and process of a `Cloud` leads its own. [quick-ci.md](quick-ci.md) had dismissed this. The tester measured a fifteenth of a share for the crowded session.
 
-Tests with real processes now have all cores to themselves, and the labs follow beside the simulated tests. A small drill no longer syncs the whole machine's disks.
+Tests with real processes now have all cores to themselves, after the labs and the simulated tests have shared them. A small drill no longer syncs the whole machine's disks.
 These three were not measured apart. A network namespace for each worker was left out, since `make test` needs no root.
 
 ## Two tests
