@@ -93,8 +93,8 @@ def _place_servers(ports: Ports, agents: Agents, schedule: _Schedule) -> None:
             row: {at_work[host] for host, ip in servers if ports.addresses.holder(row, ip) == row.id}
             for row in of_network[network].values()
         }
-        for host, ip in sorted(servers):  # A hypervisor claims no DHCP port, so nothing else gives it a newer address.
-            if len(own := [row for row in users if at_work[host] in users[row]]) == 1:
+        for name, ip in sorted(servers):  # A hypervisor claims no DHCP port, so nothing else gives it a newer address.
+            if len(own := [row for row in users if at_work[name] in users[row]]) == 1:
                 ports.addresses.give(own[0], ip, take=False)
         if why := _give_ports(ports, network, users, is_routed=network in routed):
             ports.work.keep_stopped(f"the DHCP hosts of network {network}: {why}", daemon=DAEMONS[DHCP_AGENT])
