@@ -39,6 +39,11 @@ def power(scan, guest):
     return next((vm["power"] for vm in find(scan.whole, "vms", vm=guest.vm)), None)
 
 
+def throttle(node):
+    """Or a migration's copy takes about a second, and may fall between two scans."""
+    node.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "400kbit", "burst", "4k", "latency", "1s")
+
+
 def test_an_agent_installed_afterwards_sees_everything_and_changes_nothing(hv1):
     boot(hv1, A)
     allow(hv1, A, A.ip, "10.1.0.200", "10.9.0.0/24", "fe80::f816:3eff:fe00:b")
@@ -144,7 +149,11 @@ def test_a_live_migration_is_never_at_rest_on_both_hosts_or_on_neither(hv1, hv2)
     plug(hv2, A)
     with watch(hv1) as source, watch(hv2) as target:
         scans = [(source.scan(), target.scan())]
+        throttle(hv1)
         with subprocess.Popen(migrate(hv1, hv2, A, "--persistent", "--undefinesource")) as migration:
+            while migration.poll() is None and not find(scans[-1][0].whole, "links", via="migration"):
+                scans.append((source.scan(), target.scan()))
+            hv1.run("tc", "qdisc", "delete", "dev", "eth0", "root")
             while migration.poll() is None:
                 scans.append((source.scan(), target.scan()))
         assert migration.returncode == 0
@@ -175,7 +184,7 @@ def test_a_vm_that_passes_through_between_two_scans_is_reported(hv1, hv2):
 
 def test_an_aborted_migration_is_no_move_and_no_time_to_hold_nova(hv1, hv2):
     boot(hv1, A)
-    hv1.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "400kbit", "burst", "4k", "latency", "1s")
+    throttle(hv1)
     with watch(hv1) as source, watch(hv2) as target, subprocess.Popen(migrate(hv1, hv2, A)) as migration:
         wait_for("the migration", lambda: power(target.scan(), A) == "migrating-in")
         assert power(source.scan(), A) == "migrating-out"
@@ -222,7 +231,7 @@ def test_a_hung_or_dead_libvirt_is_blind_and_its_return_is_a_new_baseline(hv1):
 def test_a_guest_that_holds_its_job_lock_does_not_blind_its_host(hv1, hv2, is_migrating):
     for guest in (A, B):
         boot(hv1, guest)
-    hv1.run("tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", "400kbit", "burst", "4k", "latency", "1s")
+    throttle(hv1)
     (qemu,) = qemu_pids(A.vm)
     with watch(hv1) as machine:
         if is_migrating:
