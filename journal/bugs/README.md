@@ -8,18 +8,29 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [added-subnet-cannot-return](added-subnet-cannot-return.md)
 - [address-of-a-lost-flight](address-of-a-lost-flight.md)
 - [advance-before-a-power-cut](advance-before-a-power-cut.md)
+- [agent-restart-forgets-a-detach](agent-restart-forgets-a-detach.md)
 - [attested-host-vm-made-again](attested-host-vm-made-again.md)
 - [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
+- [client-misses-a-revocation](client-misses-a-revocation.md)
 - [client-misses-revocation](client-misses-revocation.md)
 - [created-on-the-wrong-host](created-on-the-wrong-host.md)
+- [created-told-before-saved](created-told-before-saved.md)
 - [credited-despite-a-volume](credited-despite-a-volume.md)
 - [derived-id-passes-for-random](derived-id-passes-for-random.md)
+- [done-step-is-pending-again](done-step-is-pending-again.md)
 - [early-advance-revives-refused](early-advance-revives-refused.md)
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
+- [every-record-of-a-step-is-lost](every-record-of-a-step-is-lost.md)
+- [generation-file-falls-behind](generation-file-falls-behind.md)
+- [half-made-vm-is-created](half-made-vm-is-created.md)
 - [hand-back-loses-its-signature](hand-back-loses-its-signature.md)
 - [host-named-late-after-a-restore](host-named-late-after-a-restore.md)
+- [lapse-hides-its-binding](lapse-hides-its-binding.md)
+- [lapsed-request-makes-its-vm](lapsed-request-makes-its-vm.md)
+- [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
 - [leads-about-restores](leads-about-restores.md)
 - [long-roster-leaves-no-secret](long-roster-leaves-no-secret.md)
+- [lost-history-passes-for-empty](lost-history-passes-for-empty.md)
 - [lost-request-vm-moved](lost-request-vm-moved.md)
 - [lost-request-with-other-terms](lost-request-with-other-terms.md)
 - [lost-vm-made-beside-its-binding](lost-vm-made-beside-its-binding.md)
@@ -27,6 +38,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lost-vm-without-its-volume](lost-vm-without-its-volume.md)
 - [needless-doubt-after-power-cut](needless-doubt-after-power-cut.md)
 - [old-memory-creates-twice](old-memory-creates-twice.md)
+- [old-standby-keeps-agents](old-standby-keeps-agents.md)
 - [older-vm-trimmed](older-vm-trimmed.md)
 - [one-agent-stops-provisioning](one-agent-stops-provisioning.md)
 - [power-cut-credits-another-request](power-cut-credits-another-request.md)
@@ -34,7 +46,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [refusal-lost-in-a-restore](refusal-lost-in-a-restore.md)
 - [refused-after-its-vm-was-deleted](refused-after-its-vm-was-deleted.md)
 - [requests-outlive-their-era](requests-outlive-their-era.md)
+- [reservation-copy-erased-with-memory](reservation-copy-erased-with-memory.md)
+- [reservation-lost-with-its-host](reservation-lost-with-its-host.md)
 - [restore-credits-another-request](restore-credits-another-request.md)
+- [restore-forgets-a-delete](restore-forgets-a-delete.md)
 - [restore-forgets-a-hold](restore-forgets-a-hold.md)
 - [restore-forgets-a-start](restore-forgets-a-start.md)
 - [restore-forgets-members](restore-forgets-members.md)
@@ -69,10 +84,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [earlier-copy-ends-midway](earlier-copy-ends-midway.md)
 - [end-beside-a-midway-end](end-beside-a-midway-end.md)
 - [evidence-lost](evidence-lost.md)
+- [flight-outlasts-its-hold](flight-outlasts-its-hold.md)
 - [flight-without-its-address](flight-without-its-address.md)
 - [flights-that-end-too-soon](flights-that-end-too-soon.md)
 - [held-address-in-flight](held-address-in-flight.md)
 - [history-told-again](history-told-again.md)
+- [journal-repeat-keeps-deleted-vm-moving](journal-repeat-keeps-deleted-vm-moving.md)
+- [journal-repeat-revives-a-departure](journal-repeat-revives-a-departure.md)
 - [leftover-passes-for-running](leftover-passes-for-running.md)
 - [leftover-revived](leftover-revived.md)
 - [lingering-copy-ends-midway](lingering-copy-ends-midway.md)
@@ -81,8 +99,11 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [move-hides-conflict](move-hides-conflict.md)
 - [moves-that-never-end](moves-that-never-end.md)
 - [passes-for-a-deletion](passes-for-a-deletion.md)
+- [paused-vm-reads-migrating](paused-vm-reads-migrating.md)
+- [refused-though-its-vm-migrated](refused-though-its-vm-migrated.md)
 - [registrars-guest-in-flight](registrars-guest-in-flight.md)
 - [relisted-host-retells](relisted-host-retells.md)
+- [repeated-detach-frees-volume](repeated-detach-frees-volume.md)
 - [restart-drops-arrival](restart-drops-arrival.md)
 - [restart-drops-departed-rows](restart-drops-departed-rows.md)
 - [resumed-source-hides-a-flight](resumed-source-hides-a-flight.md)
@@ -90,17 +111,22 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [retold-end-undoes-a-deletion](retold-end-undoes-a-deletion.md)
 - [retold-state-goes-backwards](retold-state-goes-backwards.md)
 - [return-onto-a-leftover](return-onto-a-leftover.md)
+- [returned-vm-cannot-be-started](returned-vm-cannot-be-started.md)
+- [round-trip-of-a-duplicate](round-trip-of-a-duplicate.md)
+- [second-departure-taken-for-a-repeat](second-departure-taken-for-a-repeat.md)
 - [second-departure-taken-for-repeat](second-departure-taken-for-repeat.md)
 - [stale-leftover-note](stale-leftover-note.md)
 - [start-beside-an-unseen-address](start-beside-an-unseen-address.md)
-- [round-trip-of-a-duplicate](round-trip-of-a-duplicate.md)
 - [stopped-arrival-passes-for-a-copy](stopped-arrival-passes-for-a-copy.md)
 - [usurped-flight-never-ends](usurped-flight-never-ends.md)
+- [visit-during-a-long-action](visit-during-a-long-action.md)
+- [visit-during-a-pause-in-a-scan](visit-during-a-pause-in-a-scan.md)
 - [visit-while-down](visit-while-down.md)
 
 ## Missing evidence passed for proof, or the wrong hosts were awaited
 
 - [address-set-by-hand](address-set-by-hand.md)
+- [ageing-forgets-a-volumes-owner](ageing-forgets-a-volumes-owner.md)
 - [attachment-without-a-host](attachment-without-a-host.md)
 - [base-of-a-retired-host](base-of-a-retired-host.md)
 - [bundle-keeps-old-rack](bundle-keeps-old-rack.md)
@@ -108,12 +134,16 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [clone-of-a-paused-host](clone-of-a-paused-host.md)
 - [copy-on-another-disk](copy-on-another-disk.md)
 - [create-outcome-guessed](create-outcome-guessed.md)
+- [created-vm-never-ran](created-vm-never-ran.md)
+- [created-without-its-volume](created-without-its-volume.md)
 - [detach-beside-a-dark-node](detach-beside-a-dark-node.md)
 - [detach-on-a-blank](detach-on-a-blank.md)
 - [displaced-needs-an-operator](displaced-needs-an-operator.md)
 - [export-forgets-an-addresses-host](export-forgets-an-addresses-host.md)
 - [foreign-backup-and-silent-hosts](foreign-backup-and-silent-hosts.md)
+- [hard-stopped-vm-loses-volume](hard-stopped-vm-loses-volume.md)
 - [heard-address-is-released](heard-address-is-released.md)
+- [host-held-unreported](host-held-unreported.md)
 - [hosts-not-awaited](hosts-not-awaited.md)
 - [left-out-vms-lose-their-holds](left-out-vms-lose-their-holds.md)
 - [lost-log-creates-twice](lost-log-creates-twice.md)
@@ -124,6 +154,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [older-vm-taken-for-made](older-vm-taken-for-made.md)
 - [overtaken-volume-reads-live](overtaken-volume-reads-live.md)
 - [own-export-is-a-trace](own-export-is-a-trace.md)
+- [owner-forgotten-with-history](owner-forgotten-with-history.md)
+- [parts-freed-before-any-report](parts-freed-before-any-report.md)
 - [pools-forgotten](pools-forgotten.md)
 - [queue-offers-anothers-vm](queue-offers-anothers-vm.md)
 - [rack-decision-takes-moved-host](rack-decision-takes-moved-host.md)
@@ -132,6 +164,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [retired-registrar-closed-its-subnets](retired-registrar-closed-its-subnets.md)
 - [retyped-volume-attached-twice](retyped-volume-attached-twice.md)
 - [roster-outlives-a-pulled-cable](roster-outlives-a-pulled-cable.md)
+- [saved-half-undone](saved-half-undone.md)
+- [scripts-daemon-never-starts](scripts-daemon-never-starts.md)
 - [seal-outlives-its-grounds](seal-outlives-its-grounds.md)
 - [second-machine-detaches](second-machine-detaches.md)
 - [second-machine-with-definitions](second-machine-with-definitions.md)
@@ -139,28 +173,38 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [silent-dhcp-server](silent-dhcp-server.md)
 - [silent-former-client](silent-former-client.md)
 - [silent-registrar-revives-address](silent-registrar-revives-address.md)
+- [start-beside-dark-storage](start-beside-dark-storage.md)
+- [step-done-unseen](step-done-unseen.md)
 - [subnet-absent-with-its-registrar](subnet-absent-with-its-registrar.md)
 - [suspended-roster-blocks-cabled-racks](suspended-roster-blocks-cabled-racks.md)
 - [tgtd-forgets](tgtd-forgets.md)
 - [twin-retires-second-machine](twin-retires-second-machine.md)
+- [unbuilt-reservation-reads-created](unbuilt-reservation-reads-created.md)
+- [undescribed-subnet-overlaps](undescribed-subnet-overlaps.md)
 - [unexport-under-unsure-guest](unexport-under-unsure-guest.md)
+- [unnamed-disk-after-tgt-restart](unnamed-disk-after-tgt-restart.md)
 - [unsure-dhcp-server](unsure-dhcp-server.md)
 - [unsure-hides-addresses](unsure-hides-addresses.md)
 - [unsure-storage-gives-volume](unsure-storage-gives-volume.md)
 - [usurper-ends-volumes](usurper-ends-volumes.md)
 - [vm-loses-its-owner](vm-loses-its-owner.md)
+- [volume-loses-its-owner](volume-loses-its-owner.md)
 - [what-nobody-knows](what-nobody-knows.md)
 
 ## One address or resource went by several names
 
+- [added-subnet-reaches-another-rack](added-subnet-reaches-another-rack.md)
 - [address-spellings](address-spellings.md)
 - [any-subnet](any-subnet.md)
 - [binding-of-a-held-address-removed](binding-of-a-held-address-removed.md)
+- [capital-macs](capital-macs.md)
 - [dnsmasq-binds-cards](dnsmasq-binds-cards.md)
+- [export-ends-a-likeness](export-ends-a-likeness.md)
 - [held-address-reads-absent](held-address-reads-absent.md)
 - [leftovers-miss-a-holder](leftovers-miss-a-holder.md)
 - [local-volume-reads-absent](local-volume-reads-absent.md)
 - [mapped-range-never-ends](mapped-range-never-ends.md)
+- [match-forgets-a-start](match-forgets-a-start.md)
 - [network-named-by-bridge](network-named-by-bridge.md)
 - [network-under-another-name](network-under-another-name.md)
 - [networkless-subnet-and-a-dark-rack](networkless-subnet-and-a-dark-rack.md)
@@ -173,12 +217,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [ovs-guest-address-released](ovs-guest-address-released.md)
 - [registrar-with-vms](registrar-with-vms.md)
 - [relay-answers-late](relay-answers-late.md)
+- [renamed-volume-loses-its-export](renamed-volume-loses-its-export.md)
 - [renaming-takes-back-a-read](renaming-takes-back-a-read.md)
 - [resolve-in-overlapping-subnets](resolve-in-overlapping-subnets.md)
 - [resolve-lapses-half-way](resolve-lapses-half-way.md)
 - [resolve-unbinds-under-another-id](resolve-unbinds-under-another-id.md)
 - [router-pair](router-pair.md)
 - [serial-hides-a-path](serial-hides-a-path.md)
+- [serial-hides-a-volume](serial-hides-a-volume.md)
 - [stale-binding-is-not-stale](stale-binding-is-not-stale.md)
 - [stray-subnet-reservation-crash](stray-subnet-reservation-crash.md)
 - [stray-witness-and-a-dark-host](stray-witness-and-a-dark-host.md)
@@ -187,12 +233,19 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [subnet-without-a-network](subnet-without-a-network.md)
 - [taken-address-reads-absent](taken-address-reads-absent.md)
 - [true-port-hides-a-lookalike](true-port-hides-a-lookalike.md)
+- [twin-guests-read-as-one](twin-guests-read-as-one.md)
 - [twin-macs](twin-macs.md)
 - [unplug-by-mac](unplug-by-mac.md)
 
 ## An agent misread its machine, or acted wrongly on it
 
 - [addresses-a-definition-names](addresses-a-definition-names.md)
+- [built-guest-passes-for-filtered](built-guest-passes-for-filtered.md)
+- [built-vms-disk-changes-its-image](built-vms-disk-changes-its-image.md)
+- [built-vms-second-address](built-vms-second-address.md)
+- [card-moved-to-an-unnamed-bridge](card-moved-to-an-unnamed-bridge.md)
+- [contained-router-addresses](contained-router-addresses.md)
+- [container-link-hides-base](container-link-hides-base.md)
 - [created-vm-arp](created-vm-arp.md)
 - [created-vm-leases](created-vm-leases.md)
 - [created-vm-saved-volume](created-vm-saved-volume.md)
@@ -205,47 +258,86 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [disks-behind-a-disk](disks-behind-a-disk.md)
 - [disks-by-other-names](disks-by-other-names.md)
 - [dnsmasq-files](dnsmasq-files.md)
+- [dnsmasq-hash-hides-address](dnsmasq-hash-hides-address.md)
+- [dnsmasq-spellings](dnsmasq-spellings.md)
+- [eighth-volume-on-lsi](eighth-volume-on-lsi.md)
+- [failed-script-has-its-guest-killed](failed-script-has-its-guest-killed.md)
 - [failed-step-counted-as-done](failed-step-counted-as-done.md)
+- [failed-uefi-create-never-ends](failed-uefi-create-never-ends.md)
+- [filter-that-stops-nothing](filter-that-stops-nothing.md)
 - [folder-closed-to-root](folder-closed-to-root.md)
 - [format-in-the-definition](format-in-the-definition.md)
+- [gaps-around-old-daemons](gaps-around-old-daemons.md)
+- [guest-under-another-monitor](guest-under-another-monitor.md)
 - [headers-unread](headers-unread.md)
+- [heard-addresses-given-out](heard-addresses-given-out.md)
+- [hold-ends-autodestroy-guest](hold-ends-autodestroy-guest.md)
+- [hold-freezes-migrating-guest](hold-freezes-migrating-guest.md)
+- [host-address-behind-libvirt-network](host-address-behind-libvirt-network.md)
+- [host-address-on-untagged-port](host-address-on-untagged-port.md)
 - [hosts-other-addresses](hosts-other-addresses.md)
 - [image-with-a-suffix](image-with-a-suffix.md)
 - [images-misjudged](images-misjudged.md)
+- [ipv4-filter-vouches-for-ipv6](ipv4-filter-vouches-for-ipv6.md)
 - [libvirt-gateway-given-out](libvirt-gateway-given-out.md)
 - [link-to-a-file-server](link-to-a-file-server.md)
 - [metadata-address-reads-live](metadata-address-reads-live.md)
+- [moved-card-keeps-its-network](moved-card-keeps-its-network.md)
 - [named-overlay](named-overlay.md)
+- [neighbour-on-bridge](neighbour-on-bridge.md)
 - [neutron-inside-apache](neutron-inside-apache.md)
+- [new-vm-gets-every-vlan](new-vm-gets-every-vlan.md)
+- [new-vm-skips-its-root-disk](new-vm-skips-its-root-disk.md)
 - [new-vm-without-its-network](new-vm-without-its-network.md)
 - [no-new-vm-on-a-vlan](no-new-vm-on-a-vlan.md)
 - [nothing-fences-ovn](nothing-fences-ovn.md)
 - [nova-died-before-the-agent](nova-died-before-the-agent.md)
 - [novas-data-file](novas-data-file.md)
 - [novas-disk-on-a-file-server](novas-disk-on-a-file-server.md)
+- [numa-template-sets-the-memory](numa-template-sets-the-memory.md)
 - [open-target-kept-its-volume](open-target-kept-its-volume.md)
 - [ovn-address-with-prefix](ovn-address-with-prefix.md)
+- [ovn-cut-off-follower](ovn-cut-off-follower.md)
+- [ovn-device-id-blinds-agent](ovn-device-id-blinds-agent.md)
+- [ovn-forwarded-address-in-overlap](ovn-forwarded-address-in-overlap.md)
 - [ovn-load-balancers](ovn-load-balancers.md)
+- [ovn-named-addresses](ovn-named-addresses.md)
+- [ovn-open-port-counts-as-filtered](ovn-open-port-counts-as-filtered.md)
 - [partition-taken-for-a-volume](partition-taken-for-a-volume.md)
 - [placed-where-refused](placed-where-refused.md)
 - [placed-without-the-bridge](placed-without-the-bridge.md)
 - [plain-guest-closes-subnets](plain-guest-closes-subnets.md)
+- [portgroup-guest-on-wrong-network](portgroup-guest-on-wrong-network.md)
 - [qcow2-volume-given-as-raw](qcow2-volume-given-as-raw.md)
 - [raw-base-read-as-qcow2](raw-base-read-as-qcow2.md)
+- [rbd-format-1-reads-absent](rbd-format-1-reads-absent.md)
+- [rbd-image-in-use-reads-absent](rbd-image-in-use-reads-absent.md)
 - [ready-though-it-cannot-hold](ready-though-it-cannot-hold.md)
+- [refused-create-keeps-address](refused-create-keeps-address.md)
 - [remote-volume-taken-as-raw](remote-volume-taken-as-raw.md)
+- [reserved-address-is-leased](reserved-address-is-leased.md)
 - [running-data-file](running-data-file.md)
+- [script-prints-a-table-twice](script-prints-a-table-twice.md)
+- [shared-volume-locks-out-its-vm](shared-volume-locks-out-its-vm.md)
+- [stale-bindings-of-plain-guests](stale-bindings-of-plain-guests.md)
 - [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)
 - [stopped-overlay](stopped-overlay.md)
 - [stopped-vm-keeps-old-address](stopped-vm-keeps-old-address.md)
 - [suspended-card](suspended-card.md)
 - [target-with-two-units](target-with-two-units.md)
 - [template-on-a-file-server](template-on-a-file-server.md)
+- [template-shares-storage](template-shares-storage.md)
 - [template-under-stopped-volume](template-under-stopped-volume.md)
+- [tgt-password-blocks-volume](tgt-password-blocks-volume.md)
 - [tgt-target-without-a-unit](tgt-target-without-a-unit.md)
+- [trunk-guests-address](trunk-guests-address.md)
+- [two-slow-sources-blind-for-good](two-slow-sources-blind-for-good.md)
+- [unbind-deletes-a-live-port](unbind-deletes-a-live-port.md)
+- [undo-of-delete-is-partial](undo-of-delete-is-partial.md)
 - [unfit-agent-took-orders](unfit-agent-took-orders.md)
 - [unplug-a-subport](unplug-a-subport.md)
 - [unplug-blocks-the-cloud](unplug-blocks-the-cloud.md)
+- [veth-router-addresses](veth-router-addresses.md)
 - [volume-as-host-device](volume-as-host-device.md)
 
 ## OpenStack's repair kept a stale value, or misjudged what runs
@@ -259,12 +351,19 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [detached-volume-returns](detached-volume-returns.md)
 - [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [dhcp-comes-back](dhcp-comes-back.md)
+- [ephemeral-disk-loses-its-base](ephemeral-disk-loses-its-base.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
 - [flavors-topology-outlasts-a-resize](flavors-topology-outlasts-a-resize.md)
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
+- [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [hybrid-firewall-hides-pairs](hybrid-firewall-hides-pairs.md)
+- [hypervisors-dhcp-loses-its-address](hypervisors-dhcp-loses-its-address.md)
 - [link-local-hop-refused](link-local-hop-refused.md)
+- [locked-vms-port-is-unnamed](locked-vms-port-is-unnamed.md)
+- [moved-router-is-torn-down](moved-router-is-torn-down.md)
+- [newer-floating-range-is-lost](newer-floating-range-is-lost.md)
+- [newer-hypervisor-is-cut-off](newer-hypervisor-is-cut-off.md)
 - [newer-routers](newer-routers.md)
 - [newer-rule-admits-a-deleted-range](newer-rule-admits-a-deleted-range.md)
 - [newer-subnet-loses-its-settings](newer-subnet-loses-its-settings.md)
@@ -272,7 +371,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [old-rebuild-passes-for-new](old-rebuild-passes-for-new.md)
 - [old-unshelving-locks](old-unshelving-locks.md)
 - [one-joiner-holds-a-large-group](one-joiner-holds-a-large-group.md)
+- [ovn-hides-defaults-and-deletions](ovn-hides-defaults-and-deletions.md)
+- [owners-locks-are-lost](owners-locks-are-lost.md)
 - [pairs-lost-under-ovn](pairs-lost-under-ovn.md)
+- [port-left-down-is-cut-off](port-left-down-is-cut-off.md)
 - [ports-router-becomes-the-gateway](ports-router-becomes-the-gateway.md)
 - [reattached-volume-is-deleted](reattached-volume-is-deleted.md)
 - [rebuilt-vm-keeps-ide](rebuilt-vm-keeps-ide.md)
@@ -301,39 +403,58 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [repair-swaps-scsi-disks](repair-swaps-scsi-disks.md)
 - [repair-undoes-transfer](repair-undoes-transfer.md)
 - [resize-builds-another-machine](resize-builds-another-machine.md)
+- [resize-keeps-swap-mapping](resize-keeps-swap-mapping.md)
 - [resized-vm-keeps-numa](resized-vm-keeps-numa.md)
 - [restarted-neutron-agent](restarted-neutron-agent.md)
+- [revoked-share-returns](revoked-share-returns.md)
+- [routed-gateway-from-another-segment](routed-gateway-from-another-segment.md)
 - [routed-subnets-lose-dhcp](routed-subnets-lose-dhcp.md)
 - [rule-outlasts-a-deleted-member](rule-outlasts-a-deleted-member.md)
 - [second-loss-skips-safe-values](second-loss-skips-safe-values.md)
 - [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
 - [shelved-vm-keeps-anothers-port](shelved-vm-keeps-anothers-port.md)
 - [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
+- [source-nat-comes-back](source-nat-comes-back.md)
 - [stale-attachment-holds-volume](stale-attachment-holds-volume.md)
+- [subnet-pool-gives-a-prefix-twice](subnet-pool-gives-a-prefix-twice.md)
 - [two-gateways-pass-for-one](two-gateways-pass-for-one.md)
 - [unchanged-ipip-rule-refused](unchanged-ipip-rule-refused.md)
 - [unread-firewall-reopens](unread-firewall-reopens.md)
 - [unseen-change-of-hardware](unseen-change-of-hardware.md)
+- [unseen-port-is-given-again](unseen-port-is-given-again.md)
 - [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
 - [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
+- [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)
+- [verify-passes-a-started-vm](verify-passes-a-started-vm.md)
+- [volume-group-destroys-a-volume](volume-group-destroys-a-volume.md)
+- [volume-keeps-old-ceph-monitors](volume-keeps-old-ceph-monitors.md)
 - [withheld-port-returns](withheld-port-returns.md)
 
 ## A backup, export or comparison dropped or misread data
 
+- [backup-from-the-future](backup-from-the-future.md)
 - [backup-hides-its-limits](backup-hides-its-limits.md)
 - [backup-of-hosts-replaces-an-export](backup-of-hosts-replaces-an-export.md)
 - [backup-read-in-part](backup-read-in-part.md)
 - [backup-rows-disagree](backup-rows-disagree.md)
+- [backups-kept-back-is-dropped](backups-kept-back-is-dropped.md)
 - [blank-host-is-a-change](blank-host-is-a-change.md)
 - [checksum-beside-backup-is-refused](checksum-beside-backup-is-refused.md)
+- [compare-goes-against-volume-kind](compare-goes-against-volume-kind.md)
 - [compare-misses-dhcp-ports](compare-misses-dhcp-ports.md)
 - [compare-misses-the-unseen](compare-misses-the-unseen.md)
+- [compare-passes-a-further-subnet](compare-passes-a-further-subnet.md)
+- [compare-passes-a-reserved-address-elsewhere](compare-passes-a-reserved-address-elsewhere.md)
+- [compare-passes-beside-an-unsure-vm](compare-passes-beside-an-unsure-vm.md)
+- [compare-passes-lost-pools](compare-passes-lost-pools.md)
 - [compare-sees-one-row](compare-sees-one-row.md)
 - [compare-skips-columns](compare-skips-columns.md)
+- [converted-old-dump-passes-for-new](converted-old-dump-passes-for-new.md)
 - [created-vm-never-changes](created-vm-never-changes.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
 - [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
 - [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
+- [dump-with-sequence-is-refused](dump-with-sequence-is-refused.md)
 - [dump-with-users-is-refused](dump-with-users-is-refused.md)
 - [dump-without-a-tables-rows](dump-without-a-tables-rows.md)
 - [dump-without-its-only-cell](dump-without-its-only-cell.md)
@@ -343,29 +464,59 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [export-complete-with-unknown](export-complete-with-unknown.md)
 - [export-cut-in-a-header](export-cut-in-a-header.md)
 - [export-destroys-last-good](export-destroys-last-good.md)
+- [export-forgets-a-volumes-owner](export-forgets-a-volumes-owner.md)
 - [export-frees-pending-provision](export-frees-pending-provision.md)
+- [export-loses-volume-paths](export-loses-volume-paths.md)
+- [feed-deletion-loses-its-addresses](feed-deletion-loses-its-addresses.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
+- [formula-after-a-semicolon](formula-after-a-semicolon.md)
+- [kept-back-misspelt](kept-back-misspelt.md)
 - [left-host-stays-held](left-host-stays-held.md)
+- [long-id-blocks-postgres-export](long-id-blocks-postgres-export.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
+- [physical-backup-loses-routines](physical-backup-loses-routines.md)
+- [physical-backup-with-stale-view](physical-backup-with-stale-view.md)
 - [pool-of-one-address](pool-of-one-address.md)
+- [pools-none-capitalised](pools-none-capitalised.md)
+- [quotes-swallow-rows](quotes-swallow-rows.md)
+- [range-of-gateways](range-of-gateways.md)
+- [rebuild-drops-standbys-backup](rebuild-drops-standbys-backup.md)
+- [refused-foreign-backup-replaces-good-one](refused-foreign-backup-replaces-good-one.md)
 - [reserved-address-has-no-port](reserved-address-has-no-port.md)
 - [reserved-vm-loses-its-owner](reserved-vm-loses-its-owner.md)
+- [restore-fails-on-view-with-function](restore-fails-on-view-with-function.md)
+- [restore-takes-a-partial-dump](restore-takes-a-partial-dump.md)
+- [retire-omits-a-newer-backup](retire-omits-a-newer-backup.md)
 - [shared-address-holders](shared-address-holders.md)
+- [sites-table-passes-for-an-export](sites-table-passes-for-an-export.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
+- [stale-export-replaces-newer](stale-export-replaces-newer.md)
+- [standby-takes-backup-without-addresses](standby-takes-backup-without-addresses.md)
+- [standby-takes-backup-without-subnets](standby-takes-backup-without-subnets.md)
+- [tgt-unexport-while-logged-in](tgt-unexport-while-logged-in.md)
+- [verify-fails-on-stored-routines](verify-fails-on-stored-routines.md)
 
 ## A check or decision was applied at the wrong time
 
+- [approval-outlives-a-change-and-back](approval-outlives-a-change-and-back.md)
 - [callers-hold-up-the-hand-back](callers-hold-up-the-hand-back.md)
+- [clone-takes-commands](clone-takes-commands.md)
+- [create-outlives-a-transfer](create-outlives-a-transfer.md)
+- [create-outlives-readmit](create-outlives-readmit.md)
 - [decision-id-taken-over](decision-id-taken-over.md)
 - [detach-removes-its-own-ground](detach-removes-its-own-ground.md)
+- [device-leaves-late](device-leaves-late.md)
 - [diff-order-after-compaction](diff-order-after-compaction.md)
 - [diff-pages-differ](diff-pages-differ.md)
 - [dropped-backup-keeps-its-hosts](dropped-backup-keeps-its-hosts.md)
 - [early-choice-skips-the-planner](early-choice-skips-the-planner.md)
+- [except-misses-a-second-role](except-misses-a-second-role.md)
 - [expired-agent-stays](expired-agent-stays.md)
 - [export-outlasts-expiry](export-outlasts-expiry.md)
 - [grant-on-old-evidence](grant-on-old-evidence.md)
+- [half-done-delete-loses-last-copy](half-done-delete-loses-last-copy.md)
 - [hand-back-cuts-the-feed](hand-back-cuts-the-feed.md)
+- [hand-back-forgets-a-reservation](hand-back-forgets-a-reservation.md)
 - [held-address-judged-by-chance](held-address-judged-by-chance.md)
 - [held-for-after-a-release](held-for-after-a-release.md)
 - [history-that-is-gone](history-that-is-gone.md)
@@ -373,33 +524,63 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lagging-replica-calls-part-saved](lagging-replica-calls-part-saved.md)
 - [last-copy-removed](last-copy-removed.md)
 - [late-attest-of-a-rack](late-attest-of-a-rack.md)
+- [late-hand-back-makes-a-vm](late-hand-back-makes-a-vm.md)
+- [late-hand-back-refuses-a-right-database](late-hand-back-refuses-a-right-database.md)
+- [late-hand-back-wipes-drift](late-hand-back-wipes-drift.md)
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
+- [leftovers-plan-can-never-run](leftovers-plan-can-never-run.md)
+- [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
+- [old-request-makes-its-vm](old-request-makes-its-vm.md)
+- [own-volume-refused-beside-anothers](own-volume-refused-beside-anothers.md)
 - [part-of-a-plan-was-taken](part-of-a-plan-was-taken.md)
+- [permit-is-taken-twice](permit-is-taken-twice.md)
 - [plans-acted-on-their-draft](plans-acted-on-their-draft.md)
+- [provision-after-the-repair](provision-after-the-repair.md)
 - [queued-create-outlives-its-grant](queued-create-outlives-its-grant.md)
 - [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
 - [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
 - [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
+- [reserved-beside-a-moving-rival](reserved-beside-a-moving-rival.md)
+- [reserved-repeat-without-grounds](reserved-repeat-without-grounds.md)
+- [reserved-vm-cannot-be-started](reserved-vm-cannot-be-started.md)
+- [reserved-without-its-export](reserved-without-its-export.md)
 - [reserved-without-its-grounds](reserved-without-its-grounds.md)
 - [resolve-unbinds-first](resolve-unbinds-first.md)
+- [retired-host-takes-new-vms](retired-host-takes-new-vms.md)
+- [retirement-outlives-the-incident](retirement-outlives-the-incident.md)
 - [roster-and-order-apart](roster-and-order-apart.md)
+- [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)
+- [single-volume-twice-reads-live](single-volume-twice-reads-live.md)
+- [start-beside-copy-on-same-host](start-beside-copy-on-same-host.md)
+- [start-beside-held-address](start-beside-held-address.md)
+- [start-of-a-vm-that-hides-its-address](start-of-a-vm-that-hides-its-address.md)
+- [start-resumes-stale-memory](start-resumes-stale-memory.md)
+- [start-takes-a-promised-address](start-takes-a-promised-address.md)
+- [start-takes-running-guests-address](start-takes-running-guests-address.md)
+- [start-writes-anothers-base](start-writes-anothers-base.md)
+- [step-removes-the-last-copy](step-removes-the-last-copy.md)
 - [trimmed-attachment-stays-moving](trimmed-attachment-stays-moving.md)
 - [two-starts-share-an-address](two-starts-share-an-address.md)
+- [uncertain-link-up-is-forgotten](uncertain-link-up-is-forgotten.md)
 - [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
+- [watch-misses-a-second-role](watch-misses-a-second-role.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
 
 ## An earlier release's data or programs meant something else
 
+- [agent-of-0a492a1-is-admitted](agent-of-0a492a1-is-admitted.md)
 - [conflict-side-after-upgrade](conflict-side-after-upgrade.md)
 - [first-release-replayed](first-release-replayed.md)
+- [later-frame-format-never-exits](later-frame-format-never-exits.md)
 - [mixed-builds-diverge](mixed-builds-diverge.md)
 - [old-approve-drops-kept](old-approve-drops-kept.md)
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
 - [upgrade-during-an-action](upgrade-during-an-action.md)
+- [upgrade-forgets-a-start](upgrade-forgets-a-start.md)
 - [upgrade-forgets-retired-uncabled](upgrade-forgets-retired-uncabled.md)
 - [upgrade-forgot-readmitted-hosts](upgrade-forgot-readmitted-hosts.md)
 - [upgrade-is-no-cold-start](upgrade-is-no-cold-start.md)
@@ -422,6 +603,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [deaf-holder](deaf-holder.md)
 - [doctor-gives-up-on-a-lagging-replica](doctor-gives-up-on-a-lagging-replica.md)
 - [elections-renew-dead-leases](elections-renew-dead-leases.md)
+- [failed-snapshot-is-not-retried](failed-snapshot-is-not-retried.md)
+- [full-disk-loses-revocation](full-disk-loses-revocation.md)
 - [full-disk-misses-newcomers](full-disk-misses-newcomers.md)
 - [full-laggard-blocks-cold-start](full-laggard-blocks-cold-start.md)
 - [given-up-history-won](given-up-history-won.md)
@@ -436,17 +619,36 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [members-file-cannot-be-written](members-file-cannot-be-written.md)
 - [moved-back-unheard](moved-back-unheard.md)
 - [named-host-shows-late](named-host-shows-late.md)
+- [new-key-hides-earlier-members](new-key-hides-earlier-members.md)
+- [old-disk-undoes-restore](old-disk-undoes-restore.md)
+- [old-sites-members-outlive-enrolment](old-sites-members-outlive-enrolment.md)
+- [override-ignores-spare](override-ignores-spare.md)
 - [override-never-wins-on-slow-links](override-never-wins-on-slow-links.md)
 - [override-outruns-clock](override-outruns-clock.md)
 - [ovn-pauses-at-the-export](ovn-pauses-at-the-export.md)
+- [own-work-ages-answers](own-work-ages-answers.md)
+- [power-cut-empties-the-keys](power-cut-empties-the-keys.md)
+- [refused-removal-lands-later](refused-removal-lands-later.md)
+- [repeated-revocation-keeps-old-signature](repeated-revocation-keeps-old-signature.md)
+- [replacement-never-rejoins](replacement-never-rejoins.md)
 - [replica-clocks-time-plans](replica-clocks-time-plans.md)
+- [restore-as-root-locks-replica-out](restore-as-root-locks-replica-out.md)
 - [revocation-stalls-the-store](revocation-stalls-the-store.md)
+- [revoked-operator-changes-members](revoked-operator-changes-members.md)
 - [short-pause-ended-a-plan](short-pause-ended-a-plan.md)
 - [short-terms-keep-leases](short-terms-keep-leases.md)
 - [sick-agent-blocked-the-cloud](sick-agent-blocked-the-cloud.md)
 - [sick-replica-stopped-the-rest](sick-replica-stopped-the-rest.md)
+- [slow-resolver](slow-resolver.md)
+- [slow-scans-hide-a-change](slow-scans-hide-a-change.md)
 - [small-files-not-synced](small-files-not-synced.md)
+- [snapshot-of-another-cluster](snapshot-of-another-cluster.md)
+- [snapshot-unusable-after-replacements](snapshot-unusable-after-replacements.md)
+- [spare-is-passed-over](spare-is-passed-over.md)
+- [stale-replica-answers-a-repeat](stale-replica-answers-a-repeat.md)
 - [status-counts-a-loading-store](status-counts-a-loading-store.md)
+- [suspended-leader-reads-live](suspended-leader-reads-live.md)
+- [unreadable-members-file-loops](unreadable-members-file-loops.md)
 - [unsaved-change-shows-late](unsaved-change-shows-late.md)
 - [wait-needs-no-quorum](wait-needs-no-quorum.md)
 - [wrong-clock-ends-a-call](wrong-clock-ends-a-call.md)
@@ -455,9 +657,12 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## Work or size had no bound
 
 - [each-router-walks-every-port](each-router-walks-every-port.md)
+- [export-grows-with-label-names](export-grows-with-label-names.md)
 - [false-subnet-full](false-subnet-full.md)
+- [large-decision-stops-the-store](large-decision-stops-the-store.md)
 - [leftovers-of-networkless-subnets](leftovers-of-networkless-subnets.md)
 - [many-address-pairs](many-address-pairs.md)
+- [many-kept-back-stop-the-store](many-kept-back-stop-the-store.md)
 - [many-mounts](many-mounts.md)
 - [many-stray-subnets](many-stray-subnets.md)
 - [many-subnets-without-a-network](many-subnets-without-a-network.md)
@@ -467,28 +672,41 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## Slips in commands, code or tests, and unknown causes
 
-- [drill-kills-a-stranger](drill-kills-a-stranger.md)
 - [advice-that-is-refused](advice-that-is-refused.md)
 - [api-takes-unchecked-input](api-takes-unchecked-input.md)
 - [apply-calls-rules](apply-calls-rules.md)
+- [bundle-keeps-anothers-certificate](bundle-keeps-anothers-certificate.md)
 - [call-waited-for-a-rebuild](call-waited-for-a-rebuild.md)
+- [checker-blames-an-open-provision](checker-blames-an-open-provision.md)
+- [checks-that-do-not-look](checks-that-do-not-look.md)
+- [choices-ignore-an-assignment](choices-ignore-an-assignment.md)
 - [console-keeps-a-silent-host-live](console-keeps-a-silent-host-live.md)
 - [cursor-displaced-by-finished](cursor-displaced-by-finished.md)
+- [decision-with-503-takes-effect](decision-with-503-takes-effect.md)
 - [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
+- [drill-kills-a-stranger](drill-kills-a-stranger.md)
+- [follow-quits-in-an-outage](follow-quits-in-an-outage.md)
 - [lab-privsep-deadlock](lab-privsep-deadlock.md)
 - [ledger-closed-by-the-rules](ledger-closed-by-the-rules.md)
 - [leftovers-behind-a-foreign-one](leftovers-behind-a-foreign-one.md)
 - [lists-filter-on-one-row](lists-filter-on-one-row.md)
 - [lost-revival](lost-revival.md)
 - [manual-and-program](manual-and-program.md)
+- [mistyped-host-stops-the-store](mistyped-host-stops-the-store.md)
 - [new-backup-kills-the-store](new-backup-kills-the-store.md)
 - [not-reproduced](not-reproduced.md)
 - [plan-with-nothing-to-do](plan-with-nothing-to-do.md)
 - [queue-offered-what-could-not-work](queue-offered-what-could-not-work.md)
 - [queue-offers-an-empty-plan](queue-offers-an-empty-plan.md)
 - [refusal-advises-retire](refusal-advises-retire.md)
+- [refused-command-changes-things](refused-command-changes-things.md)
+- [refused-verify-erases-the-verdict](refused-verify-erases-the-verdict.md)
 - [release-picks-a-subnet](release-picks-a-subnet.md)
 - [repeated-option-is-dropped](repeated-option-is-dropped.md)
+- [reservation-in-capitals-never-ends](reservation-in-capitals-never-ends.md)
 - [restless-conflict-never-queued](restless-conflict-never-queued.md)
+- [revoked-agent-is-never-told](revoked-agent-is-never-told.md)
+- [second-command-drops-its-options](second-command-drops-its-options.md)
+- [second-hand-back-erases-reports](second-hand-back-erases-reports.md)
 - [two-stories-for-the-operator](two-stories-for-the-operator.md)
 - [volume-of-another-project](volume-of-another-project.md)

@@ -11,3 +11,5 @@
 **Tests.** tests/ledger/test_added_subnets_racks.py.
 
 **Cost.** Such a rack must be renamed. **Not covered:** a rack `A` that appears later, and the same text in a backup or a report.
+
+**Still open.** The rack that appears later has an expected failure in tests/ledger/test_rack_that_appears_later.py.

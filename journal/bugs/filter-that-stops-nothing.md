@@ -17,3 +17,5 @@ Two older tests took a lone `return` of `$IP` for a filter. They now have the dr
 **Cost.** A network whose filter has another shape needs a seal.
 
 **Test.** tests/real/machines/test_filter_that_stops_nothing.py, with its control. tests/machines/test_names_that_mislead.py has further shapes.
+
+**Still open.** The earlier `accept` has an expected failure in tests/machines/test_still_misread.py.

@@ -15,3 +15,5 @@ its low term, so a replica that knew the present still wins that election. A res
 
 **Tests.** tests/log/test_recoveries.py. It first passed without the fix: messages of the dead processes, still on their way, told of the old term.
 The tester's script and its control now pass.
+
+**Still open.** The case of clocks that are behind has an expected failure in tests/log/test_restore_with_slow_clocks.py.

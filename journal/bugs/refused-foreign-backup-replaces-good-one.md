@@ -12,3 +12,5 @@
 so is its control.
 
 **Cost.** Up to 16 KiB more in each night's order. A cloud of under 20 VMs is still not told from its twin.
+
+**Still open.** The small twin has an expected failure in tests/standby/test_backups_that_pass.py.

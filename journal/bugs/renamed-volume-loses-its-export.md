@@ -18,3 +18,5 @@ of it is refused. Doubting all the node's volumes lost: it would miss a new volu
 **Cost.** Each scan lists tgtd's open files. A renamed volume is in use until its old target is deleted.
 
 **Test.** tests/real/machines/test_renamed_volume_loses_its_export.py, with its control.
+
+**Still open.** The swap of names has an expected failure in tests/machines/test_still_misread.py.

@@ -15,3 +15,5 @@ its control.
 
 **Cost.** Both exports' keys are read once. A store from an old backup usually needs a new folder. A SQLite file does not name its
 store, so it is compared whenever the generation differs. A PostgreSQL script is not compared.
+
+**Still open.** The PostgreSQL script has an expected failure in tests/export/test_open_faults.py.

@@ -15,3 +15,5 @@ not become empty.
 so is its control.
 
 **Cost.** A table that really halves unseen needs `--trust-backup`. A loss of less than half still passes for a day's deletions.
+
+**Still open.** The loss of under half has an expected failure in tests/standby/test_backups_that_pass.py.

@@ -17,3 +17,5 @@ A drive in `<qemu:commandline>` is not checked.
 **Cost.** None.
 
 **Test.** tests/real/machines/test_template_shares_storage.py, with its control.
+
+**Still open.** The drive in `<qemu:commandline>` has an expected failure in tests/machines/test_still_misread.py.
