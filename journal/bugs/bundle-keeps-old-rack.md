@@ -81,3 +81,5 @@ switch is a dispute until a roster row answers it, a core switch's too. The gues
 
 **Cost.** A cloud whose racks share switches needs one `roster confirm FILE`. Until then those hosts take no VM in a subnet of one rack alone, and
 `attest --rack` and `retire --rack` leave them out. No cable crosses racks in the `larkspur` preset, so it pays nothing.
+
+**Still open.** A move that no cable shows has an expected failure in tests/ledger/test_moves_that_no_cable_shows.py.

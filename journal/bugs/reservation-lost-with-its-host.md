@@ -14,3 +14,5 @@ is now right, and so is its control.
 
 **Cost.** One more synced file for each change of a host's reservations. A host that also loses its credentials, or cannot write
 beside them, still loses them.
+
+**Still open.** The loss of both folders has an expected failure in tests/ledger/test_forgotten_reservations.py.

@@ -20,3 +20,5 @@ with the ids, marked `from_request`, and come out again with them when the backu
 **Limit.** Once a VM is reported with all its parts, its host drops the reservation's copy. A store that is then restored to before the request learns the owner only from a repeat, or from a backup.
 
 **Tests.** `tests/ledger/test_reserved_on_plain_libvirt.py`.
+
+**Still open.** That limit has an expected failure in tests/ledger/test_forgotten_reservations.py.

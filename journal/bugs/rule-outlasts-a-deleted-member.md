@@ -16,3 +16,5 @@ each port out of such a group if the address still has no port. The empty group 
 **Cost.** One more `recovered-…` group for each such member. Groups that 0.5.0 made have no such id, and keep their rules.
 
 **Test.** The last in tests/openstack/test_lists_of_members.py. It made up its group's id, and now takes it from a first repair. Seed 234 was not run again.
+
+**Still open.** A group that 0.5.0 made has an expected failure in tests/openstack/test_groups_of_an_earlier_release.py.
