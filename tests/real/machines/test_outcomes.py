@@ -1,10 +1,12 @@
 """What libvirt's actions say of themselves is true."""
 
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from rollcall.model import builds
 from rollcall.model.machine import AGAIN, ActionFailed, HalfDone
 from rollcall.model.tables import make_row, row_fields
 from tests.machines.samples import NETWORK, Guest, as_created, create_order, some_uuid
@@ -73,6 +75,28 @@ def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv
                 create.result()
     finally:
         hook.unlink()
+    assert names(hv1) == [A.name]
+
+
+def test_a_create_leaves_no_domain_if_a_new_libvirtd_has_yet_to_end_its_half_started_qemu(hv1):
+    boot(hv1, A)
+    gate = "<arg value='-chardev'/><arg value='socket,id=gate,path=/run/gate,server=on,wait=on'/>"
+    options = f"<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>{gate}</commandline>"
+    hv1.path("/run/gated.xml").write_text(f"<domain>{options}</domain>")
+
+    def has_a_client():
+        return hv1.run("ss", "-Hx", "src", "/run/libvirt/libvirt-sock")
+
+    with watch(hv1, templates="/run") as machine, ThreadPoolExecutor() as pool, socket.socket(socket.AF_UNIX) as opener:
+        create = pool.submit(machine.act, "create", builds.attach(ORDER, builds.Build("gated")))
+        wait_for("QEMU to wait", hv1.path("/run/gate").exists)
+        daemon(hv1, "libvirtd").kill()
+        wait_until_ended(hv1, "libvirtd")
+        start_libvirt(hv1)
+        wait_for("the create to ask again", lambda: create.done() or has_a_client())
+        opener.connect(str(hv1.path("/run/gate")))
+        with pytest.raises(ActionFailed, match="could not start"):
+            create.result()
     assert names(hv1) == [A.name]
 
 

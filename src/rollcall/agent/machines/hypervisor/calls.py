@@ -40,6 +40,7 @@ _UNSAVED: dict[str, str] = {
 }
 _UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
 _RETURN_WITHIN_S = 20  # For a libvirtd that restarts in the middle of a create.
+_STARTING = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_STARTING_UP]
 _UNDEFINE = (
     libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE
     | libvirt.VIR_DOMAIN_UNDEFINE_SNAPSHOTS_METADATA
@@ -148,6 +149,8 @@ def _create(connection: libvirt.virConnect, call: Call) -> None:
     except (libvirt.libvirtError, ActionFailed) as error:
         with contextlib.closing(_reconnect(call.uri)) as again:
             if handle := find(again, vm):
+                # A new libvirtd lists a half-started guest as active until it has ended it, or found it running.
+                _wait_until(lambda: handle.state() != _STARTING, _RETURN_WITHIN_S)
                 if handle.isActive():
                     raise
                 handle.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_NVRAM * ("<nvram" in handle.XMLDesc()))
