@@ -35,6 +35,10 @@ def test_a_base_is_free_once_its_host_is_retired_and_back_without_the_vm(hv1, ba
             site.wait_until_covered()
             roll_call(site)
             assert state(site, "vm", B.vm) == "live"
-            assert provision(site).outcome == "created"
+        if not CONTROL:  # It gets no new VM until it is readmitted, but holds the base no longer.
+            assert provision(site, volume=DATA).problem.code == "no-room"
+            site.run("readmit", "--host", hv1.name)
+        with setting_up():
+            assert (plain := provision(site)).outcome == "created", plain
         answer = provision(site, volume=DATA)
         assert answer.outcome == "created", answer
