@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psutil
+import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model.errors import Unavailable
@@ -14,7 +15,7 @@ from rollcall.model.ids import as_uuid
 from rollcall.model.protocol.agent import Order
 from rollcall.model.requests import Provision
 from rollcall.model.signed import Approval, Generation, sign
-from tests.machines.samples import SUBNET, Guest, create_order
+from tests.machines.samples import NETWORK, SUBNET, Guest, create_order
 from tests.real.lab.ceph import start_ceph
 from tests.real.lab.hypervisor import start_libvirt
 from tests.real.lab.nodes import DEADLINE_S, wait_for
@@ -184,16 +185,33 @@ def callers(count):
             over.set()
 
 
-def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2):
-    boot(hv1, A)
-    boot(hv2, B)
+def boot_filtered(node, guest):
+    """Also gives the node a template for such VMs. libvirt filters no port of Open vSwitch."""
+    rules = "<rule action='accept' direction='out'><ip srcipaddr='$IP'/></rule><rule action='drop' direction='out'/>"
+    virsh(node, "nwfilter-define", "/dev/stdin", input=f"<filter name='own'>{rules}</filter>")
+    pinned = f"<filterref filter='own'><parameter name='IP' value='{guest.ip}'/></filterref>"
+    card = f"<interface type='bridge'><mac address='{guest.mac}'/><source bridge='br-own'/>{pinned}</interface>"
+    node.run("ip", "link", "add", "br-own", "up", "type", "bridge")
+    node.run("mkdir", "/run/templates")
+    node.path("/run/templates/filtered.xml").write_text(f"<domain><devices>{card}</devices></domain>")
+    virsh(node, "define", "/dev/stdin", input=guest.xml(version=None, interface=card))
+    virsh(node, "start", guest.name)
+
+
+@pytest.mark.parametrize("proof", ["roll-call", "sealed"])
+def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2, proof):
+    template = "filtered" if proof == "roll-call" else ""
+    machine = hypervisor(networks={"br-own": NETWORK}, templates="/run/templates") if template else hypervisor()
+    for node, guest in ((hv1, A), (hv2, B)):
+        (boot_filtered if template else boot)(node, guest)
     guests = qemu_pids(A.vm), qemu_pids(B.vm)
     answers = {}
-    with Site({hv1: hypervisor(), hv2: hypervisor()}) as site, site.client() as client, callers(6) as (pool, over):
-        site.run("seal", "--all")  # Or the first new VM, which has no filter, would close the subnet to the rest.
+    with Site({hv1: machine, hv2: machine}) as site, site.client() as client, callers(6) as (pool, over):
+        if proof == "sealed":
+            site.run("seal", "--all")  # Or the first new VM, which has no filter, would close the subnet to the rest.
 
         def provision(vm):
-            request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET)
+            request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET, template=template)
             while not over.is_set() and (vm not in answers or answers[vm].outcome == "uncertain"):
                 try:
                     answers[vm] = client.provision(request)
@@ -212,6 +230,7 @@ def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2):
 
         created = {vm: answer for vm, answer in answers.items() if answer.outcome == "created"}
         assert len(created) >= 6
+        assert {answer.proof for answer in created.values()} == {proof}
         assert len({A.ip, B.ip, *(answer.ip for answer in created.values())}) == len(created) + 2
         for node, own in ((hv1, A.vm), (hv2, B.vm)):
             placed = [as_uuid(vm) for vm, answer in created.items() if answer.host == node.name]
