@@ -285,8 +285,9 @@ def test_what_retire_shows_is_then_lost_and_not_merely_gone(heard):
         {"gone": 1, "lost": 1},
     )
     assert losses.losses(desk.world, losses.retired(desk.world), ["r2"]) == shown
-    listed_lost = [d.before["host"] for d in diff.diff(desk.world, "", 9).differences[:4] if d.change == "lost"]
-    assert set(listed_lost) == {"far"}
+    lost = [d for d in diff.diff(desk.world, "", 9).differences[:4] if d.change == "lost"]
+    hosts = {d.id: (d.before.get("host"), d.after.get("host")) for d in lost}
+    assert hosts == ({"v": ("far", "far"), "born": (None, "far")} if heard else {"v": ("far", None)})
 
 
 def test_the_backups_host_is_awaited_even_outside_the_reach():

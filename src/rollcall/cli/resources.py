@@ -224,7 +224,7 @@ def _what_changed(difference: Difference) -> str:
     if difference.change == "changed":
         return ", ".join(f"{name}: {was or '(none)'} -> {after.get(name) or '(none)'}" for name, was in before.items())
     shown = (difference.id, difference.within, difference.project)
-    source = "" if difference.change != "unknown" else "last heard: " if after else "in the backup: "
+    source = "" if difference.change not in ("unknown", "lost") else "last heard: " if after else "in the backup: "
     return source + pairs({name: value for name, value in (after or before).items() if value not in shown})
 
 

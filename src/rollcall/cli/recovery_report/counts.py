@@ -1,8 +1,8 @@
 """Counts over an export's tables, a batch at a time."""
 
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import partial
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -45,9 +45,26 @@ def _count_batch(table: str, batch: pa.RecordBatch) -> Counts:
     return counts
 
 
+def _count_parts(table: Table) -> Iterator[Counts]:
+    """A shared address has a row for each holder, and counts once."""
+
+    def split(batch: pa.RecordBatch) -> tuple[Counts, list[dict[str, str]]]:
+        if table.name != "ips":
+            return _count_batch(table.name, batch), []
+        shared = pc.equal(batch["shared"], "true")
+        return _count_batch("ips", batch.filter(pc.invert(shared))), batch.filter(shared).to_pylist()
+
+    addresses: dict[tuple[str, str], dict[str, str]] = {}
+    for counts, holders in table.convert(split):
+        addresses.update(((row["subnet"], row["ip"]), row) for row in holders)
+        yield counts
+    if addresses:
+        yield _count_batch("ips", pa.RecordBatch.from_pylist(list(addresses.values())))
+
+
 def count(table: Table) -> Counts:
     total = Counts()
-    for counts in table.convert(partial(_count_batch, table.name)):
+    for counts in _count_parts(table):
         total.states += counts.states
         total.reasons += counts.reasons
         total.backup_only += counts.backup_only

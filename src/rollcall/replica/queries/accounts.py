@@ -6,8 +6,10 @@ passed between two customers is gone for one and new for the other.
 
 import sys
 from collections.abc import Iterator
+from itertools import chain
 
 from rollcall.model import handback
+from rollcall.model.errors import BadInput
 from rollcall.model.handback import Account, Accounts, Change
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, row_fields
 from rollcall.model.views import Difference
@@ -43,6 +45,17 @@ def accounts(world: World, project: str = "") -> Accounts:
     return Accounts(index=world.state.index, accounts=listed, deeds_dropped=_record(world).dropped)
 
 
+def knowing(world: World, project: str) -> World:
+    """Refuses a project that nothing names, of which "nothing has changed" would pass for good news."""
+    sides, tables = (world.claims.columns, world.backup.columns), ("vms", "volumes")
+    rows = (side.scan(table, COLUMNS[table].index("project"), project) for side in sides for table in tables)
+    deeds = chain(_record(world).deeds, _under_way(world))
+    if project and not any(map(len, rows)) and all(deed.subject.project != project for deed in deeds):
+        message = f"No known VM or volume belongs to the project {project}."
+        raise BadInput(message, next_step="`rollcall diff` lists the projects with changes.")
+    return world
+
+
 def _record(world: World) -> Record:
     state = world.state
     return state.deeds.present if state.in_incident else state.deeds.last
@@ -73,6 +86,8 @@ def _told(world: World, difference: Difference, formerly: Owners, now: Owners) -
             change.id = " on ".join(id for column, id in named.items() if _may_see(now, owner, column, id))
         if difference.change == "changed" and old != new:
             change.change = "gone" if owner == old else "created"
+        elif difference.change == "lost" and new and owner not in {new, *others}:
+            change.change = "gone"
         change.before = _visible(formerly, owner, difference.before, named) if owner == old else {}
         change.after = _visible(now, owner, difference.after, named) if owner == new else {}
         names = (row.name for row in world.backup.find("vms", key) if row.project == owner) if table == "vms" else ()

@@ -66,7 +66,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         if each.change == "lost":
             if not copy.backup.find(table, key):
                 continue
-            each.change = "gone"
+            each.change, each.after = "gone", {}
         elif each.change == "gone" and (table, key) in in_doubt:  # The ground for that went with the store's backup.
             each.change = "unknown"
         if (table, key) not in {"gone": reserved, "unknown": excused}.get(each.change, ()):

@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall.model.made_up import has_true_port
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
 from rollcall.model.views import Diff, Difference
 from rollcall.replica.columns.column import Hashes, Numbers, view
@@ -201,6 +202,10 @@ def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     changes = _changes(world, table, found.claim, found.backup, found.label)
     changes[: len(lost.label)] = CHANGES.index("lost")
     wanted = changes >= 0
+    if project and table not in PARENT_TABLE:  # What has passed to another project is a change for this one too.
+        former = projects.of(table, np.full(len(changes), -1), found.backup)
+        has_left = (changes == CHANGES.index("changed")) & (former == projects.numbers.get(project, -1))
+        owners = np.where(has_left, former, owners)
     if project:
         wanted &= owners == projects.numbers.get(project, -1)
     at = np.flatnonzero(wanted)
@@ -251,6 +256,8 @@ def _undisputed(world: World, table: str, row: Row, fields: dict[str, str]) -> d
     """One side of a conflict must not pass for the facts."""
     claims = world.claims.current(table, world.claims.names.own(table, row_key(table, row)))
     sides = [row_fields(table, claim.row) for claim in claims if claim.role == "claim"]
+    if table == "ips" and any(has_true_port(claim.row) for claim in claims if claim.role == "claim"):
+        sides += [fields | {"port": claim.row.port} for claim in claims if claim.role == "binding" and claim.row.port]
     return {name: value for name, value in fields.items() if all(side.get(name) == value for side in sides)}
 
 
@@ -258,7 +265,7 @@ def _difference(table: str, project: str, change: Change, row: Row | None, old: 
     ref = readings.ref_of(table, row_key(table, row or old or ()))
     row = None if hidden and change == "unknown" else row  # What was lost with a host is listed as that host had it.
     columns = differing(table, row, old) if change == "changed" else []
-    sides = {"gone": (old, None), "lost": (row or old, None)}.get(change, (old, row))
+    sides = old, None if change == "gone" else row
     before, after = (_fields(table, each, columns) for each in sides)
     return Difference(
         kind=ref.kind, id=ref.id, within=ref.within, project=project, change=change, before=before, after=after

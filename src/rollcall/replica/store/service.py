@@ -36,7 +36,7 @@ from rollcall.replica.queries import (
     search,
     status,
 )
-from rollcall.replica.queries.accounts import accounts
+from rollcall.replica.queries.accounts import accounts, knowing
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
@@ -224,7 +224,7 @@ class StoreService:
         return sorted(records, key=lambda record: record.index)[-limit:]
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
-        return await self._surveys.ask(lambda world: diff.diff(world, project, limit, offset))
+        return await self._surveys.ask(lambda world: diff.diff(knowing(world, project), project, limit, offset))
 
     async def changes(self, wanted: FeedQuery) -> FeedPage:
         if feed.is_brief(world := await self._readable_world(), wanted):
@@ -232,7 +232,7 @@ class StoreService:
         return await self._surveys.ask(lambda world: feed.page(world, wanted))
 
     async def account(self, project: str) -> Accounts:
-        return await self._surveys.ask(lambda world: accounts(world, project))
+        return await self._surveys.ask(lambda world: accounts(knowing(world, project), project))
 
     async def drift(self, wanted: standby.DriftQuery) -> standby.Drift:
         return await self._surveys.ask(lambda world: readiness.drift(world, wanted))

@@ -6,7 +6,7 @@ import { audit, hosts, queue, scopes } from "./lists.js";
 import { overview } from "./overview.js";
 import { changes, list, search } from "./resources.js";
 import { standby } from "./standby.js";
-import { drawing, freshness, isConfirmed, live, watch } from "./store.js";
+import { askAgain, drawing, freshness, isConfirmed, live, watch } from "./store.js";
 
 const PAGES = new Map(Object.entries({ overview, queue, hosts, scopes, changes, standby, audit, search, explain, list }));
 const [main, footer, alerts, input] = ["main", "footer", "#alerts", "input"].map((s) => document.querySelector(s));
@@ -39,14 +39,15 @@ function warnings() {
 
 function whereFrom() {
   if (!live.status) return "";
-  const { readAt, behind, pinned } = freshness();
+  const { readAt, behind, aged, pinned } = freshness();
   if (!isConfirmed()) return `Not confirmed · this page is from ${clock(readAt)}`;
   const { replica, index, generation, era } = live.status;
   const parts = [`Replica ${replica.replica}`, `leader ${replica.leader}`, `term ${replica.term}`];
   parts.push(`index ${number(index)}`, era || "no era");
   parts.push(generation ? `generation ${generation}` : "no generation", "read-only");
   if (pinned) parts.push("this list stays as it was on its first page");
-  else parts.push(behind ? `catching up: parts of this page are from ${clock(readAt)}` : "up to date");
+  else if (behind || aged) parts.push(`catching up: parts of this page are from ${clock(readAt)}`);
+  else parts.push(`up to date as of ${clock(readAt)}`);
   return parts.join(" · ");
 }
 
@@ -67,6 +68,7 @@ function arrive() {
   }
   document.title = `${parameters.id ?? name[0].toUpperCase() + name.slice(1)} · Rollcall`;
   input.value = name === "search" ? (parameters.text ?? "") : "";
+  askAgain();
   draw();
 }
 
@@ -83,7 +85,10 @@ addEventListener("keydown", (event) => {
 });
 input.form.addEventListener("submit", (event) => {
   event.preventDefault();
-  if (input.value.trim()) location.hash = address("search", { text: input.value.trim() });
+  const [text, before] = [input.value.trim(), location.hash];
+  if (!text) return;
+  location.hash = address("search", { text });
+  if (location.hash === before) arrive();
 });
 
 arrive();

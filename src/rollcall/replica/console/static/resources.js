@@ -76,9 +76,10 @@ function projectTable(projects) {
 
 function differenceTable(differences) {
   const rows = differences.map((d) => {
-    const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, d.id, d.project)));
-    const unknown = ["Not known.", Object.keys(d.after).length > 0 && [" Last heard, and not disputed: ", after]];
-    const now = d.change === "unknown" ? unknown : after;
+    const said = d.change === "changed" ? [] : [d.id, d.project];
+    const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, ...said)));
+    const unknown = ["Not known.", after.length > 0 && [" Last heard, and not disputed: ", after]];
+    const now = { unknown, lost: after.length > 0 && ["Last heard: ", after] }[d.change] ?? after;
     return [d.kind, explainLink(d.kind, d.id, d.within), badge(d.change), before, now];
   });
   return table(["Kind", "Id", "Change", "In the backup", "Now"], rows);

@@ -56,6 +56,7 @@ function charts(parameters, history) {
   ];
   return [
     filter("standby", parameters, "span", spans),
+    note(`The bold figures are those of the last sample, at ${clock(history.at(-1).at)}.`),
     el(
       "div.charts",
       {},

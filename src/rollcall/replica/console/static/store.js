@@ -1,7 +1,8 @@
 // What the console knows, and when it asks again.
 //
 // Only `status` and the newest decision are polled. Anything else is fetched for the page on screen, again when those
-// two show a change, and never so often that it takes more than a tenth of the store's time.
+// two show a change, when the user comes to it and when it has aged, but never so often that it takes more than a
+// tenth of the store's time.
 
 import { empty, PAGE_ROWS, problem, query } from "./dom.js";
 
@@ -12,9 +13,7 @@ const DECISION_TIMEOUT_MS = 5000; // Only `status` can say what is wrong, so thi
 const REST_FACTOR = 10;
 const RETRY_MS = 4000;
 const LASTS_MS = 12_000; // A conflict enters the queue up to 10 s after it appears, with no change in status.
-const MOVE_MS = 60_000; // So does a migration, after minutes.
-const CHEAP_AGE_MS = 30_000;
-const COSTLY = ["queue-page", "diff", "list", "search", "drift", "readiness"]; // Each of these forks the store.
+const AGE_MS = 30_000; // Reservations, and time itself, change answers with no change in status.
 const CURSOR_MS = 300_000; // The store keeps an unused one for twice as long.
 const MAX_KEPT = 30;
 
@@ -24,6 +23,7 @@ export const live = { status: null, readAt: 0, warning: null };
 const kept = new Map();
 let wanted = new Set();
 let [version, decided, changedAt] = ["", 0, 0];
+let [visit, outages] = [0, 0];
 let redraw = () => {};
 
 const wallClock = () => Date.now() / 1000;
@@ -59,17 +59,25 @@ export function drawing(draw) {
   refresh();
 }
 
+export function askAgain() {
+  visit += 1;
+}
+
+function isOutdated(entry, now) {
+  const hasAged = now - entry.at > (entry.data?.next ? CURSOR_MS : AGE_MS);
+  return hasAged || entry.version !== version || entry.visit !== visit;
+}
+
 function isDue(entry, now) {
   const age = now - entry.at;
   if (entry.busy || (entry.pinned && entry.data)) return false;
-  if (entry.problem) return age > Math.max(RETRY_MS, entry.restMs);
+  // Time spent waiting for a store that was away is none of the store's.
+  if (entry.problem) return age > Math.max(RETRY_MS, entry.outages === outages ? entry.restMs : 0);
   if (entry.decided !== decided) return true;
   if (age < entry.restMs) return false;
-  if (entry.version !== version || (entry.data?.next && age > CURSOR_MS)) return true;
-  if (entry.name !== "queue-page") return !COSTLY.includes(entry.name) && age > CHEAP_AGE_MS;
-  const { conflicts, moving } = live.status;
+  if (isOutdated(entry, now)) return true;
   const lasted = changedAt + LASTS_MS;
-  return (conflicts > 0 && entry.askedAt < lasted && now > lasted) || (moving > 0 && age > MOVE_MS);
+  return entry.name === "queue-page" && live.status.conflicts > 0 && entry.askedAt < lasted && now > lasted;
 }
 
 export const isConfirmed = () => Boolean(live.status) && !live.warning;
@@ -81,8 +89,8 @@ function refresh() {
 
 // An answer is as old as the question, and an entry stays as old as it was until the answer is in.
 async function load(entry) {
-  const asked = { version, decided, readAt: wallClock() };
-  Object.assign(entry, { busy: true, askedAt: performance.now() });
+  const asked = { version, decided, visit, readAt: wallClock() };
+  Object.assign(entry, { busy: true, outages, askedAt: performance.now() });
   const { data, problem = null } = await get(entry.target);
   const at = performance.now();
   Object.assign(entry, { busy: false, problem, at, restMs: REST_FACTOR * (at - entry.askedAt) });
@@ -141,7 +149,9 @@ async function poll() {
     live.warning ??= { message: "The store is not answering.", evidence: [] };
     redraw();
   }, OVERDUE_MS);
-  live.warning = await confirm();
+  const warning = await confirm();
+  if (live.warning && !warning) outages += 1;
+  live.warning = warning;
   clearTimeout(overdue);
   redraw();
 }
@@ -163,6 +173,7 @@ export function freshness() {
   return {
     readAt: Math.min(live.readAt, ...shown.map((entry) => entry.readAt)),
     behind: shown.some((entry) => entry.problem || entry.version !== version || entry.decided !== decided),
+    aged: shown.some((entry) => isOutdated(entry, performance.now())),
     pinned: shown.some((entry) => entry.pinned),
   };
 }

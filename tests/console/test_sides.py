@@ -1,0 +1,67 @@
+"""Each value is shown as whose it is: the backup's, a host's, or one side's of a conflict."""
+
+import pytest
+from playwright.sync_api import expect
+
+from rollcall.cli import recovery_report as report
+from rollcall.cli.recovery_report import customers
+from rollcall.model import requests, views
+from rollcall.replica.queries import diff
+from rollcall.replica.queries.accounts import accounts
+from tests.handback.test_customers import cloud, guest
+from tests.ledger.desk import new_id
+from tests.report.test_report import serving
+
+
+@pytest.fixture
+def cells(visit, console, replicas):
+    def of_the_vm(desk, project):
+        serving(replicas, desk)
+        replicas.script(diff=diff.diff(desk.world, project, 9))
+        page = visit(console)
+        page.goto(f"#/changes?project={project}")
+        return page.locator("tr", has=page.get_by_role("link", name="web", exact=True)).locator("td")
+
+    return of_the_vm
+
+
+@pytest.mark.parametrize("project", ["alpha", "beta"])
+def test_both_projects_see_that_a_vm_passed_between_them(cells, project):
+    shown = cells(cloud([guest("web", "a", "alpha")], [guest("web", "a", "beta")]), project)
+    expect(shown).to_have_text(["vm", "web", "changed", "name alpha-name project alpha", "name beta-name project beta"])
+
+
+def test_a_lost_vms_last_report_is_not_shown_as_the_backups(cells):
+    desk = cloud([guest("web", "a", "alpha")], b=[guest("web", "b", "alpha")])
+    desk.cut("b")
+    desk.decide(requests.Retire(hosts=["b"]))
+    desk.roll_call()
+    shown = cells(desk, "alpha")
+    expect(shown.nth(3)).to_contain_text("host a")
+    expect(shown.nth(4)).to_contain_text("Last heard: host b")
+
+
+@pytest.mark.parametrize("whose", ["customer", "operator"])
+def test_a_report_with_long_ids_fits_a_phone(browser, replicas, tmp_path, whose):
+    project, out = "9f1c" * 8, tmp_path / "report.html"
+    old, new, lost = (guest(new_id(name), host, project) for name, host in zip("xyz", "aab", strict=True))
+    desk = cloud([old], [new], [lost])
+    desk.cut("b")
+    desk.decide(requests.Retire(hosts=["b"]))
+    desk.roll_call()
+    if whose == "customer":
+        customers.write(accounts(desk.world, project).accounts[0], False, out)
+    else:
+        client, counts = serving(replicas, desk), {f"ip {change}": 1234 for change in diff.CHANGES}
+        replicas.script(diff=views.Diff(index=1, totals={}, projects={project: counts}, differences=[]))
+        report.write(client, out)
+    with browser.new_context(viewport={"width": 390, "height": 800}) as context:
+        page = context.new_page()
+        page.goto(out.as_uri())
+        for summary in page.locator("summary").all():
+            summary.click()
+        assert (
+            page.locator("th, td").evaluate_all("all => Math.max(...all.map(e => e.getBoundingClientRect().right))")
+            <= 390
+        )
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
