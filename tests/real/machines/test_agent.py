@@ -219,7 +219,7 @@ def test_every_answer_matches_the_domains_when_things_fail_under_load(hv1, hv2, 
                     continue
 
         for turn, (fault, repair) in enumerate(faults(site, hv1, hv2)):
-            requests = [pool.submit(provision, f"vm-{turn}-{n}") for n in range(6)]
+            requests = [pool.submit(provision, f"{proof}-{turn}-{n}") for n in range(6)]
             wait_for("a first answer", lambda requests=requests: any(request.done() for request in requests))
             fault()
             time.sleep(6)  # Longer than a lease.
