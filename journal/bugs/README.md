@@ -204,6 +204,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [leftovers-miss-a-holder](leftovers-miss-a-holder.md)
 - [local-volume-reads-absent](local-volume-reads-absent.md)
 - [mapped-range-never-ends](mapped-range-never-ends.md)
+- [match-all-joins-a-newer-vm](match-all-joins-a-newer-vm.md)
 - [match-forgets-a-start](match-forgets-a-start.md)
 - [network-named-by-bridge](network-named-by-bridge.md)
 - [network-under-another-name](network-under-another-name.md)
@@ -269,6 +270,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [format-in-the-definition](format-in-the-definition.md)
 - [gaps-around-old-daemons](gaps-around-old-daemons.md)
 - [guest-under-another-monitor](guest-under-another-monitor.md)
+- [half-started-guest-stays-uncertain](half-started-guest-stays-uncertain.md)
 - [headers-unread](headers-unread.md)
 - [heard-addresses-given-out](heard-addresses-given-out.md)
 - [hold-ends-autodestroy-guest](hold-ends-autodestroy-guest.md)
@@ -681,6 +683,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [checks-that-do-not-look](checks-that-do-not-look.md)
 - [choices-ignore-an-assignment](choices-ignore-an-assignment.md)
 - [console-keeps-a-silent-host-live](console-keeps-a-silent-host-live.md)
+- [console-keeps-old-answers](console-keeps-old-answers.md)
 - [cursor-displaced-by-finished](cursor-displaced-by-finished.md)
 - [decision-with-503-takes-effect](decision-with-503-takes-effect.md)
 - [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
@@ -695,6 +698,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [mistyped-host-stops-the-store](mistyped-host-stops-the-store.md)
 - [new-backup-kills-the-store](new-backup-kills-the-store.md)
 - [not-reproduced](not-reproduced.md)
+- [one-copy-passes-for-the-vm](one-copy-passes-for-the-vm.md)
 - [plan-with-nothing-to-do](plan-with-nothing-to-do.md)
 - [queue-offered-what-could-not-work](queue-offered-what-could-not-work.md)
 - [queue-offers-an-empty-plan](queue-offers-an-empty-plan.md)
@@ -703,6 +707,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [refused-verify-erases-the-verdict](refused-verify-erases-the-verdict.md)
 - [release-picks-a-subnet](release-picks-a-subnet.md)
 - [repeated-option-is-dropped](repeated-option-is-dropped.md)
+- [reports-mislead](reports-mislead.md)
 - [reservation-in-capitals-never-ends](reservation-in-capitals-never-ends.md)
 - [restless-conflict-never-queued](restless-conflict-never-queued.md)
 - [revoked-agent-is-never-told](revoked-agent-is-never-told.md)
