@@ -65,7 +65,7 @@ def test_no_spreadsheet_cell_is_a_formula_and_the_result_is_no_backup(tmp_path):
         "'); DROP TABLE vms;' --",
         *NASTY[5:],
     ]
-    assert rows[0][f"'{ODD_ATTRIBUTE}"] == "'=2"
+    assert rows[0]["'=a\"; DROP TABLE vms;' --%s"] == "'=2"
     with pytest.raises(BadInput, match="for spreadsheets"):
         read_backup([tmp_path / "out"])
     unpack([sample.archive()], tmp_path / "exact")

@@ -43,7 +43,7 @@ def cpu_of_a_draft(folder, states_networks):
         before = in_children()
         with contextlib.closing(cloud.connect(0, timeout=400)) as connection:
             status, plan = ask(connection, "/v1/draft", {"goal": "leftovers"})
-        assert status == 200 and len(plan["steps"]) == TENANTS * ADDRESSES // 2
+        assert status == 200 and len(plan["steps"]) == TENANTS * ADDRESSES // 2, plan
         until(lambda: not any(part.children() for part in parts))
         return until(lambda: in_children() - before)
 
