@@ -31,8 +31,10 @@ Now each worker, drill and process of a `Cloud` leads its own. [quick-ci.md](qui
 Tests with real processes now have all cores to themselves, after the labs and the simulated tests have shared them. A small drill no longer syncs the whole machine's disks.
 These three were not measured apart. A network namespace for each worker was left out, since `make test` needs no root.
 
-## Two tests
+## Single tests
 
+- A new agent waits for any running action under its host's name, and tests share names. One whole run failed since a host `a` was blind for that reason, as its log said.
+  Whose action it was is not known: testers' clusters ran beside it. Four tests that hold an action under a common name now use `own_name`.
 - The storms compared three exports that were taken in turn. A turn now counts only if the first replica's export is the same before and after it, and a difference is printed.
   That a hold ended between two exports is still inferred. If replicas really differ, this check fails as before.
 - 0.2.0 takes a departure that is told again for a new one. Its test's script now tells it once. The other scripts still repeat theirs.

@@ -29,6 +29,11 @@ PORTS_OF_A_REPLICA = 6
 slow = pytest.mark.skipif(not os.environ.get("ROLLCALL_ALL_ESTATES"), reason="set ROLLCALL_ALL_ESTATES=1")
 
 
+def own_name(host):
+    """For a host whose action lasts. A new agent waits for every action under its name, even another test's."""
+    return f"{host}-{os.getpid()}"
+
+
 def until(holds, seconds=60):
     deadline = time.monotonic() + seconds
     while not (found := holds()):

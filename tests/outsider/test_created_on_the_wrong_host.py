@@ -2,24 +2,25 @@
 
 import uuid
 
-from tests.outsider.cloud import until
+from tests.outsider.cloud import own_name, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
-SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
+SWITCH = own_name("sw")
+SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", SWITCH)
 SLOWLY = """act = ["sh", "-c", 'touch binding; until [ -e go ]; do sleep 0.1; done; exec "$@"', "sh", """
 
 
 def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
-    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
+    machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [SUBNET]})}
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
-            cloud.silence("sw")
-            config = tmp_path / "agents/sw/agent.toml"
+            cloud.silence(SWITCH)
+            config = tmp_path / f"agents/{SWITCH}/agent.toml"
             config.write_text(config.read_text().replace("act = [", SLOWLY).replace("touch ", f"cd {tmp_path}; touch "))
-            cloud.start_agent("sw")
+            cloud.start_agent(SWITCH)
             settle(cloud, 3)
             cloud.kill("b")  # So `a` is chosen.
             settle(cloud, 2)

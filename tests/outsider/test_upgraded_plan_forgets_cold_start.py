@@ -3,21 +3,22 @@
 import signal
 
 from tests import live
-from tests.outsider.cloud import slow, until
+from tests.outsider.cloud import own_name, slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restore
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 from tests.outsider.test_upgrade_is_no_cold_start import released, start
 
+SWITCH = own_name("sw")
 pytestmark = [slow, latest]
 STEPS = 40  # More than are sent at one time.
 
 
 def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_its_end(tmp_path, old):  # noqa: F811
     source = None if CONTROL else old
-    leftovers = [row("ips", "s", f"10.1.0.{n + 2}", f"gone{n}", "sw", "false") for n in range(STEPS)]
-    machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET], "ips": leftovers})}
+    leftovers = [row("ips", "s", f"10.1.0.{n + 2}", f"gone{n}", SWITCH, "false") for n in range(STEPS)]
+    machines = {"a": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [SUBNET], "ips": leftovers})}
     with released(tmp_path, source, machines, SUBNET) as cloud:
 
         def progress():
@@ -32,7 +33,7 @@ def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_
             cloud.cli("plan", "leftovers", "--out", "plan.json", source=source)
             signed = cloud.cli("approve", "plan.json", "--yes", "--count", STEPS, source=source)
             plan = signed.partition("Approved plan ")[2].split()[0]
-            with cloud.editing("sw"):  # The first action waits for this lock.
+            with cloud.editing(SWITCH):  # The first action waits for this lock.
                 cloud.spawn("apply", "apply", "plan.json", source=source)
                 until(lambda: progress().get("state") == "running")
                 for number in cloud.replicas:
@@ -41,7 +42,7 @@ def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_
                 for number in cloud.replicas:
                     cloud.signal(number, signal.SIGCONT)
             cloud.finish("apply")
-            assert not cloud.tables("sw")["ips"]
+            assert not cloud.tables(SWITCH)["ips"]
             stop(cloud)
             each_folder(restore)
             start(cloud)

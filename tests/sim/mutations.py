@@ -213,7 +213,7 @@ def _never(*_):
 # The rules for a store that may have been restored.
 RESTORES = {
     "an id acts only in its era": [(outcomes, "is_of_another_era", _never)],
-    "an open request never goes on": [(eras, "_end_jobs", lambda state: None)],
+    "an open request never goes on": [(eras, "end_jobs", lambda *_: None)],
     "a chosen id may be a repeat": [(repeats, "may_be_a_repeat", lambda *_, **__: None)],
     "a request lapses only once every host has answered": [(repeats, "_unanswered", lambda *_: None)],
     "an error for other terms is final": [(terms, "is_contested", _never)],
