@@ -8,7 +8,10 @@ NODE = own_name("st")
 
 
 def test_a_refused_request_does_not_make_a_storage_node_unreachable_while_it_removes_a_leftover(tmp_path):
-    node = {"volumes": [VOLUME, VOLUME | {"volume": "other"}], "exports": [row("exports", "v", NODE, "a")]}
+    node = {
+        "volumes": [VOLUME | {"volume": name, "host": NODE} for name in ("v", "other")],
+        "exports": [row("exports", "v", NODE, "a")],
+    }
     with rebuilt(tmp_path, {"a": ("hypervisor", {}), NODE: ("storage", node)}, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             cloud.cli("plan", "leftovers", "--out", "plan.json")

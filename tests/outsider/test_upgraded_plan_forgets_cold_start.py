@@ -18,8 +18,9 @@ STEPS = 40  # More than are sent at one time.
 def test_a_plan_that_was_open_in_a_copy_from_before_the_upgrade_may_have_run_to_its_end(tmp_path, old):  # noqa: F811
     source = None if CONTROL else old
     leftovers = [row("ips", "s", f"10.1.0.{n + 2}", f"gone{n}", SWITCH, "false") for n in range(STEPS)]
-    machines = {"a": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [SUBNET], "ips": leftovers})}
-    with released(tmp_path, source, machines, SUBNET) as cloud:
+    subnet = SUBNET | {"registrar": SWITCH}
+    machines = {"a": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [subnet], "ips": leftovers})}
+    with released(tmp_path, source, machines, subnet) as cloud:
 
         def progress():
             return cloud.get(0, "progress", plan=plan)[1]
