@@ -1,0 +1,16 @@
+# A standby refuses the database that was just handed back
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A backup lists 12 VMs, of which 5 run. The rebuild proves the others absent, and `release --all` frees their
+addresses. `compare` and `handback --backup` accept the reloaded database, and say to give each backup to `rollcall standby`.
+That refuses the same files as `shrunken-backup`, and keeps the backup from before the loss until somebody adds `--trust-backup`.
+It is a regression: 10e35fd7 takes them.
+
+**The promise.** docs/standby.md: a backup is refused if it "lacks half of a table that no agent saw shrink". Here the agents proved the rows gone.
+
+**Cause.** `_shrinkage` counts every row of the backup that no agent has reported as standing, even if the incident proved it absent or released it.
+
+**A fix to try.** Leave out what the incident proved or released, or measure against the rows that the hand-back compared.
+
+**Test.** `tests/outsider/test_standby_refuses_what_was_handed_back.py`
