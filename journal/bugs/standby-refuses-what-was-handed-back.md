@@ -1,6 +1,6 @@
 # A standby refuses the database that was just handed back
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model).
 
 **How it showed.** A backup lists 12 VMs, of which 5 run. The rebuild proves the others absent, and `release --all` frees their
 addresses. `compare` and `handback --backup` accept the reloaded database, and say to give each backup to `rollcall standby`.
@@ -11,6 +11,11 @@ It is a regression: 10e35fd7 takes them.
 
 **Cause.** `_shrinkage` counts every row of the backup that no agent has reported as standing, even if the incident proved it absent or released it.
 
-**A fix to try.** Leave out what the incident proved or released, or measure against the rows that the hand-back compared.
+**Fix.** While the store still has the backup of the rebuild that it handed back, rows that no agent reported do not count as standing,
+if the hand-back left no host out. That first backup is then measured against what agents report. Hosts and subnets are guarded as before.
+
+**A failed attempt** asked for the last proof of absence. A hand-back drops every proof.
+
+**What remains.** Beside a host that the hand-back left, or if a table is left with no row, it is still refused until somebody adds `--trust-backup`.
 
 **Test.** `tests/outsider/test_standby_refuses_what_was_handed_back.py`

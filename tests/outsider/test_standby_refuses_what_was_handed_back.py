@@ -6,17 +6,13 @@ from tests.outsider.cloud import until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, rebuilt, setting_up, state
 
-BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/standby-refuses-what-was-handed-back.md"
-)
-
 
 def guests(count):
     each = [guest(f"g{number}", "a", f"10.1.0.{100 + number}") for number in range(count)]
     return {table: [cells for one in each for cells in one[table]] for table in each[0]}
 
 
-@pytest.mark.parametrize("listed", [6, pytest.param(12, marks=BUG)])
+@pytest.mark.parametrize("listed", [6, 12])
 def test_the_standby_takes_the_database_that_was_handed_back(tmp_path, listed):
     subnets = {"subnets": [SUBNET]}
     with rebuilt(tmp_path, {"a": ("hypervisor", guests(5))}, subnets | in_backup(guests(listed))) as cloud:

@@ -12,6 +12,7 @@ from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.standby import Name
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.world import World
 
 OWN = requests.OnDrift, requests.NoteTrial
@@ -85,14 +86,23 @@ def _check_successor(world: World, order: requests.Rebuild) -> None:
     _check_size(world, order)
 
 
+def _was_searched(world: World, table: str) -> bool:
+    """Whether the backup is still that of a rebuild, now handed back, that left no host out."""
+    state = world.state
+    if table not in absences.HOLDERS or not (state.epoch.last_generation and state.backup.index < state.standby.since):
+        return False
+    return not state.handback.left and all(map(world.topology.sources.get, world.topology.hosts))
+
+
 def _shrinkage(world: World, table: str, count: int) -> str:
-    """Only an agent that saw a row end excuses its loss. Of one that none reports, the backup is the only record."""
+    """Only an agent that saw a row end, or a rebuild that found it nowhere, excuses its loss."""
     keys, told = view(world.backup.columns.keys[table]), view(world.claims.columns.keys[table])
     listed, running = len(keys), world.claims.count(table)
     if 2 * count >= listed:
         return ""
     unreported = listed - int(within(keys, told).sum())
-    standing = unreported + int(within(keys, told[view(world.claims.status[table]) == CURRENT]).sum())
+    standing = int(within(keys, told[view(world.claims.status[table]) == CURRENT]).sum())
+    standing += 0 if _was_searched(world, table) else unreported
     is_emptied = unreported and not count and world.state.stands_by
     if is_emptied or 2 * count < max(standing, min(listed, running)) >= FEWEST_ROWS:
         return f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}."
