@@ -5,11 +5,10 @@ import pytest
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, roll_call, setting_up
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/export-loses-kept-back.md")
 PRINTER = "10.1.0.5"
 
 
-@pytest.mark.parametrize("own", [{}, pytest.param({"allocation_pools": "10.1.0.2-10.1.0.99"}, marks=BUG)])
+@pytest.mark.parametrize("own", [{}, {"allocation_pools": "10.1.0.2-10.1.0.99"}])
 def test_the_next_store_keeps_it_back_too(tmp_path_factory, own):
     reported = SUBNET | own
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [reported]})}

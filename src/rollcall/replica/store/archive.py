@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
-from rollcall.model.tables import COLUMNS, KEY_WIDTH, pack_attributes, row_fields, unpack_attributes
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, gathered, pack_attributes, row_fields, spread, unpack_attributes
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup import blanks, contradictions
@@ -297,7 +297,7 @@ def _proof(world: World, name: str) -> str:
 
 
 def _limits(world: World, shown: dict[str, str]) -> dict[str, str]:
-    """The gateways and pools that allocation goes by, where other sources say more than the row that is shown."""
+    """The limits that allocation goes by, where other sources say more than the row that is shown."""
     name, limits = shown["subnet"], {}
     if not (subnet := world.topology.subnet(name)):
         return {}
@@ -308,6 +308,10 @@ def _limits(world: World, shown: dict[str, str]) -> dict[str, str]:
         limits["gateway_ip"] = " ".join(sorted(gateways))
     if (spans := world.spaces.allocatable(subnet)) != contradictions.allowed(row):
         limits["allocation_pools"] = contradictions.spell_pools(spans)
+    if listed := world.state.map.backup_subnets.get(name):
+        kept = gathered(shown, "kept_back")
+        if more := set(gathered(unpack_attributes(listed.attributes), "kept_back")).difference(kept):
+            limits |= spread("kept_back", " ".join([*kept, *sorted(more)]))
     return limits
 
 
