@@ -1,6 +1,6 @@
 # The guard of a SQLite export takes the generation for the store
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model).
 
 **How it showed.** In each case a CSV folder gets the opposite answer.
 
@@ -14,6 +14,7 @@ Also, a file that was cut short can no longer be replaced: `write-failed`, "data
 
 **Cause.** `_check_loses_nothing` in `export/sqlite.py` compares only the generations.
 
-**A fix to try.** Put the store's id and terms in the table `manifest`, and share the folder's rule.
+**Fix.** The table `manifest` holds the whole manifest, and the folder's rule (`why_poorer_than`) judges it. A file of 0.5.0 goes by its
+generation and log index. One that is too damaged to open is replaced. `tests/export/test_replacing_sqlite.py` covers those two.
 
 **Test.** `tests/outsider/test_sqlite_guard_goes_by_generation.py`

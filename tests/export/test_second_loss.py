@@ -122,10 +122,10 @@ def test_another_store_replaces_an_export_only_if_it_has_all_its_rows(tmp_path, 
 
 
 @pytest.mark.parametrize("is_dark", [True, False])
-def test_so_does_a_sqlite_export_of_another_generation(tmp_path, is_dark):
+def test_so_does_a_sqlite_export_of_another_store(tmp_path, is_dark):
     backup, held = rows(hosts=[{"host": "c", "kind": "hypervisor", "rack": "r1"}]), {"c": vm("web", "c")}
     write_sqlite(Archive(streamed(cloud(backup, **held))), out := tmp_path / "out.db")
     second = cloud(backup, **({} if is_dark else held))
-    second.state.epoch.generation = 200
+    second.state.store, second.state.epoch.generation = "another", 200
     with pytest.raises(Refused, match="'web' in vms") if is_dark else nullcontext():
         write_sqlite(Archive(streamed(second)), out)

@@ -6,8 +6,7 @@ from tests.outsider.cloud import Cloud
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, rebuilt, setting_up
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sqlite-guard-goes-by-generation.md")
-pytestmark = pytest.mark.parametrize("format", ["csv", pytest.param("sqlite", marks=BUG)])
+pytestmark = pytest.mark.parametrize("format", ["csv", "sqlite"])
 OLD = guest("old", "a", "10.1.0.2")
 
 

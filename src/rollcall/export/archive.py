@@ -3,7 +3,7 @@
 import io
 import shutil
 import tarfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -115,6 +115,11 @@ def _why_poorer(new: Manifest, staged: Path, directory: Path) -> str:
         earlier = msgspec.json.decode((directory / MANIFEST).read_bytes(), type=Manifest)
     except msgspec.DecodeError:
         return "whose manifest cannot be read"
+    return why_poorer_than(earlier, new, lambda: _why_it_has_more(directory, staged))
+
+
+def why_poorer_than(earlier: Manifest, new: Manifest, compare_rows: Callable[[], str]) -> str:
+    """The rule for every format. It is empty if the new export may replace the earlier one."""
     if (new.generation, new.index) < (earlier.generation, earlier.index):
         return f"that is newer than this store: generation {earlier.generation}, log index {earlier.index}"
     is_same_store = new.store == earlier.store if earlier.store else new.generation == earlier.generation
@@ -126,11 +131,7 @@ def _why_poorer(new: Manifest, staged: Path, directory: Path) -> str:
         return _UNCHECKED
     if is_same_store:
         return ""
-    return (
-        _why_it_has_more(directory, staged)
-        if new.backup
-        else "of another store, and this one was rebuilt with no backup"
-    )
+    return compare_rows() if new.backup else "of another store, and this one was rebuilt with no backup"
 
 
 def _why_it_has_more(earlier: Path, new: Path) -> str:

@@ -11,11 +11,12 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
+import msgspec
 import pyarrow as pa
 from adbc_driver_sqlite import dbapi as adbc
 
 from rollcall.export import schema
-from rollcall.export.archive import Archive
+from rollcall.export.archive import Archive, Manifest, why_poorer_than
 from rollcall.export.lost_rows import first_lost_in_sql
 from rollcall.export.staging import staged_file
 from rollcall.export.tables import tables_of, typed
@@ -35,21 +36,39 @@ def write_sqlite(archive: Archive, out: Path) -> None:
                 _load(archive, database, staged.parent)
             _check_no_journal(out.resolve())
             if out.exists() and out.stat().st_size:
-                _check_loses_nothing(staged, out, archive.manifest.generation)
+                _check_loses_nothing(staged, out, archive.manifest)
         except sqlite3.IntegrityError as error:
             raise schema.recheck_failed(error) from error
-        except (sqlite3.Error, adbc.Error) as error:
+        except (sqlite3.Error, adbc.Error, msgspec.DecodeError) as error:
             raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
 
 
-def _check_loses_nothing(staged: Path, out: Path, generation: int) -> None:
-    """The file does not name its store, but another store has another generation."""
+def _check_loses_nothing(staged: Path, out: Path, new: Manifest) -> None:
     with closing(sqlite3.connect(staged, isolation_level=None)) as database:
-        database.execute("ATTACH ? AS earlier", [os.fsencode(out.resolve())])
-        is_same = database.execute("SELECT generation FROM earlier.manifest").fetchone() == (generation,)
-        if not is_same and (lost := first_lost_in_sql(database)):
-            message = f"{out} holds an export with rows that this one lacks, such as {lost}. Nothing was changed."
+
+        def compare_rows() -> str:
+            lost = first_lost_in_sql(database)
+            return lost and f"with rows that this one lacks, such as {lost}"
+
+        if (earlier := _attach_earlier(database, out, new)) and (why := why_poorer_than(earlier, new, compare_rows)):
+            message = f"{out} holds an export {why}. Nothing was changed."
             raise Refused(message, code="poorer-export", next_step="Export to another file.")
+
+
+def _attach_earlier(database: sqlite3.Connection, out: Path, new: Manifest) -> Manifest | None:
+    """Its manifest, or None for a file that is too damaged to open, such as one that was cut short."""
+    try:
+        database.execute("ATTACH ? AS earlier", [os.fsencode(out.resolve())])
+        found = database.execute("SELECT * FROM earlier.manifest")
+    except sqlite3.DatabaseError as error:
+        if error.sqlite_errorcode not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+            raise
+        return None
+    row = dict(zip((column[0] for column in found.description), found.fetchone() or (), strict=False))
+    if "json" in row:
+        return msgspec.json.decode(row["json"] or "", type=Manifest)
+    # Up to 0.5.0, a file names neither its store nor its backup.
+    return Manifest(new.format, row.get("log_index", 0), row.get("generation", -1), backup=new.backup)
 
 
 def _check_no_journal(out: Path) -> None:
@@ -73,6 +92,8 @@ def _load(archive: Archive, database: sqlite3.Connection, scratch: Path) -> None
             part.unlink()
         run(*schema.indexes(table.name))
     run(schema.insert_manifest(archive.manifest), *schema.rechecks("json_extract(attributes, '$.shareable')"))
+    run("ALTER TABLE manifest ADD COLUMN json text")
+    database.execute("UPDATE manifest SET json = ?", [archive.manifest_text.decode()])
 
 
 def _write_part(table: str, scratch: Path, batch: pa.RecordBatch) -> Path:
