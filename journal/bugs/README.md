@@ -69,6 +69,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rival-of-a-retry](rival-of-a-retry.md)
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
+- [traceless-create-lapses](traceless-create-lapses.md)
 - [unnoticed-restore](unnoticed-restore.md)
 - [vm-made-again-beside-a-registrar](vm-made-again-beside-a-registrar.md)
 - [wiped-host-hides-a-restore](wiped-host-hides-a-restore.md)
@@ -82,6 +83,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [deleted-after-an-abort](deleted-after-an-abort.md)
 - [departure-lost-in-restart](departure-lost-in-restart.md)
 - [earlier-copy-ends-midway](earlier-copy-ends-midway.md)
+- [early-deletion-loses-its-cause](early-deletion-loses-its-cause.md)
 - [end-beside-a-midway-end](end-beside-a-midway-end.md)
 - [evidence-lost](evidence-lost.md)
 - [flight-outlasts-its-hold](flight-outlasts-its-hold.md)
@@ -275,6 +277,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [heard-addresses-given-out](heard-addresses-given-out.md)
 - [hold-ends-autodestroy-guest](hold-ends-autodestroy-guest.md)
 - [hold-freezes-migrating-guest](hold-freezes-migrating-guest.md)
+- [hold-hangs-on-a-hung-guest](hold-hangs-on-a-hung-guest.md)
 - [host-address-behind-libvirt-network](host-address-behind-libvirt-network.md)
 - [host-address-on-untagged-port](host-address-on-untagged-port.md)
 - [hosts-other-addresses](hosts-other-addresses.md)
@@ -330,6 +333,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [template-on-a-file-server](template-on-a-file-server.md)
 - [template-shares-storage](template-shares-storage.md)
 - [template-under-stopped-volume](template-under-stopped-volume.md)
+- [templates-disk-does-not-boot](templates-disk-does-not-boot.md)
 - [tgt-password-blocks-volume](tgt-password-blocks-volume.md)
 - [tgt-target-without-a-unit](tgt-target-without-a-unit.md)
 - [trunk-guests-address](trunk-guests-address.md)
@@ -468,6 +472,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [export-destroys-last-good](export-destroys-last-good.md)
 - [export-forgets-a-volumes-owner](export-forgets-a-volumes-owner.md)
 - [export-frees-pending-provision](export-frees-pending-provision.md)
+- [export-loses-kept-back](export-loses-kept-back.md)
 - [export-loses-volume-paths](export-loses-volume-paths.md)
 - [feed-deletion-loses-its-addresses](feed-deletion-loses-its-addresses.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
@@ -492,7 +497,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [shared-address-holders](shared-address-holders.md)
 - [sites-table-passes-for-an-export](sites-table-passes-for-an-export.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
+- [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
 - [stale-export-replaces-newer](stale-export-replaces-newer.md)
+- [standby-refuses-what-was-handed-back](standby-refuses-what-was-handed-back.md)
 - [standby-takes-backup-without-addresses](standby-takes-backup-without-addresses.md)
 - [standby-takes-backup-without-subnets](standby-takes-backup-without-subnets.md)
 - [tgt-unexport-while-logged-in](tgt-unexport-while-logged-in.md)
@@ -535,6 +542,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
 - [old-request-makes-its-vm](old-request-makes-its-vm.md)
+- [own-definition-doubts-a-reservation](own-definition-doubts-a-reservation.md)
+- [own-neighbour-entry-bars-a-start](own-neighbour-entry-bars-a-start.md)
 - [own-volume-refused-beside-anothers](own-volume-refused-beside-anothers.md)
 - [part-of-a-plan-was-taken](part-of-a-plan-was-taken.md)
 - [permit-is-taken-twice](permit-is-taken-twice.md)
@@ -543,6 +552,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [queued-create-outlives-its-grant](queued-create-outlives-its-grant.md)
 - [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
+- [refused-cancel-frees-a-reservation](refused-cancel-frees-a-reservation.md)
 - [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
 - [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
 - [reserved-beside-a-moving-rival](reserved-beside-a-moving-rival.md)
@@ -556,6 +566,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [roster-and-order-apart](roster-and-order-apart.md)
 - [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)
 - [single-volume-twice-reads-live](single-volume-twice-reads-live.md)
+- [start-beside-a-moved-port](start-beside-a-moved-port.md)
 - [start-beside-copy-on-same-host](start-beside-copy-on-same-host.md)
 - [start-beside-held-address](start-beside-held-address.md)
 - [start-of-a-vm-that-hides-its-address](start-of-a-vm-that-hides-its-address.md)

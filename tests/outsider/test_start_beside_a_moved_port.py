@@ -6,10 +6,8 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import guest, setting_up
 from tests.outsider.test_pending_steps_of_plans import Planning, stopped
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/start-beside-a-moved-port.md")
 
-
-@pytest.mark.parametrize("port", ["port-heir", pytest.param("port-former", marks=BUG)])
+@pytest.mark.parametrize("port", ["port-heir", "port-former"])
 def test_no_vm_is_started_with_the_address_of_one_that_runs(tmp_path, port):
     with Planning(tmp_path) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"

@@ -106,6 +106,9 @@ def of_address(world: World, address: IpRow, vm: str) -> Iterator[Holder]:
     for claim in unbinding.mentions(world, address) + bindings:
         if _is_rival(address, claim.row, listed):
             yield from _by_report(world, claim, address, vm)
+    for port in world.claims.current("ports", (address.port,)):  # The port itself may have gone to another VM.
+        if port.row.vm not in ("", vm):
+            yield from _through(world, port, ip, vm)
     for row in listed:
         for port in _hiding_for(world, row.port) if _is_rival(address, row, listed) else ():
             yield from _through(world, port, ip, vm)
