@@ -18,11 +18,12 @@ FIRST, SECOND = "<boot order='2'/>", "<boot order='10'/>"
 @pytest.mark.parametrize(
     ("system", "devices", "with_root", "without"),
     [
-        ("", SEED, "root br0", "data br0"),
+        ("", SEED, "root br0 seed", "data br0 seed"),
         ("<os/>", f"{CD.format(SECOND)}<disk>{FIRST}</disk>", "root cd", "data cd"),
         ("<os/>", CD.format(FIRST), "root cd", "cd data"),
         ("<os/>", f"<interface>{FIRST}</interface><disk>{SECOND}</disk>", "root br0", "br0 data"),
-        ("<os><boot dev='cdrom'/><boot dev='hd'/></os>", SEED + CD.format(""), "root cd", "cd data"),
+        ("<os><boot dev='cdrom'/><boot dev='hd'/></os>", SEED + CD.format(""), "root cd seed", "cd seed data"),
+        ("<os><boot dev='hd'/></os>", SEED.replace("vda", "vdb"), "root seed", "data seed"),
     ],
 )
 def test_its_root_disk_comes_first_and_then_the_templates_order(system, devices, with_root, without):

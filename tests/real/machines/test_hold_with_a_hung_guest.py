@@ -16,10 +16,9 @@ from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import roll_call, state
 
 A, B = Guest(11), Guest(12)
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hold-hangs-on-a-hung-guest.md")
 
 
-@pytest.mark.parametrize("is_hung", [pytest.param(True, marks=BUG), False])
+@pytest.mark.parametrize("is_hung", [True, False])
 def test_the_daemon_is_held_and_the_other_guests_stay_live(hv1, is_hung):
     for guest in (A, B):
         virsh(hv1, "create", "/dev/stdin", input=guest.xml(version=None, interface=""))

@@ -1,5 +1,7 @@
 """An action on real libvirt does no more, and no other, than was asked."""
 
+import os
+import signal
 import sys
 
 import pytest
@@ -22,8 +24,8 @@ A, B = Guest(11), Guest(12)
 ORDER, NEW = create_order("hv1", "new", "10.1.0.50"), as_uuid("new")
 FILES = {"protocol": "file", "source": "/run/volume-{volume}", "format": "raw"}
 DAEMON = """import libvirt, signal, sys
-connection = libvirt.open("qemu:///system")
-connection.lookupByName(sys.argv[1]).createWithFlags(libvirt.VIR_DOMAIN_START_AUTODESTROY)
+connection = libvirt.open(sys.argv[2])
+connection.lookupByName(sys.argv[1]).createWithFlags(libvirt.VIR_DOMAIN_START_AUTODESTROY * int(sys.argv[3]))
 signal.pause()
 """
 
@@ -58,15 +60,16 @@ def test_a_new_vm_on_a_bridges_untagged_network_gets_no_vlan(hv1, on):
 def tied(hv1):
     """Starts guest A so that it ends with its daemon's connection."""
 
-    def start(devices=""):
+    def start(devices="", uri="qemu:///system", is_tied=True):
         virsh(hv1, "define", "/dev/stdin", input=A.xml(version=None, interface=devices))
         hv1.path("/run/cloud-agent").write_text(DAEMON)
-        hv1.start("daemon", sys.executable, "/run/cloud-agent", A.name)
+        hv1.start("daemon", sys.executable, "/run/cloud-agent", A.name, uri, int(is_tied))
         wait_for("the guest", lambda: "running" in virsh(hv1, "domstate", A.name))
 
     yield start
+    if A.name in virsh(hv1, "list"):
+        virsh(hv1, "destroy", A.name)
     hv1.stop("daemon")
-    wait_for("its end", lambda: A.name not in virsh(hv1, "list"))
 
 
 def test_no_daemon_is_held_whose_guest_would_end_with_its_connection(hv1, tied):
@@ -83,11 +86,40 @@ def test_no_daemon_is_held_whose_guest_would_end_with_its_connection(hv1, tied):
     assert qemu_pids(B.vm) == before and "running (booted)" in virsh(hv1, "domstate", "--reason", B.name)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/hold-ends-autodestroy-guest.md")
-def test_nor_if_that_guest_could_not_migrate_anyway(hv1, tied):
-    tied("<shmem name='m'><model type='ivshmem-plain'/><size unit='M'>1</size></shmem>")
-    with agent(hv1) as machine, pytest.raises(ActionFailed):
+PINNED = "<shmem name='m'><model type='ivshmem-plain'/><size unit='M'>1</size></shmem>"  # It cannot migrate with this.
+
+
+@pytest.mark.parametrize("uri", ["qemu:///system", "qemu+tcp://hv1/system"])
+def test_nor_if_that_guest_could_not_migrate_anyway(hv1, tied, uri):
+    tied(PINNED, uri)
+    with agent(hv1) as machine, pytest.raises(ActionFailed, match=f"{A.vm}.*no_autodestroy"):
         machine.act("hold", {})
+
+
+def test_a_connected_daemon_is_held_beside_its_plain_guest_and_an_older_one_that_cannot_migrate(hv1, tied):
+    virsh(hv1, "create", "/dev/stdin", input=B.xml(version=None, interface=PINNED))
+    hv1.run("truncate", "-s", "1M", "/run/local")
+    tied("<disk type='file'><source file='/run/local'/><target dev='vdb'/></disk>", is_tied=False)
+    virsh(hv1, "create", "/dev/stdin", input=Guest(13).xml(version=None, interface=""))
+    with agent(hv1) as machine:
+        machine.act("hold", {})
+        assert one(machine.whole(), "hosts", held="cloud-agent")
+
+
+def test_a_hung_guest_that_may_be_tied_is_named_and_the_operators_word_settles_it(hv1, tied):
+    tied(is_tied=False)
+    os.kill(qemu := qemu_pids(A.vm)[0], signal.SIGSTOP)
+    try:
+        with agent(hv1, timeout_s=20) as machine:
+            for _ in range(2):
+                with pytest.raises(ActionFailed, match=f"{A.vm}.*hangs"):
+                    machine.act("hold", {})
+                assert one(machine.whole(), "vms", power="running")
+        with agent(hv1, no_autodestroy=True) as machine:
+            machine.act("hold", {})
+            assert one(machine.whole(), "hosts", held="cloud-agent")
+    finally:
+        os.kill(qemu, signal.SIGCONT)
 
 
 SECOND_PORT = rows(

@@ -13,7 +13,6 @@ from tests.real.machines.test_plain_libvirt import provision, roll_call
 from tests.real.machines.test_storage import HV1, IQN, tgt
 
 __all__ = ["tgt"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/templates-disk-does-not-boot.md")
 TEMPLATE = """<domain><os><type>hvm</type><boot dev='hd'/></os><devices>
   <disk type='file'><driver type='raw'/><source file='/run/system'/><target dev='vda' bus='virtio'/><readonly/></disk>
   <disk><target bus='virtio'/></disk></devices>
@@ -24,7 +23,7 @@ TEMPLATE = """<domain><os><type>hvm</type><boot dev='hd'/></os><devices>
 CODE = b"\xba\x02\x04" + b"".join(b"\xb0%c\xee" % letter for letter in b"SYSTEM UP") + b"\xf4\xeb\xfd"
 
 
-@pytest.mark.parametrize("terms", [pytest.param({"volume": "a"}, marks=BUG), {}])
+@pytest.mark.parametrize("terms", [{"volume": "a"}, {}])
 def test_the_guest_boots(hv1, tgt, terms):
     hv1.path("/run/system").write_bytes((CODE.ljust(510, b"\0") + b"\x55\xaa").ljust(1 << 20, b"\0"))
     hv1.path("/run/appliance.xml").write_text(TEMPLATE)

@@ -55,12 +55,8 @@ def of(*daemons: str) -> list[int]:
 def has_own_mounts(pid: int) -> bool:
     """Which root has made. Anyone can make a user namespace, with any files in it."""
     with contextlib.suppress(OSError):
-        return _shares(pid, "user") and not _shares(pid, "mnt")
+        return processes.shares(pid, "user") and not processes.shares(pid, "mnt")
     return False
-
-
-def _shares(pid: int, namespace: str) -> bool:
-    return os.readlink(f"/proc/{pid}/ns/{namespace}") == os.readlink(f"/proc/self/ns/{namespace}")
 
 
 def _is_privileged(pid: int) -> bool:

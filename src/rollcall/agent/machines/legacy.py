@@ -52,6 +52,9 @@ class Legacy:
         free = {name for name, held in found if not held}
         return sorted(free | unmatched.keys()), sorted({name for name, held in found if held})
 
+    def pids(self) -> list[int]:
+        return [process.pid for process in self._find()[0]]
+
     def hold(self) -> None:
         if unmatched := self._find()[1]:
             name, process = next(iter(unmatched.items()))

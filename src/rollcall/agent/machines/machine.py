@@ -155,20 +155,21 @@ class Machine:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
         free = self._legacy.survey()[0]
         scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
-        self._check_hold(has_daemons=bool(free or scripts))
+        daemons = None if scripted else Legacy(free).pids()
+        self._check_hold(daemons, has_daemons=bool(free or scripts))
         for script in scripts:
             script.act("hold", {})
         self._legacy.hold()
         try:
             if free or scripted:
-                self._check_hold(has_daemons=True)
+                self._check_hold(daemons, has_daemons=True)
         except ActionFailed:  # Those that were held before stay held.
             Legacy(free).unhold()
             for script in (each for each in scripted if each.offers("unhold", {})):
                 script.act("unhold", {})
             raise
 
-    def _check_hold(self, *, has_daemons: bool) -> None:
+    def _check_hold(self, daemons: list[int] | None, *, has_daemons: bool) -> None:
         """A daemon may lead a migration through each phase, or wire the port once the guest has moved."""
         if migrating := [vm for source in self._sources for vm in self._migrating(source)] or self._leaving():
             raise ActionFailed(
@@ -176,7 +177,7 @@ class Machine:
                 "hold them when it has arrived"
             )
         for source in self._sources if has_daemons else ():
-            source.check_hold()
+            source.check_hold(daemons)
 
     def _migrating(self, source: Source) -> list[str]:
         """As of now, or else of the last scan."""

@@ -80,6 +80,17 @@ def ancestors(pid: int) -> list[int]:
     return []
 
 
+def started_at(pid: int) -> int:
+    """In clock ticks since the boot. 0 if it has ended."""
+    fields = text_of(Path(f"/proc/{pid}/stat")).rpartition(") ")[2].split()
+    return int(fields[19]) if fields else 0
+
+
+def shares(pid: int, namespace: str) -> bool:
+    """With the agent."""
+    return os.readlink(f"/proc/{pid}/ns/{namespace}") == os.readlink(f"/proc/self/ns/{namespace}")
+
+
 def find(wanted: Callable[[Process], object]) -> list[Process]:
     return [process for process in everywhere(wanted) if is_here(process.pid)]
 
@@ -98,7 +109,7 @@ def is_here(pid: int) -> bool:
     keeps the host's network, and one in a network namespace keeps its host name. Another machine has neither.
     """
     try:
-        return any(os.readlink(f"/proc/{pid}/ns/{ns}") == os.readlink(f"/proc/self/ns/{ns}") for ns in ("net", "uts"))
+        return shares(pid, "net") or shares(pid, "uts")
     except PermissionError:
         return True  # Overlooking a guest or a daemon is the worse mistake.
     except (FileNotFoundError, ProcessLookupError):

@@ -105,6 +105,7 @@ class Libvirt(SourceTable, frozen=True, kw_only=True):
     networks: dict[str, str] = {}  # Bridge or libvirt network -> network id.
     unlisted_addresses: Literal["blind", "witnessed"] = "blind"
     neutron_removed: bool = False  # The operator's word that neutron's Open vSwitch agent will never start here again.
+    no_autodestroy: bool = False  # Likewise, that no old daemon starts guests with libvirt's AUTODESTROY.
     volumes: VolumeAccess | None = None
     root_disks: RootDisks | None = None
     templates: AbsolutePath | None = None  # Has NAME.xml, each a domain that a new VM may be modelled on.

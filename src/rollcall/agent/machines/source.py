@@ -71,8 +71,11 @@ class Source(ABC):
         """Add to its last reading the doubts about what old daemons that are not `free` have left half done."""
         return
 
-    def check_hold(self) -> None:
-        """Raises `ActionFailed` if pausing the old daemons would harm a guest in a way that no row shows."""
+    def check_hold(self, daemons: Collection[int] | None) -> None:
+        """Raises `ActionFailed` if pausing the old daemons would harm a guest in a way that no row shows.
+
+        `daemons` are their processes, or None if a script holds some that the agent cannot find.
+        """
         return
 
     def offers(self, action: Action, rows: Tables) -> bool:

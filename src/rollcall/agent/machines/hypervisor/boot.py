@@ -6,21 +6,33 @@ Step = str | Element  # A kind of device, or one of the template's.
 _KINDS = {"hd": "disk", "cdrom": "cdrom", "fd": "floppy"}
 
 
-def take_order(domain: Element) -> list[Step]:
-    """Removes it from the template, which has it under <os> or on its devices."""
+def take_order(domain: Element, *, has_root_disk: bool) -> list[Step]:
+    """Removes it from the template, which has it under <os> or on its devices. A root disk comes before all."""
     kinds: list[Step] = [each.get("dev", "") for each in domain.iterfind("os/boot")]
+    if "hd" in kinds and not has_root_disk:
+        at = kinds.index("hd")
+        kinds[at:at] = [disk for disk in domain.iterfind("devices/disk[source]") if _is_first_disk(disk)]
     places = {
         device: each.get("order", "") for device in domain.iterfind("devices/*") for each in device.iterfind("boot")
     }
     for parent in (*domain.iterfind("os"), *places):
         parent[:] = [each for each in parent if each.tag != "boot"]
-    return [*sorted(places, key=lambda device: places[device].zfill(10)), *kinds] or ["hd"]
+    stated = [*sorted(places, key=lambda device: places[device].zfill(10)), *kinds]
+    usual: list[Step] = ["hd"] if domain.findall("os") else ["hd", "network"]
+    return [*["hd"] * has_root_disk, *(stated or usual)]
+
+
+def _is_first_disk(disk: Element) -> bool:
+    """Of its bus, as `vda` is. That is the one which the template means by `hd`."""
+    return disk.get("device", "disk") == "disk" and any(e.get("dev", "").endswith("da") for e in disk.iter("target"))
 
 
 def set_order(devices: Element, order: list[Step], own_disks: list[Element]) -> None:
-    """A pattern's place goes to the first device that was made from it. The VM's first disk is always tried."""
+    """A pattern's place goes to the first device that was made from it. The first disk of the VM, and then that of
+    the template, is always tried."""
+    theirs = [each for each in _candidates(devices, "hd", []) if each not in own_disks]
     chosen = [device for step in order for device in _candidates(devices, step, own_disks)[:1]] + own_disks[:1]
-    for place, device in enumerate(dict.fromkeys(chosen), 1):
+    for place, device in enumerate(dict.fromkeys(chosen + theirs[:1]), 1):
         SubElement(device, "boot", order=str(place))
 
 

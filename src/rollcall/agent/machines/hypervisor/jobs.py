@@ -5,7 +5,9 @@
 
 import contextlib
 import threading
+from collections.abc import Callable
 from concurrent.futures import Future
+from typing import TypeVar
 
 import libvirt
 
@@ -16,6 +18,7 @@ _DIRECTIONS = {
     libvirt.VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT: "migrating-out",
 }
 _NO_JOB = (libvirt.VIR_ERR_NO_DOMAIN, libvirt.VIR_ERR_OPERATION_INVALID, libvirt.VIR_ERR_NO_SUPPORT)
+T = TypeVar("T")
 
 
 class Jobs:
@@ -25,16 +28,15 @@ class Jobs:
     def direction(self, handle: libvirt.virDomain) -> str | None:
         """A `migrating-` power, "" for a domain that is not migrating, or None for one that is too busy to say."""
         self._waiting = {uuid: call for uuid, call in self._waiting.items() if not call.done()}
-        if handle.UUIDString() in self._waiting or len(self._waiting) >= _MAX_WAITING or _is_locked(handle):
+        if handle.UUIDString() in self._waiting or len(self._waiting) >= _MAX_WAITING or is_locked(handle):
             return None
-        call = self._waiting[handle.UUIDString()] = Future()
-        threading.Thread(target=_ask, args=(handle, call), daemon=True).start()
+        call = self._waiting[handle.UUIDString()] = apart(lambda: _ask(handle))
         with contextlib.suppress(TimeoutError):
             return call.result(_PATIENCE_S)
         return None
 
 
-def _is_locked(handle: libvirt.virDomain) -> bool:
+def is_locked(handle: libvirt.virDomain) -> bool:
     """`controlInfo` takes no job. A lock that was taken a moment ago is likely to be given back as soon."""
     try:
         state, _, held_ms = handle.controlInfo()
@@ -45,14 +47,27 @@ def _is_locked(handle: libvirt.virDomain) -> bool:
     return bool(state == libvirt.VIR_DOMAIN_CONTROL_OCCUPIED and held_ms > 1000 * _PATIENCE_S)
 
 
-def _ask(handle: libvirt.virDomain, call: Future[str | None]) -> None:
+def apart(ask: Callable[[], T]) -> Future[T]:
+    """In a thread that may hang for good without keeping the agent from ending, as one of a pool would."""
+    call = Future[T]()
+
+    def run() -> None:
+        try:
+            call.set_result(ask())
+        except Exception as error:
+            call.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return call
+
+
+def _ask(handle: libvirt.virDomain) -> str | None:
     try:
-        call.set_result(_DIRECTIONS.get(handle.jobStats().get("operation"), ""))
+        return _DIRECTIONS.get(handle.jobStats().get("operation"), "")
     except libvirt.libvirtError as error:
         # An operation is unsupported when "migration statistics are available only on the source host".
         answers: dict[int, str | None] = {libvirt.VIR_ERR_OPERATION_UNSUPPORTED: "migrating-in"}
         answers |= dict.fromkeys(_NO_JOB, "") | {libvirt.VIR_ERR_OPERATION_TIMEOUT: None}
-        if (code := error.get_error_code()) in answers:
-            call.set_result(answers[code])
-        else:
-            call.set_exception(error)
+        if (code := error.get_error_code()) not in answers:
+            raise
+        return answers[code]

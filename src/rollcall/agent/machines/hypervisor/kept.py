@@ -22,20 +22,27 @@ class Kept:
         if not self._named:
             return
         others = self._others(reading, set(heard))
+        strangers = {
+            device: {ip: "neighbour" if all(macs) else "gateway" for ip, macs in found.items()}
+            for device, found in others.items()
+        }
         reported, held = {row[:2] for row in reading.tables.get("ips", ())}, set[tuple[str, str]]()
         for name, network in (dict(self._named) | networks.with_their_places(self._named, around.layouts)).items():
             devices = vlans.devices_on(name, around.switch)
-            roles = ChainMap(*(side.get(device, {}) for side in (own, others) for device in devices))
+            roles = ChainMap(*(side.get(device, {}) for side in (own, strangers) for device in devices))
             for ip, role in sorted(roles.items()):
                 if (key := (subnet_id(network, ip), ip)) not in held and (role == "gateway" or key not in reported):
                     held.add(key)
-                    reading.hold(*key, role=role, device=name)
+                    macs = {mac for device in devices for mac in others.get(device, {}).get(ip, ())}
+                    # By its MAC, the store knows a guest of another host from a stranger.
+                    card = {"mac": min(macs), "seen": "neighbours"} if role == "neighbour" and len(macs) == 1 else {}
+                    reading.hold(*key, role=role, device=name, **card)
 
-    def _others(self, reading: Reading, heard: set[Neighbour]) -> dict[str, dict[str, str]]:
-        """By device, each address with its role."""
+    def _others(self, reading: Reading, heard: set[Neighbour]) -> dict[str, dict[str, set[str]]]:
+        """By device, each address with its MACs. That of a next hop is empty."""
         macs = {port["mac"] for port in fields_of(reading.tables, "ports")} - {""}
         self._of_guests = {each for each in heard if each.mac in macs or each in self._of_guests}
-        found = defaultdict[str, dict[str, str]](dict)
-        for each in sorted(heard - self._of_guests, reverse=True):
-            found[each.device][each.ip] = "neighbour" if each.mac else "gateway"
+        found = defaultdict[str, dict[str, set[str]]](dict)
+        for each in heard - self._of_guests:
+            found[each.device].setdefault(each.ip, set()).add(each.mac)
         return dict(found)

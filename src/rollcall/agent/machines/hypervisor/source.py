@@ -60,8 +60,9 @@ class Hypervisor(Source):
         of_no_vm = action == "unplug" and not any(port["vm"] for port in fields_of(rows, "ports"))
         return action in ACTIONS and not of_no_vm
 
-    def check_hold(self) -> None:
-        autodestroy.check(self._described.uri)
+    def check_hold(self, daemons: Collection[int] | None) -> None:
+        if not self._described.no_autodestroy:
+            autodestroy.check(self._described.uri, daemons, self._described.timeout_s)
 
     def expect(self, vm: str) -> None:
         logbook.begin(self._described.uri, domain_name(vm))

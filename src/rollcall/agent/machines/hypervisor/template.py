@@ -21,7 +21,7 @@ from rollcall.model.ids import as_uuid, mac_for
 from rollcall.model.machine import ActionFailed
 from rollcall.model.tables import Tables
 
-_SYSTEM = '<os><type>hvm</type><boot dev="hd"/><boot dev="network"/></os>', "<features><acpi/></features>"
+_SYSTEM = "<os><type>hvm</type></os>", "<features><acpi/></features>"
 _UNITS_PER_CONTROLLER = 7  # As libvirt places SCSI disks.
 _DEVICE_PREFIX = {"scsi": "sd", "sata": "sd", "virtio": "vd"}
 
@@ -97,9 +97,9 @@ def domain_xml(
     SubElement(root, "uuid").text = as_uuid(vm["vm"])
     SubElement(root, "memory", unit="MiB").text = vm["ram_mb"]
     SubElement(root, "vcpu").text = vm["vcpus"]
+    order = boot.take_order(root, has_root_disk=bool(root_disk))
     root.extend([part for part in map(fromstring, _SYSTEM) if root.find(part.tag) is None])
     devices = _child(root, "devices")
-    order = boot.take_order(root)
     card = _take_pattern(devices, "interface", devices.findall("interface"))
     disk = _take_pattern(devices, "disk", _disk_patterns(root))
     templates_own = devices.findall("disk")
@@ -116,7 +116,7 @@ def domain_xml(
             _child(devices[-1], "driver").set("cache", "none")
     _add_controllers(devices)
     own_disks = [each for each in devices.iterfind("disk") if each not in templates_own]
-    boot.set_order(devices, ["hd"] * bool(root_disk) + order, own_disks)
+    boot.set_order(devices, order, own_disks)
     _drop(metadata := _child(root, "metadata"), f"{{{OUR_NAMESPACE}}}rows")
     SubElement(metadata, "rollcall:rows", {"xmlns:rollcall": OUR_NAMESPACE}).text = json.dumps(created)
     return tostring(root, encoding="unicode")
