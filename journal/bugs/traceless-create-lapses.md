@@ -1,6 +1,6 @@
 # After a cold start, a request reads `lapsed` while its VM is in the air, and then `created`
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A create's script exited with 1, and its VM had left for another host, as in
 [refused-though-its-vm-migrated](refused-though-its-vm-migrated.md). The request was `uncertain`. Every replica was then killed and started,
@@ -12,6 +12,12 @@ Then the VM arrived, and the same request read `created`. With one replica resta
 **Cause.** `end_doubt` waits for the job's `shows_by`, but `answer` in `queries/provisions.py` does not once the job is `ENDED`.
 `_keep_doubts` in `facts/eras.py` passes over such a job, and its agent keeps no pending create.
 
-**A fix to try.** Let `answer` say `uncertain` for as long as a job with a `shows_by` is open.
+**Fix.** `answer` says `uncertain` for as long as a job with a `shows_by` is open.
 
-**Test.** tests/outsider/test_traceless_create_lapses.py
+**A restore had the same hole,** by reading. It loses the job, and the agent told the restored store nothing, so the address was free too.
+An agent that takes a new generation within `gap_s` of such a create now says that it is unsure, until that gap ends. So does one that restarts.
+A pending create would have held less, but only `abandon` ends one.
+
+**Cost.** An advance within `gap_s` of a failed create delays what needs that host's word, for the rest of the gap.
+
+**Tests.** tests/outsider/test_traceless_create_lapses.py, tests/ledger/test_unseen_outcomes.py and tests/agent/test_holds.py.

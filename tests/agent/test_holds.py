@@ -1,6 +1,7 @@
 """What an agent goes on reporting of what has left it. tests/ledger/test_moves.py has what a store makes of that."""
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from rollcall.agent import old_departures
@@ -8,8 +9,9 @@ from rollcall.agent.core import holds, inventory
 from rollcall.agent.core.inventory import KEEP_ACKNOWLEDGED_S, Inventory
 from rollcall.model import blocks
 from rollcall.model.machine import Change, Scan
-from rollcall.model.protocol.agent import Report
-from tests.agent.fakes import Machine, guest, unflat
+from rollcall.model.protocol.agent import Order, Report
+from rollcall.model.signed import Generation, sign
+from tests.agent.fakes import OPERATOR, TODAY, Machine, guest, unflat
 from tests.agent.test_drivers import play, until
 from tests.agent.world import World
 
@@ -51,6 +53,26 @@ def test_a_failed_scan_makes_it_unsure():
     machine.blind = ""
     world.run(5)
     assert told(world) == (True, [])
+
+
+@pytest.mark.parametrize("generation", [100, 101])
+def test_a_store_that_may_have_lost_a_traceless_create_is_told_to_wait_for_its_vm(generation):
+    def break_off(*_):
+        raise TimeoutError
+
+    world, machine = started(recalls_s=GAP_S)
+    machine.act = break_off
+    world.run()
+    world.store.order(Order("make", "create", "new", guest("new", "10.0.0.9")))
+    world.run(3)
+    world.store.generation = sign(Generation(generation, "ours", TODAY), OPERATOR)
+    world.store.grant()
+    world.run(3)
+    assert [each for each in world.store.logged(Report) if each.sequence == 1][-1].holding.is_unsure == (
+        generation > 100
+    )
+    world.run(GAP_S - 4)
+    assert told(world) == (False, [])
 
 
 def test_a_journal_shortens_the_doubt_after_a_start_by_its_length():

@@ -86,6 +86,7 @@ def test_a_create_that_left_no_trace_waits_for_its_hosts_gap(arrives, cold):
     power_cut(desk) if cold else desk.run(2)
     desk.run(GAP_S - 2.5)
     assert said(desk, request) is None and desk.world.reserved.addresses
+    assert provisions.answer(desk.world, request).outcome == "uncertain"
     desk.report("b", moved(order.rows) if arrives else {})
     desk.run(6)
     assert said(desk, request) == (f"created {IP}" if arrives else "lapsed lapsed" if cold else "refused create-failed")

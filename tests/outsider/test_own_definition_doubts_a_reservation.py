@@ -6,11 +6,8 @@ import pytest
 
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, rebuilt, request_id, roll_call, setting_up
 
-REASON = "journal/bugs/own-definition-doubts-a-reservation.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 
-
-@pytest.mark.parametrize("owner", ["p", pytest.param("", marks=BUG)])
+@pytest.mark.parametrize("owner", ["p", ""])
 def test_a_reservation_stands_once_its_vm_is_defined(tmp_path, owner):
     old, volumes = guest("old", "a", "10.1.0.5", volume="v"), {"volumes": [VOLUME | {"project": owner}]}
     machines = {"a": ("hypervisor", old | {"attachments": []}), "st": ("storage", volumes | {"exports": []})}

@@ -6,12 +6,10 @@ import pytest
 
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, request_id, roll_call, setting_up
 
-REASON = "journal/bugs/refused-cancel-frees-a-reservation.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 IP = "10.1.0.9"
 
 
-@pytest.mark.parametrize("is_handed_back", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_handed_back", [False, True])
 def test_a_cancel_that_is_refused_frees_nothing(tmp_path, is_handed_back):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
         with setting_up():

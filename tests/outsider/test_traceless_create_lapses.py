@@ -10,8 +10,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.scripted import LONG_GAP_S
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/traceless-create-lapses.md")
-
 
 class Failing(Cloud):
     def start_agent(self, host, source=None):
@@ -21,7 +19,7 @@ class Failing(Cloud):
         super().start_agent(host, source)
 
 
-@pytest.mark.parametrize("restarted", [[0], pytest.param([0, 1, 2], marks=BUG)])
+@pytest.mark.parametrize("restarted", [[0], [0, 1, 2]])
 def test_a_request_does_not_lapse_while_its_vm_may_be_in_the_air(tmp_path, restarted):
     with Failing(tmp_path, gap_s=LONG_GAP_S) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"

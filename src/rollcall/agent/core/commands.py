@@ -7,6 +7,7 @@ What an action may change is on disk before it runs too. See `pending` and `perm
 
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
 
 import msgspec
 
@@ -67,6 +68,7 @@ class Commands:
         self._failed: dict[str, Outcome] = {}  # For this session only: a later one may ask again.
         self._untold: dict[str, Outcome] = {}  # Done or uncertain, and not saved when its session ended.
         self._outcome_revision = 0  # The memory should soon be on disk up to here.
+        self.left_no_trace_at = -inf  # When a create last broke off so. Only its generation's store waits for its VM.
 
     @property
     def needs_save(self) -> bool:
@@ -237,13 +239,15 @@ class Commands:
         if self._running and self._running.attempt:
             self._running.attempt.watch(scan)
 
-    def settle(self, rows: Rows) -> None:
+    def settle(self, rows: Rows, now: Now) -> None:
         """Give the last action its outcome, now that a scan shows its result."""
         job, self._running = self._running, None
         if job and job.attempt:
             outcome, order = job.attempt.outcome(rows), job.command.order
             if order.action == "create" and _may_yet_act(outcome):
                 self.pending.add(of_create(order.rows))
+            if outcome.reason.startswith(NO_TRACE):
+                self.left_no_trace_at = now.steady
             self._conclude(job, outcome)
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:

@@ -295,6 +295,8 @@ class AgentCore:
         same = (store, generation) == (admit.store, admit.generation)
         session = Session(line.number, welcome, admit, version if same else 0, line.in_doubt)
         if session.obeys:
+            if admit.generation > self.fence.generation:
+                self.inventory.holds.doubt(now.steady, now.steady - self._commands.left_no_trace_at)
             self.fence.adopt(admit, welcome)
             for other in self.lines.values():
                 if other.session and other.session.store == admit.store:
@@ -339,7 +341,7 @@ class AgentCore:
 
     def _saw(self, scan: Scan, now: Now) -> None:
         was_blind, self.blind = self.blind, ""
-        self._commands.settle(self.inventory.rows)
+        self._commands.settle(self.inventory.rows, now)
         self.pending.review(self.inventory.rows, scan.changes)
         for line in self.lines.values():
             session = line.session

@@ -35,6 +35,9 @@ def answer(world: World, request: Provision) -> Provisioned:
         steps = obstacle.next_step, _AGAIN, "" if era_of(request.request) else _WITH_AN_ERA
         told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}
         return uncertain(request, replace(obstacle.problem(), **told))
+    if job.shows_by is not None:
+        message = "Its create broke off and left nothing on its host, but a VM may still be on its way to another."
+        return uncertain(request, Problem(code=repeats.CODE, message=message, next_step=_AGAIN))
     if outcomes.is_of_another_era(state, request):
         return outcomes.not_created(request, made.with_leftovers(world, job, outcomes.LAPSED))
     return uncertain(request, Problem(code="unanswered", message="The request has not been begun.", next_step=_AGAIN))

@@ -135,5 +135,8 @@ def cancellation(world: World, id: str) -> Cancellation:
     if (problem := known.refused.get(id)) and not outcomes.is_uncertain(problem):
         because = " ".join(filter(None, [problem.message, *problem.evidence, problem.next_step]))
         return Cancellation(request=id, outcome="cancelled", because=because)
+    if problem and problem.code == outcomes.HANDED_OVER.code:
+        because = f"{problem.message} The store holds nothing for it any more. A VM that was built keeps what it took."
+        return Cancellation(request=id, outcome="cancelled", because=because)
     next_step = "If that request had no outcome, send it again until it has one."
     raise Refused(f"Request {id} has no reservation.", code="no-such-reservation", next_step=next_step)

@@ -28,15 +28,18 @@ def _last_use(facts: Facts, attachments: list[Claim]) -> Claim | None:
     return next((claim for claim in reversed(attachments) if _project_of(facts, "vms", claim.row.vm)), None)
 
 
-def of_volume(facts: Facts, volume: str) -> list[str]:
-    """Several if its records disagree. One that names no project is that of the VM which had it last."""
+def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
+    """Several if its records disagree. One that names no project is that of the VM which had it last.
+
+    `but_for` is a VM whose own use does not count."""
     key = facts.claims.names.own("volumes", (volume,))
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
-    if use := _last_use(facts, facts.claims.find("attachments", key)):
+    if use := _last_use(facts, [each for each in facts.claims.find("attachments", key) if each.row.vm != but_for]):
         return sorted(_project_of(facts, "vms", use.row.vm))
     exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())
-    listed = (project for row in facts.backup.find("attachments", key) for project in _project_of(facts, "vms", row.vm))
+    users = (row.vm for row in facts.backup.find("attachments", key) if row.vm != but_for)
+    listed = (project for vm in users for project in _project_of(facts, "vms", vm))
     return sorted(set(map(unquote, exported)) or set(listed))
 
 

@@ -430,7 +430,7 @@ def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle
 
 def check_owners(world: World, request: Provision) -> Obstacle | None:
     """Beside a volume of the owner that it names, a request may have its own project's."""
-    owning = {volume: owners.of_volume(world, volume) for volume in request.all_volumes}
+    owning = {volume: owners.of_volume(world, volume, request.vm) for volume in request.all_volumes}
     if named := {volume for volume, found in owning.items() if request.volume_project in found}:
         request = replace(request, project=request.project or request.volume_project, volume_project="")
     found = (_check_owner(request, volume, owning[volume]) for volume in owning if volume not in named)
