@@ -1,11 +1,22 @@
-# `match --all` gives a newer VM a deleted one's id and owner
+# `match --all` gave a newer VM a deleted one's id and owner
 
-**Found by** an independent tester (a model). Open where the backup's id is the only UUID that it has of the VM.
+**Found by** an independent tester (a model). Fixed.
 
-**How it shows.** On plain libvirt, a VM of the backup is deleted, and a newer one gets its address and MAC. The queue advises `match --all`, which joins the two, although their UUIDs differ.
+**How it showed.** On plain libvirt, a VM of the backup was deleted, and a newer one got its address and MAC. The queue advised `match --all`, which joined the two, although their UUIDs differed.
 
-**Cause.** `Lookalikes._pairs_of` leaves a pair to a person only if [a column such as `uuid`](other-uuid-ends-a-likeness.md) names another domain. An id that is itself a UUID does not count.
+**Cause.** A pair was judged by what its sides share. The one difference that counted was [a column such as `uuid`](other-uuid-ends-a-likeness.md).
 
-**What a fix takes.** Such an id must count too, unless the domain's XML names it. A panel whose ids are UUIDs of its own would then need a `match` for each VM. None has been tried.
+**Fix.** rules/verdicts/heirs.py lists the differences. A pair with any is left to a person, and the queue shows both values.
 
-**Tests.** tests/ledger/test_heir_of_a_mac.py: the case with a `uuid` column passes, and the other is an expected failure.
+| Difference | Counts |
+| --- | --- |
+| A `uuid` column | Always |
+| An id that is a UUID, the domain's name, the project | Unless the domain's XML names the backup's id |
+| Host, CPUs, memory | If only a MAC or only a name is shared |
+| A port's VM | Always. Before, `match ID --new` and then `match --all` gave the new card the deleted port's id |
+
+**Cost.** Each such pair needs a `match` of its own. With no UUIDs or domains' names in the backup, that is every VM that has moved or grown. With a panel's own UUIDs that no XML names, it is every VM. A `uuid` column avoids both.
+
+**What is left.** With no UUID and no domain's name on record, a newer VM with the same MAC, host and size looks just like the old one. Nothing in the store tells them apart.
+
+**Test.** tests/ledger/test_heir_of_a_mac.py. 15 of its 18 cases failed before.

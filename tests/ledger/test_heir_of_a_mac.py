@@ -2,15 +2,53 @@
 
 import pytest
 
-from tests.ledger.plain import cloud, fields, guest, listed, states, uuid
-from tests.ledger.test_made_up_ids import match, offered
+from rollcall.replica.queries.queue import queue
+from tests.ledger.plain import card, cloud, fields, guest, listed, mac, states, uuid
+from tests.ledger.test_made_up_ids import either_first, match, offered
+from tests.sim.truth import merged
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/match-all-joins-a-newer-vm.md")
+DELETED = {
+    "its id is another UUID": listed(1, uuid(9)),
+    "the same, and it had that name too": listed(1, uuid(9).upper(), name="i-1"),
+    "a column has another UUID": listed(1, "101", uuid=uuid(9)),
+    "it had another domain": listed(1, "101", domain="i-9"),
+    "it was on another host": listed(1, "101", host="b"),
+    "it had more CPUs": listed(1, "101", vcpus="8"),
+    "only its name fits, and it had more memory": listed(1, "101", {"mac": mac(99)}, name="i-1", ram_mb="128"),
+}
 
 
-@pytest.mark.parametrize(("id", "more"), [pytest.param(uuid(9), {}, marks=OPEN), ("101", {"uuid": uuid(9)})])
-def test_a_newer_vm_with_a_deleted_ones_mac_is_left_to_a_person(id, more):
-    desk = cloud(listed(1, id, **more), a=guest(1, "a"))
+@either_first
+@pytest.mark.parametrize("case", DELETED)
+def test_what_may_be_a_newer_vm_is_left_to_a_person(backup_first, case):
+    id, desk = DELETED[case]["vms"][0][0], cloud(DELETED[case], backup_first, a=guest(1, "a"))
     assert match(desk).count == 0
     assert offered(desk) == [f"rollcall match {uuid(1)} {id}", "rollcall match --all --new"]
     assert (states(desk, "vm"), fields(desk, "vm", uuid(1))["project"]) == ({id: "unknown", uuid(1): "live"}, "")
+    match(desk, reported=uuid(1), listed=id)
+    match(desk)
+    assert (states(desk, "vm", project="acme"), states(desk, "port")) == ({id: "live"}, {"port-1": "live"})
+
+
+def test_the_queue_shows_both():
+    (item,) = queue(cloud(listed(1, "101", host="b", vcpus="8"), a=guest(1, "a")).world)
+    assert "they share their MAC, but differ in their host (b and a), vcpus (8 and 1)" in item.evidence[0]
+
+
+def test_a_vm_with_its_name_and_its_mac_is_joined_although_it_has_moved_and_grown():
+    desk = cloud(listed(1, "101", host="b", vcpus="8", domain="i-1"), a=guest(1, "a"))
+    match(desk)
+    assert states(desk, "vm") == {"101": "live"}
+
+
+def test_a_new_vms_card_does_not_become_the_deleted_ones_port():
+    desk = cloud(listed(1, uuid(9)), a=guest(1, "a"))
+    match(desk, reported=uuid(1), new=True)
+    assert match(desk).count == 0
+    match(desk, new=True)
+    assert desk.read("port", "port-1") == "absent"
+
+
+def test_nor_does_a_new_card_of_an_older_vm():
+    desk = cloud(merged(listed(1), listed(2)), a=guest(2, "a", card(2) + card(1)))
+    assert (match(desk).count, desk.read("port", "port-1")) == (0, "unknown unconfirmed")

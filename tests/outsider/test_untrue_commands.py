@@ -53,7 +53,6 @@ def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
     assert not found["ready"] or "registrar" in str(found["checks"])
 
 
-@bug("checks-that-do-not-look")
 def test_doctor_names_a_damaged_log(tmp_path):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {}) as cloud, setting_up():
         cloud.ready()
@@ -68,7 +67,6 @@ def test_doctor_names_a_damaged_log(tmp_path):
     assert "aside" in said
 
 
-@bug("choices-ignore-an-assignment")
 def test_a_choice_is_refused_once_a_colleague_has_taken_its_conflict(tmp_path):
     twins = {host: ("hypervisor", guest("twin", host, "10.1.0.5")) for host in "ab"}
     with rebuilt(tmp_path, twins, {"subnets": [SUBNET]}) as cloud, setting_up():
@@ -78,5 +76,10 @@ def test_a_choice_is_refused_once_a_colleague_has_taken_its_conflict(tmp_path):
         with sheet.open("w", newline="") as file:
             csv.writer(file).writerows([row, (row | {"keep": "a", "how": "remove"}).values()])
         cloud.cli("assign", item["key"], "--to", "night-shift", "--note", "b has the live data")
-        cloud.cli("plan", "choices", sheet, "--out", "plan.json", codes=(0, 3))
-    assert not (tmp_path / "plan.json").exists()
+        said = cloud.cli("plan", "choices", sheet, "--out", "plan.json", "--json", codes=(0, 3))
+        with sheet.open("w", newline="") as file:
+            seen = {"keep": "b", "how": "remove", "assignee": "night-shift", "note": "b has the live data"}
+            csv.writer(file).writerows([row, (row | seen).values()])
+        cloud.cli("plan", "choices", sheet, "--out", "informed.json")
+    assert not (tmp_path / "plan.json").exists() and "b has the live data" in said
+    assert (tmp_path / "informed.json").exists()

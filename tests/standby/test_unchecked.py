@@ -50,7 +50,7 @@ def test_a_read_agrees_with_the_export(desk, is_created):
     assert desk.read("ip", "10.0.0.9", "s").split()[0] == row["state"]
 
 
-@pytest.mark.parametrize("is_restarted", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_a_wrong_size_is_drift_although_its_vm_is_restarted_each_day(is_restarted):
     running, stopped = vm("web", "a"), vm("web", "a", "stopped")
     listed = running | rows(vms=[{"vm": "web", "host": "a", "vcpus": "16", "ram_mb": "1024", "power": "running"}])

@@ -89,6 +89,9 @@ def _replica(client: Client, server: str) -> Iterator[Finding]:
         warning=free < DISK_WARNING_BYTES,
         failed=free < DISK_FAILURE_BYTES,
     )
+    if machine.logs_aside:
+        detail = f"a log was set aside, for damage, an override or a restore: {some(machine.logs_aside, 3)} in `data`"
+        yield _judge("log", server, f"{detail}. If it was damage, check the disk. Then delete that", warning=True)
     if abs(ahead_s) > CLOCK_WARNING_S:
         yield _judge(
             "clock", server, f"{ahead_s:+,.0f} s from ours: approvals and tokens expire by the clock", warning=True

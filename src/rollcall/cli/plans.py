@@ -11,7 +11,7 @@ from rollcall.cli.approvals import totals, ways_back
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, print_table, say
 from rollcall.cli.decisions import Hosts
 from rollcall.cli.resources import IdArgument, SubnetOption, make_ref
-from rollcall.cli.team import SkipOption, refuse_rows
+from rollcall.cli.team import SkipOption, all_items, assigned_since, refuse_rows
 from rollcall.client.plans import PlanFile
 from rollcall.model import commands
 from rollcall.model.errors import BadInput, Refused, Unavailable
@@ -95,7 +95,10 @@ def choices(
     """End the conflicts in a spreadsheet, each as chosen there. A row whose conflict has changed since is refused."""
     from rollcall.cli import worksheet
 
-    entries = {entry.item: entry for entry in worksheet.read(file)}
+    entries = {entry.item: entry for entry in worksheet.read(file) if entry.choice}
+    items = all_items(connect(config))
+    unseen = [key for key, entry in entries.items() if key in items and not entry.has_seen(items[key])]
+    refuse_rows([assigned_since(entries.pop(key).line, items[key]) for key in unseen], skip)
     while chosen := [entry.choice for entry in entries.values() if entry.choice]:
         try:
             return _draft(Goal(goal="choices", choices=chosen), out, config, json)

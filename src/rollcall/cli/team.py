@@ -1,7 +1,7 @@
 """Saying who works on an item of the queue."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -10,6 +10,9 @@ from rollcall.client.calls import SURVEY_S
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import MAX_ASSIGNED, Assign, Assignment, QueueQuery
 from rollcall.model.views import QueueItem
+
+if TYPE_CHECKING:
+    from rollcall.client import Client
 
 SkipOption = Annotated[bool, typer.Option("--skip-refused", help="Name the rows that are refused, and take the rest.")]
 
@@ -21,6 +24,17 @@ def refuse_rows(problems: list[str], skip: bool) -> None:
         raise Refused(message, code="stale-rows", evidence=problems, next_step=next_step)
     for problem in problems:
         say(f"Left out: {problem}", color="yellow", stderr=True)
+
+
+def all_items(client: "Client") -> dict[str, QueueItem]:
+    """By key: the groups, and each item of them."""
+    client.timeout_s = SURVEY_S
+    return {item.key: item for item in client.queue() + client.queue_page(QueueQuery(limit=100_000)).items}
+
+
+def assigned_since(line: int, item: QueueItem) -> str:
+    note = f", with the note: {item.note}" * bool(item.note)
+    return f"line {line}, {item.key}: it has been assigned since, to {item.assignee or 'nobody'}{note}"
 
 
 def _changed(item: QueueItem, assignee: str | None, note: str | None) -> Assignment:
@@ -40,9 +54,7 @@ def _from_file(file: Path, items: dict[str, QueueItem], skip: bool) -> list[Assi
         new = _changed(item := items[entry.item], entry.assignee, entry.note)
         now, wanted = stamp(item.assignee, item.note), stamp(new.assignee, new.note)
         if wanted not in (now, entry.exported) and now != entry.exported:
-            problems.append(
-                f"line {entry.line}, {item.key}: it has been assigned since, to {item.assignee or 'nobody'}"
-            )
+            problems.append(assigned_since(entry.line, item))
         elif wanted not in (now, entry.exported):
             found.append(new)
     refuse_rows(problems, skip)
@@ -64,8 +76,7 @@ def assign(
         raise BadInput("give items with --to or --note, or else only --csv")
     client = connect(config)
     seen = client.status(allow_stale=False).index
-    client.timeout_s = SURVEY_S
-    items = {item.key: item for item in client.queue() + client.queue_page(QueueQuery(limit=100_000)).items}
+    items = all_items(client)
     if unknown := [key for key in keys or () if key not in items]:
         raise Refused(f"The queue has no item {unknown[0]}.", code="no-such-item", next_step="See `rollcall queue`.")
     wanted = _from_file(csv, items, skip) if csv else [_changed(items[key], to, note) for key in keys or ()]

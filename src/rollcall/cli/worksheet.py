@@ -38,6 +38,10 @@ class Entry(NamedTuple):
     note: str | None
     exported: str  # The `stamp` of those two when the file was written.
 
+    def has_seen(self, item: QueueItem) -> bool:
+        """The item's assignee and note are as they were written to the file, or as its reader has filled them in."""
+        return stamp(item.assignee, item.note) in (self.exported, stamp(self.assignee or "", self.note or ""))
+
 
 def stamp(assignee: str, note: str) -> str:
     return sha256(repr([plain(text).split() for text in (assignee, note)]).encode()).hexdigest()[:8]

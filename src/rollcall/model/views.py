@@ -27,6 +27,7 @@ class MachineView(View, kw_only=True):
     authority_expires_at: float = 0
     replica: int = 0
     replicas: int = 0  # How many the cluster has.
+    logs_aside: list[str] = []  # Their folders, in `data`.
 
 
 class Problem(View, kw_only=True):

@@ -30,4 +30,5 @@ def look(config: ServerConfig, first_certificate: bytes) -> MachineView:
         authority_expires_at=pki.expiry((config.credentials / "ca.pem").read_bytes()),
         replica=config.replica,
         replicas=Directory(config.credentials).count(len(config.peers)),
+        logs_aside=sorted(path.name for path in config.data.glob("log.aside-*")),
     )

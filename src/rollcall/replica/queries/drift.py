@@ -5,13 +5,14 @@ It needs a `World` that `forecast.rehearse` has played on, since a standby itsel
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import takewhile
 from typing import get_args
 
 import numpy as np
 
 from rollcall.model.requests import Cause
 from rollcall.model.standby import Drift, DriftItem, DriftQuery
-from rollcall.model.tables import COLUMNS, Key, Row
+from rollcall.model.tables import COLUMNS, Key, Row, row_key
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.rows.claim import Claim, last_mention
@@ -132,7 +133,15 @@ def _changed(world: World, table: str, number: int, row: Row, old: Row) -> _Foun
     columns = [at for at in diff.differing(table, row, old) if old[at]]
     fields = [f"{COLUMNS[table][at]} is {row[at] or 'blank'}, and {old[at]} in the database" for at in columns]
     claim = world.claims.at(table, [number])[0]
-    return ("changed", _is_old(world, table, claim), "; ".join(fields)) if fields else None
+    has_lasted = any(_is_old(world, table, each) for at in columns for each in _with_its_value(world, table, claim, at))
+    return ("changed", has_lasted, "; ".join(fields)) if fields else None
+
+
+def _with_its_value(world: World, table: str, claim: Claim, column: int) -> Iterator[Claim]:
+    """The row, and those before it for as long as they agree in this column."""
+    earlier = (each for each in world.claims.find(table, row_key(table, claim.row)) if each.number <= claim.number)
+    newest_first = sorted(earlier, key=lambda each: -each.number)
+    return takewhile(lambda each: each.row[column] == claim.row[column], newest_first)
 
 
 def _unlisted(world: World, table: str, rows: list[Claim]) -> _Found | None:

@@ -27,6 +27,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.chains import Flags, under, within
 from rollcall.replica.facts.rows.reported import FORGOTTEN
+from rollcall.replica.rules.verdicts.heirs import differences
 
 TABLES = {"vms": "vm", "ports": "port"}
 _MAY_LIVE_ON = ("", "migrated")  # How a row ends if its VM or card need not be gone.
@@ -38,7 +39,7 @@ class Pair(NamedTuple):
     listed: str  # The backup's id.
     reported: str
     shared: frozenset[str]  # What they have in common. Empty if the backup has nothing to tell its VM by.
-    is_doubtful: bool = False  # The backup gives its VM another domain's UUID, so only a word on this pair joins them.
+    differences: tuple[str, ...] = ()  # Signs that they are two. With any, only a word on this pair joins them.
 
 
 class _Sign(NamedTuple):
@@ -189,12 +190,11 @@ class Lookalikes:
                 shared[sign.reported].add(sign.shared)
         there = sorted(reported for reported in shared if self._is_there(table, reported))
         there = [reported for reported in there if not self._were_both_reported(table, listed, reported)]
-        rows = self._backup.find(table, (listed,)) if there and table == "vms" else ()
-        uuids = [uuid for row in rows for uuid in domain_uuids(row)]
         for reported in there:
-            yield Pair(
-                table, listed, reported, frozenset(shared[reported]), bool(uuids) and digits(reported) not in uuids
-            )
+            claims = self._claims.current(table, (reported,)) or self._claims.find(table, (reported,))
+            sides = self._backup.find(table, (listed,)), [claim.row for claim in claims]
+            common = frozenset(shared[reported])
+            yield Pair(table, listed, reported, common, differences(table, *sides, common))
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
 
@@ -266,7 +266,7 @@ def _clear(pairs: list[Pair]) -> list[Pair]:
     def is_best(pair: Pair) -> bool:
         return all(max(best[side].items()) == (len(pair.shared), 1) for side in _sides(pair))
 
-    return [pair for pair in pairs if pair.shared and not pair.is_doubtful and is_best(pair)]
+    return [pair for pair in pairs if pair.shared and not pair.differences and is_best(pair)]
 
 
 def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
@@ -275,5 +275,5 @@ def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
 
 def describe(pair: Pair) -> str:
     why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
-    why += ", although the backup gives it another UUID" * pair.is_doubtful
+    why += f", but differ in their {', '.join(pair.differences)}" * bool(pair.differences)
     return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"
