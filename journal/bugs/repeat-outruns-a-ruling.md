@@ -1,6 +1,6 @@
 # After a cold start, a repeated request stops every replica for good
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A create was open when every replica restarted. Its VM was then reported while its caller was repeating the request,
 as the manual says to. Every replica's store ended with a `KeyError` in `ledger/jobs.py`, `record`. The entry is committed, so each
@@ -13,7 +13,8 @@ store ends there again at every start, also after a restart of all replicas. It 
 `facts/requests/outcomes.py`. It raises no barrier. The leader sees the same report, and rules `Succeeded` before it has applied that `Ask`.
 No row has changed, so the ruling stands, and its job is gone. Any other ruling on that job would do the same, such as `JobAbandoned`.
 
-**A fix to try.** Void the rulings on a job that an `Ask` has ended. Let `record` also pass over a job that is gone, so that a log with
-such an entry can be replayed.
+**Fix.** An `Ask` that saves an outcome raises the barrier, which voids every ruling on its way. No release wrote such a log, so `record` stays strict.
 
-**Test.** tests/outsider/test_repeat_outruns_a_ruling.py
+**Cost.** The leader judges once more for each request that a repeat ends.
+
+**Tests.** tests/outsider/test_repeat_outruns_a_ruling.py, and the order itself in tests/ledger/test_unseen_outcomes.py.

@@ -7,6 +7,8 @@ from rollcall.model import requests
 from rollcall.model.machine import NO_TRACE, UNCERTAIN
 from rollcall.model.protocol.agent import Holding, Outcome
 from rollcall.model.tables import row_fields
+from rollcall.replica.decide.provision.jobs import end_doubt
+from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import provisions, reservations
 from tests.ledger import test_reservations as reserving
@@ -202,3 +204,14 @@ def test_no_uuid_is_reserved_in_a_spelling_that_libvirt_would_change(spelling):
     desk.ask("web", host="a", reserve=True)
     desk.run(2)
     assert len(desk.state.requests.reservations) == 2
+
+
+def test_a_repeat_that_ends_a_job_voids_the_ruling_that_was_on_its_way():
+    desk, request, order = begun()
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    desk.report("a", order.rows)
+    ruled = together(desk.world, [end_doubt(desk.world, desk.state.requests.jobs[request.vm])])
+    desk.log_only(entry_for(desk, request))
+    desk.log_only(ruled)
+    assert said(desk, request) == f"created {IP}"

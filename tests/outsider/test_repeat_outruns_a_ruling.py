@@ -16,7 +16,6 @@ from tests.outsider.cloud import Cloud, ask, until
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 from tests.outsider.test_override_on_slow_links import SlowLinks
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repeat-outruns-a-ruling.md")
 REQUESTS, CALLERS, ONE_WAY_S = 24, 9, 0.04
 
 
@@ -45,7 +44,7 @@ class Queueing(Cloud):
                 tables.setdefault(table, []).extend(rows)
 
 
-@pytest.mark.parametrize("restarted", [[0], pytest.param([0, 1, 2], marks=BUG)])
+@pytest.mark.parametrize("restarted", [[0], [0, 1, 2]])
 def test_the_store_outlasts_the_repeats(tmp_path, restarted):
     with Queueing(tmp_path) as cloud, SlowLinks(cloud) as links, ThreadPoolExecutor(CALLERS) as pool:
         host, is_over = f"a{cloud.port}", threading.Event()

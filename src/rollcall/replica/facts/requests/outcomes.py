@@ -107,6 +107,7 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
     job = new_job(state, request, state.index, sys.intern(entry.who))
     is_current = not 0 < entry.judged_at < state.gaps.cold
     if entry.found and is_current and _save_found(facts, job, *entry.found):
+        state.raise_barrier()  # The leader may have ruled on the same reports.
         return
     if id in state.requests.open_terms:
         if (held := state.requests.reservations.get(id)) and held.is_noted:
