@@ -72,7 +72,12 @@ def test_a_routers_port_is_found_behind_a_pair_and_in_any_namespace(bare):
         plug(bare, port)
         shell(node, f"ip netns add {namespace}; ip link set {device} netns {namespace} up")
         node.run("ip", "-netns", namespace, "address", "add", f"{port.ip}/24", "dev", device)
-    whole = scan(bare, "switch", "ovs")
+        shell(node, f"ip netns exec {namespace} iptables -t nat -N neutron-l3-agent-float-snat")
+        node.run("ip", "-netns", namespace, "route", "add", f"10.9.{number}.0/24", "via", "10.1.0.99")
+    with RemoteMachine(bare, "switch", {"type": "ovs"} | PATIENT) as machine:
+        for _ in range(3):  # Routers take turns.
+            read = find(whole := machine.whole(), "ips", router_read="true")
+    assert {each["ip"]: each["routes"] for each in read} == {Guest(n).ip: f"10.9.{n}.0/24,10.1.0.99" for n in (1, 2, 3)}
     assert addresses(whole) == {Guest(number).ip: (SUBNET, True) for number in range(1, 5)}
     assert "unsure" not in one(whole, "hosts")
 
@@ -183,6 +188,22 @@ def test_a_member_of_ovns_cluster_that_is_cut_off_is_not_believed(members, place
                 wait_for("an agent of the majority", lambda: sees(beside))
         node.heal()
         wait_for("both agents", lambda: sees(local) and sees(remote))
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_nor_is_the_backup_of_a_pair(ovn, is_remote):
+    named = {"northbound": {"database": f"tcp:{ovn.address}:6641"}} if is_remote else {}
+    control = "ovs-appctl -t /run/ovn/nb.ctl ovsdb-server"
+    ovn.stop("northd")
+    with RemoteMachine(ovn, "switch", {"type": "ovn"} | PATIENT | named) as machine:
+        before = ovn.path("/run/ovn/nb.db").read_bytes()
+        assert machine.whole() and ovn.path("/run/ovn/nb.db").read_bytes() == before
+        shell(ovn, f"{control}/set-active-ovsdb-server unix:/run/ovn/gone; {control}/connect-active-ovsdb-server")
+        assert not sees(machine)
+        with pytest.raises(Blind, match="backup"):
+            machine.scan()
+        shell(ovn, f"{control}/disconnect-active-ovsdb-server")
+        wait_for("its promotion to show", lambda: sees(machine))
 
 
 def test_every_image_that_ceph_lists_is_a_volume(ceph):

@@ -129,7 +129,8 @@ SECOND_PORT = rows(
 )
 UEFI = "<os><type>hvm</type><loader readonly='yes' type='pflash'>/run/fd</loader><nvram template='/run/fd'/></os>"
 NO_START = (
-    "<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'><arg value='-no-such-option'/></commandline>"
+    "<commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>"
+    "<arg value='-device'/><arg value='no-such-device'/></commandline>"
 )
 
 

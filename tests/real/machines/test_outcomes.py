@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -54,7 +55,8 @@ def test_libvirts_dhcp_server_gives_a_new_vm_its_promised_address(hv1):
     virsh(hv1, "net-destroy", "front")
 
 
-def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv1):
+@pytest.mark.parametrize("away_s", [0, 22])
+def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv1, away_s):
     boot(hv1, A)
     hook = hv1.path("/etc/libvirt/hooks/qemu")
     hook.parent.mkdir(exist_ok=True)
@@ -70,6 +72,7 @@ def test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started(hv
             daemon(hv1, "libvirtd").kill()
             hv1.path("/run/preparing").unlink()
             wait_until_ended(hv1, "libvirtd")
+            time.sleep(away_s)
             start_libvirt(hv1)
             with pytest.raises(ActionFailed, match="could not start"):
                 create.result()

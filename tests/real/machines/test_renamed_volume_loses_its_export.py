@@ -2,11 +2,13 @@
 
 import pytest
 
-from tests.machines.samples import Guest
+from rollcall.model.machine import ActionFailed
+from tests.machines.samples import Guest, find
 from tests.outsider.small_cloud import setting_up
 from tests.real.machines.guests import boot
+from tests.real.machines.remote import RemoteMachine
 from tests.real.machines.test_plain_libvirt import provision, roll_call
-from tests.real.machines.test_storage import tgt, tgtadm
+from tests.real.machines.test_storage import HV1, export, tgt, tgtadm
 from tests.real.machines.test_tgt_corners import with_tgt
 
 __all__ = ["tgt"]
@@ -25,3 +27,23 @@ def test_it_goes_to_no_second_vm(hv1, tgt, name):
             roll_call(site)
         outcome = provision(site, volume=name).outcome
         assert (outcome, tgtadm(tgt, "show", "target").count("IP Address")) == ("refused", 1)
+
+
+def test_nor_if_it_swaps_names_with_a_free_volume_that_has_a_target(tgt):
+    source = {"type": "tgt", "devices": "/run/volumes", "clients": {HV1: "hv1"}, "timeout_s": 60}
+    with RemoteMachine(tgt, "storage", source) as machine:
+        machine.scan()
+        for action, volume in (("export", "a"), ("export", "b"), ("unexport", "b")):
+            machine.act(action, export(machine, volume, "hv1"))
+        assert not find(machine.whole(), "exports", volume="b")
+        for old, new in ("ax", "ba", "xb"):
+            tgt.run("mv", f"/run/volumes/volume-{old}", f"/run/volumes/volume-{new}")
+        assert find(machine.whole(), "exports", volume="b", client="hv1", cannot="unexport")
+        for action, volume in (("export", "a"), ("export", "b"), ("unexport", "a")):
+            with pytest.raises(ActionFailed, match="former name"):
+                machine.act(action, export(machine, volume, "hv1"))
+        for number in (1, 2):
+            tgtadm(tgt, "delete", "target", f"--tid={number}")
+        assert not find(machine.whole(), "exports")
+        machine.act("export", export(machine, "b", "hv1"))
+        assert [(each["volume"], each.get("cannot")) for each in find(machine.whole(), "exports")] == [("b", None)]

@@ -11,7 +11,6 @@ from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import front, roll_call
 
 __all__ = ["front"]
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reserved-address-is-leased.md")
 IP = "10.1.0.105"
 # Another guest's DHCP client, which would like the address that it once had. Prints what it is offered.
 CLIENT = """
@@ -46,9 +45,10 @@ def offered(node):
 
 
 @pytest.mark.usefixtures("front")
-@pytest.mark.parametrize("reserve", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("reserve", [False, True])
 def test_libvirt_offers_it_to_no_other_card(hv1, reserve):
     with Site({hv1: hypervisor(networks={"front": NETWORK})}) as site, site.client() as client:
         roll_call(site)
         answer = client.provision(Provision(vcpus=1, ram_mb=16, subnet=SUBNET, ip=IP, reserve=reserve))
-        assert answer.outcome == "refused" or offered(hv1) != IP
+        assert answer.outcome == ("refused" if reserve else "created")
+        assert "DHCP" in answer.problem.message if reserve else offered(hv1) != IP

@@ -45,6 +45,7 @@ _MARKS = frozenset(
         "omits",
         "renumbered",
         "folders",
+        "dhcp_ranges",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", LINK_DOWN}

@@ -39,7 +39,8 @@ _UNSAVED: dict[str, str] = {
     **dict.fromkeys((*ON_LINKS, "detach", "unplug"), "the VM's saved definition may be as it was"),
 }
 _UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
-_RETURN_WITHIN_S = 20  # For a libvirtd that restarts in the middle of a create.
+_RETURN_WITHIN_S = 3000  # For a libvirtd that restarts in the middle of a create. The host is blind until then anyway.
+_SETTLE_WITHIN_S = 20
 _STARTING = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_STARTING_UP]
 _UNDEFINE = (
     libvirt.VIR_DOMAIN_UNDEFINE_MANAGED_SAVE
@@ -150,7 +151,7 @@ def _create(connection: libvirt.virConnect, call: Call) -> None:
         with contextlib.closing(_reconnect(call.uri)) as again:
             if handle := find(again, vm):
                 # A new libvirtd lists a half-started guest as active until it has ended it, or found it running.
-                _wait_until(lambda: handle.state() != _STARTING, _RETURN_WITHIN_S)
+                _wait_until(lambda: handle.state() != _STARTING, _SETTLE_WITHIN_S)
                 if handle.isActive():
                     raise
                 handle.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_NVRAM * ("<nvram" in handle.XMLDesc()))

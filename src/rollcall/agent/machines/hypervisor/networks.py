@@ -1,6 +1,6 @@
 """What the definition of a libvirt network says."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from xml.etree.ElementTree import Element
 
@@ -14,6 +14,7 @@ class Layout:
 
     devices: list[str]  # Its bridge, or the host's cards that its guests share.
     tags: dict[str, str]  # By portgroup. A card that names none gets that of "".
+    dhcp_ranges: list[str]  # `FIRST-LAST`, which it leases to any card.
 
     def entries(self, tag: str) -> list[str]:
         """As the `networks` table would name the place of a card with that tag."""
@@ -26,13 +27,24 @@ def layout_of(network: Element) -> Layout:
     for group in network.iterfind("portgroup"):
         names = [group.get("name", ""), *[""] * (group.get("default") == "yes")]
         tags |= dict.fromkeys(names, vlans.tag_of(group) or own)
-    return Layout([each.get("name", "") for each in network.iterfind("bridge[@name]")] or cards, tags)
+    ranges = [f"{each.get('start')}-{each.get('end')}" for each in network.iterfind("ip/dhcp/range")]
+    return Layout([each.get("name", "") for each in network.iterfind("bridge[@name]")] or cards, tags, ranges)
 
 
 def with_their_places(named: Mapping[str, str], layouts: Mapping[str, Layout]) -> dict[str, str]:
     """The `networks` table, with an entry also for the bridge, VLAN or cards of each libvirt network in it."""
     found = ((layouts[name], network) for name, network in named.items() if name in layouts)
     return {entry: network for layout, network in found for entry in layout.entries(layout.tags[""])} | dict(named)
+
+
+def dhcp_ranges(named: Mapping[str, str], layouts: Mapping[str, Layout], running: Collection[str]) -> list[str]:
+    """Those on the networks of the `networks` table, as `NETWORK/FIRST-LAST`."""
+    found = set[str]()
+    for name in layouts.keys() & running:
+        layout = layouts[name]
+        for entry in named.keys() & {name, *layout.entries(layout.tags[""])}:
+            found.update(f"{named[entry]}/{each}" for each in layout.dhcp_ranges)
+    return sorted(found)
 
 
 def addresses_named_by(network: Element) -> Iterator[str]:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import math
+import os
 import re
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -26,6 +27,8 @@ _HARMLESS = re.compile(  # These, and the sections of a file by the same names, 
 )
 _SECTIONS = {"memory": "m", "smp-opts": "smp", "boot-opts": "boot"}
 _DRIVES = ("drive", "blockdev", "hda", "hdb", "hdc", "hdd", "sd", "mtdblock")
+_STORES = (*_DRIVES, "pflash", "fda", "fdb", "fsdev", "virtfs")
+_TRUE = ("on", "yes", "true")
 _LAYERS = ("raw", "qcow2", "qcow", "qed", "vmdk", "luks", "throttle", "copy-on-read", "null-co")  # Of another node.
 _UNWIRED = ("user", "none", "passt", "hubport")  # A card behind these is on no network.
 _STORAGE_ELSEWHERE = re.compile("vhost-(user-(blk|scsi)|scsi).*|vhost-vdpa-device.*")
@@ -53,10 +56,31 @@ def hardware(arguments: Iterable[str], read_file: Callable[[str], str | None] = 
             found.disks += _images(name, keys)
         elif name == "device":
             _add_device(found, keys)
-        elif not (name in ("netdev", "nic", "net") or _HARMLESS.fullmatch(name) or _only_tunes(name, keys)):
+        elif not _is_harmless(name, keys):
             unknown = f"whatever QEMU's option -{name} {keys.get('', '')}".rstrip() + " adds"
     found.fields = _size(options, is_whole=not unknown)
     return _completed(found, (value for _, keys in options for value in keys.values()), unknown)
+
+
+def may_write(arguments: Iterable[str]) -> bool:
+    """Whether they may give a guest a disk, folder, flash or file of memory that it can change."""
+    for name, keys in _options(arguments):
+        is_read_only = keys.get("readonly", keys.get("read-only", "")).lower() in _TRUE or keys.get("media") == "cdrom"
+        is_memory_file = _kind(keys) == "memory-backend-file" and not os.path.isdir(keys.get("mem-path", ""))
+        if name == "device":
+            _add_device(found := Hardware(), keys)
+            if found.disks:
+                return True
+        elif name in _STORES:
+            if not is_read_only:
+                return True
+        elif not _is_harmless(name, keys) or (is_memory_file and keys.get("share", "").lower() in _TRUE):
+            return True
+    return False
+
+
+def _is_harmless(name: str, keys: Fields) -> bool:
+    return bool(name in ("netdev", "nic", "net") or _HARMLESS.fullmatch(name) or _only_tunes(name, keys))
 
 
 def of_another_program(name: str, arguments: Iterable[str]) -> Hardware:
@@ -89,7 +113,8 @@ def _keys(value: str) -> Fields:
     keys: Fields = {}
     for part in re.findall("(?:[^,]|,,)+", value):
         key, _, text = part.partition("=") if re.match(r"[\w.-]+=", part) else ("", "", part)
-        keys.setdefault(key, text.replace(",,", ","))
+        if key or key not in keys:  # Of a key that is repeated, QEMU takes the last.
+            keys[key] = text.replace(",,", ",")
     return keys
 
 

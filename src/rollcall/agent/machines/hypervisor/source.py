@@ -8,7 +8,7 @@ from pathlib import Path
 import libvirt
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import autodestroy, departures, disks, logbook, neighbours, nova, qemu
+from rollcall.agent.machines.hypervisor import autodestroy, departures, disks, logbook, neighbours, networks, nova, qemu
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import MAX_FOLDERS, REBOOT_WITHIN_S, Folders
@@ -99,6 +99,8 @@ class Hypervisor(Source):
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
         reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
         reading.about_host |= self._actions.stock()
+        leased = networks.dhcp_ranges(self._described.networks, look.layouts, look.networks)
+        reading.about_host |= spread("dhcp_ranges", " ".join(leased))
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.

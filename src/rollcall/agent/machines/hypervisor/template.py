@@ -13,7 +13,7 @@ from string import ascii_lowercase
 from xml.etree.ElementTree import Element, ParseError, SubElement, fromstring, tostring
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import boot, remote_volumes
+from rollcall.agent.machines.hypervisor import boot, options, remote_volumes
 from rollcall.agent.machines.hypervisor.domain import OUR_NAMESPACE
 from rollcall.agent.machines.hypervisor.formats import format_of
 from rollcall.agent.machines.source import Fields, fields_of
@@ -54,6 +54,8 @@ def read_template(folder: str | None, name: str) -> Element:
     flash = [each for each in root.iterfind("os/loader[@type='pflash']") if each.get("readonly") != "yes"]
     if nvram or flash or root.findall("devices/memory/source/path") or not all(e.findall("readonly") for e in stores):
         raise ActionFailed(f"{path} names a writable disk, folder or NVRAM, which all its VMs would share")
+    if options.may_write(each.get("value", "") for each in root.iterfind("{*}commandline/{*}arg")):
+        raise ActionFailed(f"QEMU's arguments in {path} may add a writable disk, which all its VMs would share")
     return root
 
 

@@ -44,6 +44,7 @@ class CurrentSession(Session):
         if not own["connected"]:
             raise self.end("it is cut off from its cluster")
         if own["model"] == "standalone":
+            self._check_active(deadline)
             return
         if own["model"] != "clustered":
             raise Blind(f"{self.address} is a {own['model']}, which cannot show that it is current; {_ADVICE}")
@@ -58,6 +59,15 @@ class CurrentSession(Session):
         super().close()
         for other in list(self._others.values()):
             other.close()
+
+    def _check_active(self, deadline: float) -> None:
+        """The backup of a pair calls itself standalone too, but refuses any change: here one of no row, aborted."""
+        results = list[Record | None]()
+        change = {"op": "delete", "table": "Connection", "where": [False]}
+        self.ask("transact", [self.schema, change, {"op": "abort"}], results.extend)
+        self.wait(deadline)
+        if (results[0] or {}).get("error") == "not allowed":
+            raise self.end("it is read-only, like a backup that may be behind; name the active server in `database`")
 
     def _match_majority(self, own: Record, deadline: float) -> None:
         wanted = (len(self._turns) + 1) // 2

@@ -27,7 +27,7 @@ _last: dict[str, tuple[list[str], Fields]] = {}
 
 
 def read(addresses: Mapping[str, list[str]], timeout_s: float) -> dict[str, Fields]:
-    """For each of these namespaces. It is empty for one that is unread since its addresses changed, or unreadable."""
+    """By the path of each namespace. It is empty for one that is unreadable, or unread since its addresses changed."""
     for name in [name for name, (had, _) in _last.items() if addresses.get(name) != had]:
         del _last[name]
     deadline = time.monotonic() + _SCAN_S
@@ -41,12 +41,13 @@ def read(addresses: Mapping[str, list[str]], timeout_s: float) -> dict[str, Fiel
 
 def _read_one(namespace: str, timeout_s: float) -> Fields:
     """A failure blinds no host, since none of this holds an address."""
+    enter = ["nsenter", f"--net={namespace}"]
     for program in _SAVERS:
         with suppress(ProgramFailed):
-            command = ["ip", "netns", "exec", namespace, *containers.tool([program])]
+            command = [*enter, *containers.tool([program])]
             rules = run(command, timeout_s).decode(errors="replace")
             if _NEUTRONS_CHAIN.search(rules):
-                routes = run(["ip", "-netns", namespace, "-json", "route", "show", "table", "all"], timeout_s)
+                routes = run([*enter, "ip", "-json", "route", "show", "table", "all"], timeout_s)
                 found = {"nat": translations_in(rules), "routes": routes_in(routes)}
                 about = {"router_read": "true"}
                 for name, words in found.items():

@@ -19,6 +19,7 @@ _ROUTER_NAMESPACES = ("qrouter-", "snat-")
 class _Device:
     name: str
     namespace: str
+    path: str  # Of that namespace.
     mac: str
     ends: tuple[int, int]  # Its index, and its peer's if that is in another namespace, or else 0.
     addresses: dict[str, Fields] = field(default_factory=dict)  # Each with the further attributes of its row.
@@ -63,7 +64,7 @@ def _describe_routers(devices: list[_Device], timeout_s: float) -> None:
     rows: dict[str, list[tuple[str, Fields]]] = defaultdict(list)
     for device in devices:
         if device.namespace.startswith(_ROUTER_NAMESPACES) and device.addresses and not device.name.startswith("ha-"):
-            rows[device.namespace] += sorted(device.addresses.items())
+            rows[device.path] += sorted(device.addresses.items())
     for name, about in routers.read({name: [ip for ip, _ in own] for name, own in rows.items()}, timeout_s).items():
         for _, row in rows[name]:
             row["router_read"] = flag(about)
@@ -101,7 +102,7 @@ def _devices_in(places: Iterable[namespaces.Namespace], timeout_s: float) -> Ite
         floating = [route["dst"] for route in routes if route.get("dev", "").startswith("fpr-")]
         for device in place.ask("address", timeout_s):
             ends = device.get("ifindex", 0), device.get("link_index", 0)
-            own = _Device(device["ifname"], name, device.get("address", ""), ends)
+            own = _Device(device["ifname"], name, place.path, device.get("address", ""), ends)
             for each in device["addr_info"]:
                 learnt = flag(each.get("dynamic") and name.startswith(("fip-", *_ROUTER_NAMESPACES)))
                 own.addresses |= {ip: {"dynamic": learnt} for ip in addresses_in([each.get("local", "")])}

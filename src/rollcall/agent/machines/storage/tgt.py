@@ -1,5 +1,6 @@
 """Logical volumes of one LVM group, served over iSCSI by tgt."""
 
+import contextlib
 import json
 import os
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ class Target:
     paths: list[str] = field(default_factory=list)
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
     accounts: list[str] = field(default_factory=list)  # A client must have the password of one, if there are any.
+    is_misnamed: bool = False  # One of its paths no longer leads to the device that it serves.
 
     @property
     def is_shared(self) -> bool:
@@ -66,10 +68,12 @@ class Targets(Source):
         self._described = described
         self._clients = Clients(described)
         self._volumes: set[str] = set()
+        self._first_seen: dict[tuple[int, str, str], object] = {}  # By target and path: the inode that it then led to.
 
     def read(self) -> Reading:
-        reading, sizes, served = Reading(self._host), self._sizes(), self._served(self._targets())
-        opened = _opened_by_tgtd()
+        reading, sizes = Reading(self._host), self._sizes()
+        self._volumes = set(sizes)
+        served, opened = self._served(self._targets())
         for volume, size in sizes.items():
             own = served.get(self._device(volume), [])
             clients = {client for target in own for client in self._clients_of(target)}
@@ -81,7 +85,6 @@ class Targets(Source):
             add_volume(reading, volume, size, clients - fixed, **about)
             for client in fixed:
                 reading.add("exports", {"volume": volume, "client": client, "cannot": "unexport"})
-        self._volumes = set(sizes)
         self._clients.describe(reading)
         return reading
 
@@ -95,6 +98,8 @@ class Targets(Source):
 
     def _fixed_clients(self, target: Target) -> set[str]:
         """Those with no entry for this volume alone. The export of one that a wildcard admits ends with its login."""
+        if target.is_misnamed:
+            return self._clients_of(target) or {self._host}
         if target.is_shared:
             return self._clients_of(target)
         if not any(map(_is_wildcard, target.allowed)):
@@ -112,16 +117,16 @@ class Targets(Source):
 
     def act(self, action: Action, rows: Tables) -> None:
         volume, _, client, _ = rows["exports"][0]
-        targets = self._targets()
-        own = self._served(targets).get(self._device(volume), [])
+        served, opened = self._served(targets := self._targets())
+        own = served.get(self._device(volume), [])
+        if any(target.is_misnamed for target in own) or (not own and self._device(volume) in opened):
+            raise ActionFailed(f"tgt serves volume {volume}, or another, under a former name; delete that target first")
         if action == "export":
             if not (identities := self._clients.identities(client)):
                 raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
             if own:
                 _check_unshared(own[0])
                 self._forget_last_client(own[0])
-            elif self._device(volume) in _opened_by_tgtd():
-                raise ActionFailed(f"tgt serves volume {volume} under a former name; delete that target first")
             number = own[0].number if own else self._new_target(volume, targets)
             for identity in identities:
                 self._change_access("bind", number, identity)
@@ -176,12 +181,23 @@ class Targets(Source):
     def _targets(self) -> list[Target]:
         return list(parse_targets(self._admin("show", "target")))
 
-    def _served(self, targets: list[Target]) -> dict[str, list[Target]]:
-        served: dict[str, list[Target]] = {}
+    def _served(self, targets: list[Target]) -> tuple[dict[str, list[Target]], set[str]]:
+        """By device, the targets that may serve it. And the devices that tgtd has open."""
+        served, opened, before, self._first_seen = dict[str, list[Target]](), _opened_by_tgtd(), self._first_seen, {}
+        inodes = {device: _inode(device) for device in opened.intersection(map(self._device, self._volumes))}
+        by_inode = {inode: device for device, inode in inodes.items()}
         for target in targets:
             for path in target.paths:
-                served.setdefault(os.path.realpath(path), []).append(target)
-        return served
+                key, now = (target.number, target.name, path), os.path.realpath(path)
+                first = by_inode.get(before.get(key), now)
+                self._first_seen[key] = inodes.get(first)
+                target.is_misnamed |= first != now
+                for device in {first, now}:
+                    served.setdefault(device, []).append(target)
+        if inodes.keys() - served.keys():  # Renamed before we looked.
+            for target in (target for device in served.keys() - opened for target in served[device]):
+                target.is_misnamed = True
+        return served, opened
 
     def _path(self, volume: str) -> str:
         described = self._described
@@ -200,6 +216,13 @@ def _opened_by_tgtd() -> set[str]:
     """By their present paths. tgtadm shows those under which they were opened, also after a renaming."""
     daemons = processes.find(lambda process: process.program == "tgtd")
     return {path for daemon in daemons for path in processes.open_files(daemon.pid)}
+
+
+def _inode(device: str) -> object:
+    """A renaming keeps it. One that has just vanished goes by its path."""
+    with contextlib.suppress(OSError):
+        return (found := os.stat(device)).st_dev, found.st_ino
+    return device
 
 
 def _rests_on(login: tuple[str, str], entries: set[str]) -> bool:

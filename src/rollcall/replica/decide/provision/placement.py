@@ -17,7 +17,7 @@ from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import made, proofs, repeats, room
+from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, repeats, room
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -249,7 +249,9 @@ class Placement:
             if isinstance(host := self._host(world, subnets, job, draft, now, calls), Obstacle):
                 obstacles.append(host)
             elif not isinstance(grant, list):
-                if not isinstance(ips := self._all_addresses(world, grant, job, draft), Obstacle):
+                left = dhcp_ranges.narrowed(world, grant, request, host)
+                ips = left if isinstance(left, Obstacle) else self._all_addresses(world, left, job, draft)
+                if not isinstance(ips, Obstacle):
                     return self._reserve(world, job, grant, host, ips)
                 obstacles.append(ips)
         lasting = [obstacle for obstacle in obstacles if not self._may_pass(world, obstacle, now)]

@@ -88,6 +88,7 @@ class Topology:
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
         self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
         self.omitting = Pairs()  # By `cables`, `service-ports` and `volumes`: the hosts that do not list them all.
+        self.leasing = Pairs()  # By `NETWORK/FIRST-LAST`: the hypervisors that lease those addresses to any card.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
@@ -270,7 +271,13 @@ class Topology:
             self._locate(self.record(name))
 
     def _count_lists(self, row: HostRow | None, change: int) -> None:
-        for name, pairs in (("bases", self.on_bases), ("unfiltered", self.unfiltered), ("omits", self.omitting)):
+        lists = {
+            "bases": self.on_bases,
+            "unfiltered": self.unfiltered,
+            "omits": self.omitting,
+            "dhcp_ranges": self.leasing,
+        }
+        for name, pairs in lists.items():
             if row and name in row.attributes:
                 for word in gathered(unpack_attributes(row.attributes), name):
                     pairs.count(word, row.host, change)
