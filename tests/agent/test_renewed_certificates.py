@@ -34,7 +34,9 @@ def years_left(folder):
     return round((pki.certificate_expiry(folder) - time.time()) / (365 * 86_400))
 
 
-@pytest.mark.parametrize("case", ["sound", "revoked", "retired", "expired", "foreign", "replaced", "short", "damaged"])
+@pytest.mark.parametrize(
+    "case", ["sound", "revoked", "retired", "back", "expired", "foreign", "replaced", "short", "damaged"]
+)
 def test_only_a_sound_certificate_of_a_connected_host_is_renewed(tmp_path, case):
     AUTHORITY.agents.save(tmp_path, "agents")
     old = issued(tmp_path, -1 if case == "expired" else 20, STRANGER if case == "foreign" else AUTHORITY)
@@ -45,9 +47,12 @@ def test_only_a_sound_certificate_of_a_connected_host_is_renewed(tmp_path, case)
     connection_of(desk.world.state, desk.world.topology.agent("hv")).serial = "1f" if case == "replaced" else serial
     if case == "revoked":
         desk.decide(requests.Revoke(serials=[serial]))
-    if case == "retired":
+    if case in ("retired", "back"):
         desk.cut("hv")
         desk.decide(requests.Retire(hosts=["hv"]))
+    if case == "back":
+        desk.join("hv")
+        connection_of(desk.world.state, desk.world.topology.agent("hv")).serial = serial
     answer = Certifier(tmp_path).prolong(desk.world, der(old)[case == "damaged" :])
     assert (answer is not None) == (case == "sound")
     if answer:

@@ -232,14 +232,14 @@ def add(
 
 def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> None:
     from rollcall.client.rebuild import new_generation, operator_key
+    from rollcall.client.signing_anew import signed_anew
 
     key, status = operator_key(client.config), client.status(allow_stale=False)
     if not status.generation:
         raise Refused("this store has no generation yet", code="no-generation", next_step="Run `rollcall rebuild`.")
     renewed = Generation(status.generation, status.store, time.time())
-    _decide(
-        client, requests.Epoch(generation=new_generation(status, key) if advance else sign(renewed, key)), why, json
-    )
+    generation = new_generation(status, key) if advance else sign(renewed, key)
+    _decide(client, requests.Epoch(generation=generation, documents=signed_anew(client, key)), why, json)
 
 
 @epoch.command()
@@ -250,7 +250,7 @@ def advance(why: WhyOption = "", config: ConfigOption = None, json: JsonOption =
 
 @epoch.command()
 def renew(why: WhyOption = "", config: ConfigOption = None, json: JsonOption = False) -> None:
-    """Sign the current generation anew, so that agents with no memory obey it for another day."""
+    """Sign the current generation anew, so that new and rebooted hosts obey it."""
     _sign_epoch(connect(config), why, json, advance=False)
 
 

@@ -197,10 +197,11 @@ class AddSubnet(Act, frozen=True, kw_only=True):
     pools: list[Id] = []  # Each `first-last`. If there are any, nothing outside them is given out.
 
 
-class Epoch(Act, frozen=True, kw_only=True):
+class Epoch(Act, frozen=True, kw_only=True, omit_defaults=True):
     """A higher generation advances the epoch; the current one, signed anew, renews it."""
 
     generation: Signed
+    documents: list[Signed] = []  # Revocations and changes of members that an earlier key signed, signed anew.
 
 
 class Revoke(Act, frozen=True, kw_only=True, omit_defaults=True):

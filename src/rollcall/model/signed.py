@@ -1,6 +1,7 @@
 """Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
 import re
+from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
@@ -101,6 +102,9 @@ class Removal(msgspec.Struct, frozen=True, tag="removal/1"):
     addresses: Addresses  # For those that dial it to forget.
 
 
+LASTING = Revocation, Admission, Removal  # These hold for good, so a new signing key signs them anew.
+
+
 def canonical_serial(text: str) -> str:
     """As in `tls.Identity`, from any of the ways in which tools print one."""
     if not (found := re.fullmatch(r"(?:0x)?([0-9a-f]+)", text.strip().lower().replace(":", ""))):
@@ -122,6 +126,14 @@ def contents(signed: Signed, kind: type[Document]) -> Document:
         return msgspec.json.decode(signed.payload, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise Forbidden(f"not a valid {kind.__name__.lower()}: {error}", code="bad-signature") from error
+
+
+def lasting_kind(signed: Signed) -> type[msgspec.Struct] | None:
+    """By its own unchecked word."""
+    for kind in LASTING:
+        with suppress(Forbidden):
+            return type(contents(signed, kind))
+    return None
 
 
 def is_permit(signed: Signed) -> bool:

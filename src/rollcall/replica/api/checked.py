@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Revoked
-from rollcall.model.signed import Approval, Generation, Permit, Revocation, verify
+from rollcall.model.signed import Approval, Generation, Permit, Revocation, lasting_kind, verify
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET
 from rollcall.replica.api.members import Membership
 from rollcall.replica.api.parts import Parts
@@ -64,6 +64,10 @@ class Checked(Proxy):
         check_form(decision.what)
         if isinstance(decision.what, requests.Epoch):
             verify(decision.what.generation, Generation, self._key)
+            documents = decision.what.documents
+            await asyncio.to_thread(
+                lambda: [verify(each, lasting_kind(each) or Revocation, self._key) for each in documents]
+            )
         elif isinstance(decision.what, requests.Revoke) and decision.what.signed:
             verify(decision.what.signed, Revocation, self._key)
         elif isinstance(decision.what, requests.Close) and decision.what.generation:

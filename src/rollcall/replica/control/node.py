@@ -72,6 +72,7 @@ class Node:
         self.applied_bytes = 0  # The driver resets this when it takes a snapshot.
         self.compacting: Compaction | None = None  # The driver begins it.
         self.expiring: tuple[Expiry, ...] = ()  # The first certificate of each role.
+        self.lacks_revocations = False  # After a restore. It serves nobody until the ledger has them again.
         self._random = random
         self._planner: Planner | None = None
         self._links: dict[int, _Attached] = {}
@@ -211,7 +212,13 @@ class Node:
             for entry in self._planner.plan(self.world, now):
                 self.propose(entry, wall, urgent=True)
 
+    @property
+    def _serves(self) -> bool:
+        return self.status.serving and not self.lacks_revocations
+
     def _send(self, write: _Write, now: float) -> None:
+        if self.lacks_revocations:
+            return
         write.again_at = now + PROPOSE_AGAIN_S * (1 if len(write.data) < 10_000 else 8)
         self.to_log.append(log.Propose(write.data))
 
@@ -234,7 +241,7 @@ class Node:
                 read.done(False)
             else:
                 self._reads.append(read)
-        if not self.status.serving or not any(read.index is None for read in self._reads):
+        if not self._serves or not any(read.index is None for read in self._reads):
             return
         pause_s = ASK_BESIDE_S if self._reads[-1].ask > self._asked else ASK_AGAIN_S
         if self._answered == self._asked or now > self._asked_at + pause_s:
@@ -249,7 +256,7 @@ class Node:
             if changes is None and not effects.everyone and not attached.whole and idle:
                 continue
             known, expired = state.fleet.gateways.get(attached.gateway), attached.gateway in state.fleet.expired
-            if not expired and (not known or state.index < attached.after or not self.status.serving):
+            if not expired and (not known or state.index < attached.after or not self._serves):
                 attached.whole = True
                 continue
             standings = {number: notice for number, notice in (changes or {}).items() if notice}

@@ -14,4 +14,4 @@ class Epoch(msgspec.Struct):
     has_settled: bool = False  # Every agent that could answer has done so, once in this generation.
     secret: bytes = b""  # See `gateway.core.receipts`. Empty until there is a generation.
     revoked: set[str] = set()  # Serial numbers of certificates.
-    revocations: list[Signed] = []  # Those that the operator signed.
+    revocations: list[Signed] = []  # Those that the operator signed, and changes of members that a new key has.

@@ -21,6 +21,7 @@ import structlog
 from rollcall.common.config import ServerConfig, split_address
 from rollcall.common.net import pki, tls
 from rollcall.common.net.listener import Listener
+from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import MAX_ENTRY_BYTES
 from rollcall.replica.log import revoked
 from rollcall.replica.log.core.configuration import Configuration
@@ -75,6 +76,7 @@ class Peers:
         self._accepted: dict[Wire, int] = {}  # With the pings for which its replica has been unknown.
         self._complaints: dict[str, None] = {}
         self._revoked_version, self._revoked = revoked.version(config.data), revoked.read(config.data)
+        self._is_restored = revoked.is_restored(config.data)
 
     def follow(self, configuration: Configuration) -> None:
         added = {r.number: r.addresses.log for r in (*configuration.replicas, *configuration.former) if r.addresses}
@@ -134,6 +136,22 @@ class Peers:
                 wire.missed += 1
                 wire.send(Ping(wire.lane, time.time()))
 
+    def _greet(self, wire: Wire) -> None:
+        """A restore may have left a revocation on this disk alone, and the others must have it before they serve."""
+        told = sorted(self._revoked) if self._is_restored else []
+        wire.send(Ping(wire.lane, time.time(), revoked=told))
+
+    def _hear_of_revoked(self, wire: Wire, serials: list[str]) -> None:
+        if self._is_restored and not self._revoked.issuperset(serials) and revoked.is_restored(self._config.data):
+            try:
+                revoked.add(self._config.data, serials)
+            except (OSError, BadInput) as error:
+                wire.close(f"cannot save its revocations: {error}")
+                return
+            self._revoked.update(serials)
+            for dialled in self._dialled.values():
+                self._greet(dialled)
+
     def _drop_revoked(self) -> None:
         if (version := revoked.version(self._config.data)) != self._revoked_version:
             self._revoked_version, self._revoked = version, self._revoked | revoked.read(self._config.data)
@@ -188,7 +206,7 @@ class Peers:
             wire.close()
             raise _Refused(objection)
         wire.peer, wire.lane = number, lane
-        wire.send(Ping(lane, time.time()))
+        self._greet(wire)
         self._dialled[number, lane] = wire
         try:
             await closed.wait()
@@ -245,6 +263,7 @@ class Peers:
             wire.refuse(f"{why}. {_ONE_VERSION}")
         elif isinstance(message, Ping):
             wire.lane = message.lane
+            self._hear_of_revoked(wire, message.revoked)
         elif message.sender == wire.peer:
             self._deliver(message)
         else:

@@ -11,6 +11,7 @@ from pathlib import Path
 from rollcall.replica.log.folder import RealFolder
 
 _NAME = "revoked"
+RESTORED = "restored"  # A file that lasts from a restore until the ledger has every revocation again.
 _HEADER = b"rollcall-revoked/1"
 
 
@@ -33,6 +34,10 @@ def add(data: Path, serials: Iterable[str]) -> None:
         folder.sync(fresh)
         folder.take(folder.path(fresh), _NAME)
         folder.sync_names()
+
+
+def is_restored(data: Path) -> bool:
+    return (data / RESTORED).exists()
 
 
 def version(data: Path) -> tuple[int, ...]:

@@ -35,6 +35,7 @@ class Ping(msgspec.Struct, frozen=True, array_like=True, tag=True):
     unix_time: float = 0  # The sender's.
     refusal: str = ""  # Why the sender is closing the connection.
     rules: str = RULES
+    revoked: list[str] = []  # Serials, from a replica that was restored.
 
 
 def _hollow(message: msgspec.Struct, taken: list[Opaque]) -> msgspec.Struct:

@@ -36,7 +36,8 @@ class Certifier:
             new = prolonging.prolong(prolonging.parse(certificate), issuer)
             who = pki.identity(new)
             connections = (connection_of(facts.state, source) for source in facts.topology.sources.get(who.name, ()))
-            if not any(each and each.serial == who.serial for each in connections):
+            is_connected = any(each and each.serial == who.serial for each in connections)
+            if not is_connected or who.name in facts.state.operator.barred:
                 raise BadInput(f"{who.name} is revoked, retired or not connected")
         except BadInput as error:
             log.warning("did not renew an agent's certificate", reason=error.message)

@@ -16,6 +16,8 @@ import structlog
 
 from rollcall.common import heap
 from rollcall.common.config import ServerConfig
+from rollcall.common.net.directory import Directory
+from rollcall.common.net.documents import Documents
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.patience import Patience
@@ -95,6 +97,7 @@ class Driver:
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring, self._kept = Restoring(config.data), Kept(config.data)
+        self.node.lacks_revocations, self._carried_at = bool(self._kept.entry), 0.0
         self._pages, self._first_touch = HugePages(), FirstTouch()
         self._upgrade, self._converted = Upgrade(), False
         self._scheduled, self._judge_at = False, 0.0
@@ -103,7 +106,7 @@ class Driver:
         self._bytes_seen = self._signed_told = 0
         self._patience = Patience()  # With the credentials' folder.
         self._revoked_told: object = None
-        self._revocations: Revocations | None = None  # It goes on trying to save those that it could not.
+        self._documents: tuple[Documents, ...] = ()  # They go on trying to save those that they could not.
         self._snapshot_at = 0.0  # After a failure, not before then.
         self._indexes: deque[tuple[float, int]] = deque([(0.0, 0)])
         self._poll: asyncio.TimerHandle | None = None
@@ -309,6 +312,8 @@ class Driver:
         self.loop.call_later(TICK_S, self._guarded, self._tick)
         self.soon()
         now, node = time.monotonic(), self.node
+        if node.lacks_revocations and node.status.serving and not self._upgrade.index:
+            self._carry_over(now)
         if now < self._chores_at + CHORES_EVERY_S:
             return
         self._note_index()
@@ -322,8 +327,6 @@ class Driver:
             return
         if node.status.role == "leader" and node.world.state.epoch.signed and not node.world.state.epoch.secret:
             node.propose(entries.BeginReceipts(secrets.token_bytes(entries.SECRET_BYTES)), time.time(), urgent=True)
-        if node.status.serving and (missing := self._kept.missing_from(node.world.state.epoch)):
-            node.propose(missing, time.time(), urgent=True)
         if node.applied_bytes > self._bytes_seen + (2 << 20):
             self._bulk_at = self._busy_at = now
         elif now < self._bulk_at + SETTLING_S and is_gathering(node.world):
@@ -350,6 +353,13 @@ class Driver:
             self._converted = False
             self._snapshot = self.loop.create_task(self._take_snapshot())
 
+    def _carry_over(self, now: float) -> None:
+        missing = self._kept.missing_from(self.node.world.state.epoch)
+        self.node.lacks_revocations = bool(missing)
+        if missing and now > self._carried_at + CHORES_EVERY_S:
+            self._carried_at = now
+            self.node.propose(missing, time.time(), urgent=True)
+
     def _note_index(self) -> None:
         self._indexes.append((now := time.monotonic(), self.node.world.state.index))
         while self._indexes[0][0] < now - INDEXES_KEPT_S:
@@ -361,8 +371,9 @@ class Driver:
 
     def _save_revocations(self, documents: list[Signed]) -> None:
         """The API reads them there."""
+        (directory := Directory(self._config.credentials)).learn(documents)
         (kept := Revocations(self._config.credentials)).learn(documents)
-        self._signed_told, self._revocations = len(documents), kept
+        self._signed_told, self._documents = len(documents), (kept, directory)
 
     def _tell_revoked(self) -> None:
         if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:

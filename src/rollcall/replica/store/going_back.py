@@ -2,6 +2,7 @@
 
 Those go into an entry after the snapshot. A cold start keeps only one replica's entry, and that replica may have been
 behind. So each also keeps its own in the file `restored`, and its store proposes it until the ledger has it all.
+Until then the store serves nobody, and the logs tell each other what they know to be revoked.
 """
 
 import io
@@ -21,6 +22,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
+from rollcall.replica.log import revoked
 from rollcall.replica.log.begin_at import begin_at
 from rollcall.replica.log.core.disk import Read, ReadChunk, Stored
 from rollcall.replica.log.core.messages import term_of
@@ -28,7 +30,7 @@ from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.rules.world import World
 
-_NAME = "restored"
+_NAME = revoked.RESTORED
 _READ_AT_ONCE = 64
 
 
@@ -112,11 +114,11 @@ class Kept:
 
     def missing_from(self, epoch: Epoch) -> entries.Restored | None:
         """The entry, until the ledger has all of it."""
-        entry = self.entry
+        entry = self.entry and replace(self.entry, revoked=sorted(revoked.read(self._data).union(self.entry.revoked)))
         if entry and entry.highest_generation <= epoch.highest_generation and _has_revoked(epoch, entry):
             self.entry = None
             (self._data / _NAME).unlink(missing_ok=True)
-        return self.entry
+        return self.entry and entry
 
 
 def _has_revoked(epoch: Epoch, entry: entries.Restored) -> bool:

@@ -138,14 +138,19 @@ def advance(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> int:
     return number
 
 
-def set_epoch(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> Result:
-    state, generation = world.state, contents(signed, Generation)
+def set_epoch(world: World, what: requests.Epoch, secret: bytes, ruling: Ruling) -> Result:
+    state, generation = world.state, contents(what.generation, Generation)
     if not state.epoch.signed:
         need_rebuild(world)
     if (generation.number, generation.store) != (state.epoch.generation, state.store):
-        return f"Advanced the epoch to generation {advance(world, signed, secret, ruling)}", 0
-    ruling.effects.append(effects.Renewed(signed))
-    return f"Renewed generation {generation.number}", 0
+        done = f"Advanced the epoch to generation {advance(world, what.generation, secret, ruling)}"
+    else:
+        ruling.effects.append(effects.Renewed(what.generation))
+        done = f"Renewed generation {generation.number}"
+    if what.documents:
+        ruling.effects += [effects.Revoked([], document) for document in what.documents]
+        done += f", with {len(what.documents)} of an earlier key's revocations and changes of members"
+    return done, 0
 
 
 def revoke(what: requests.Revoke, ruling: Ruling) -> Result:
