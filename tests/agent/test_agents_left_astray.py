@@ -1,27 +1,72 @@
-"""Two open bugs that keep an agent away from the store in charge."""
+"""What could keep an agent away from the store in charge."""
 
 import pytest
 
+from rollcall.agent.core.effects import Dial
 from rollcall.gateway.core.effects import Tell
-from rollcall.model.protocol.agent import Reset
+from rollcall.model.protocol.agent import Hello, Reset
 from tests.agent.fakes import Store
 from tests.agent.test_gateway import fleet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/old-standby-keeps-agents.md")
-def test_an_agent_leaves_an_old_standby_for_the_store_that_it_obeys():
+@pytest.mark.parametrize("away_s", [1, 200])
+def test_an_agent_leaves_an_old_standby_for_the_store_that_it_obeys(away_s):
     world, agent = fleet()
     world.add_gateway("standby", Store(0, "old"))
     world.gateway.paused = True
     agent.addresses = ["standby", "gw"]
     agent.restart()
-    world.run(1)
+    world.run(away_s)
     world.gateway.paused = False
     world.run(120)
     assert agent.wires[0].gateway is world.gateway
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-agent-is-never-told.md")
+@pytest.mark.parametrize("others", [["twin"], ["dead"], ["zombie"], ["twin", "dead", "zombie"]])
+def test_an_agent_settles_at_a_new_standby_if_no_address_leads_to_its_store(others):
+    world, agent = fleet()
+    standby = Store(0, "new")
+    for name, store in {"standby": standby, "twin": standby, "zombie": Store(9, "old")}.items():
+        world.add_gateway(name, store)
+    agent.addresses = ["standby", *others]
+    agent.restart()
+    world.run(150)
+    hellos = len(agent.sent(Hello))
+    world.run(150)
+    assert len(agent.sent(Hello)) == hellos and not standby.of().quiet
+
+
+def test_an_agent_stays_with_its_own_store_once_that_stands_by():
+    world, agent = fleet()
+    world.store.generation = None
+    world.add_gateway("second")
+    agent.addresses = ["second", "gw"]
+    agent.restart()
+    world.run(1)
+    dials = len(agent.did(Dial))
+    world.run(30)
+    assert len(agent.did(Dial)) == dials
+
+
+@pytest.mark.parametrize("answers", [False, True])
+def test_a_connection_that_ends_while_the_agent_looks_elsewhere_leads_to_one_dial_at_a_time(answers):
+    world, agent = fleet()
+    standby = world.add_gateway("standby", Store(0, "old"))
+    world.gateway.paused, agent.addresses = True, ["standby", "gw"]
+    agent.restart()
+    world.run(1)
+    agent.holding = (Dial,)
+    world.run(10)
+    agent.wires[0].down.append(None)
+    world.run(3)
+    assert len(agent.held) == 1
+    world.gateway.paused = not answers
+    world.run(3)
+    agent.release()
+    world.run(3)
+    assert agent.wires[0].gateway is (world.gateway if answers else standby)
+
+
 def test_a_revoked_agent_is_told_why():
     world, _ = fleet()
     world.store.change(ended="revoked", barred=True)

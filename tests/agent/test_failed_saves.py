@@ -87,8 +87,8 @@ def test_a_client_asks_again_for_revocations_that_it_could_not_check(tmp_path):
 def enrol(folder, issuer):
     key = pki.new_key()
     certificate = issuer.certify(tls.Identity("agent", "hv"), key.public_key())
-    answer = SimpleNamespace(certificate=certificate.public_bytes(pki._PEM).decode())
-    ticket = SimpleNamespace(root=issuer.pem.decode(), operator=pki.public_hex(KEY))
+    answer = enrolment.Enrolled(certificate.public_bytes(pki._PEM).decode())
+    ticket = enrolment.Ticket(issuer.pem.decode(), pki.public_hex(KEY), [], [], ["hv"], 0)
     with (
         mock.patch.multiple(enrolment, read_token=lambda *_: ticket, _apply=lambda *_: answer),
         mock.patch.object(pki, "new_key", lambda: key),
@@ -104,6 +104,13 @@ def test_a_sites_changes_of_members_outlast_a_renewal_but_not_a_move_to_another_
     assert Directory(folder).removed
     enrol(folder, pki.Issuer.create("second"))
     assert not Directory(folder).removed
+
+
+def test_a_bundle_enrols_again_once_the_key_for_agents_is_replaced(folder):
+    ticket = enrol(folder, first := pki.Issuer.create("agents"))
+    for issuer in (first, pki.Issuer.create("agents")):
+        ticket = msgspec.structs.replace(ticket, issuer=pki.issuer_id(issuer.certificate))
+        assert install._is_enrolled(folder, ticket, "hv") == (issuer is first)
 
 
 def test_a_bundle_takes_no_other_hosts_certificate_for_its_own(folder):

@@ -231,7 +231,7 @@ def test_an_older_generation_of_the_very_store_that_it_remembers_is_a_rollback()
     assert agent.sent(Declined)[0].code == "continuity"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it hears the same as if the store had not been replaced")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restored-store-went-on.md")
 def test_an_agent_with_no_memory_creates_nothing_for_a_store_that_was_replaced_today():
     world, agent = started()
     world.add_gateway("new", Store(101, "successor"))

@@ -2,7 +2,6 @@
 
 import os
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
@@ -49,8 +48,8 @@ def test_a_revocation(tmp_path, assert_durable):
 def test_the_credentials_and_signing_key_that_an_enrolment_brings(tmp_path, assert_durable, monkeypatch):
     issuer, folder = pki.Issuer.create("root"), tmp_path / "credentials"
     certificate = issuer.certify(tls.Identity("agent", "hv"), pki.new_key().public_key())
-    answer = SimpleNamespace(certificate=certificate.public_bytes(pki._PEM).decode())
-    ticket = SimpleNamespace(root=issuer.pem.decode(), operator=pki.public_hex(KEY))
+    answer = enrolment.Enrolled(certificate.public_bytes(pki._PEM).decode())
+    ticket = enrolment.Ticket(issuer.pem.decode(), pki.public_hex(KEY), [], [], ["hv"], 0)
     monkeypatch.setattr(enrolment, "read_token", lambda *_: ticket)
     monkeypatch.setattr(enrolment, "_apply", lambda *_: answer)
     enrolment.get_credentials("token", "hv", folder)

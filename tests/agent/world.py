@@ -7,6 +7,7 @@ from random import Random
 
 from rollcall.agent.core import effects as agent
 from rollcall.agent.core.core import AgentCore
+from rollcall.agent.core.freshness import Freshness
 from rollcall.common.net.link import frame
 from rollcall.gateway.core import effects as gateway
 from rollcall.gateway.core.core import TICK_S, GatewayCore
@@ -33,6 +34,7 @@ class AgentNode:
         self.cut, self.late_s = set(), 0.0  # The links that are cut.
         self.holding, self.held = (), deque()  # Kinds of effect that do not finish yet.
         self.disk_error = ""
+        self.kernel, self.enrolled_at, self.witnessed = "", 0.0, None
         self.performed, self.wires = [], {}
         self.restart()
 
@@ -43,6 +45,8 @@ class AgentNode:
         self.held.clear()
         seed = next(self.world.numbers)
         self.core = AgentCore(self.host, f"boot-{seed}", self.disk, OPERATOR.public_key(), Random(seed), self.world.now)
+        self.core.fence.freshness = Freshness(self.kernel, self.enrolled_at)
+        self.core.fence.recall_witnessed(self.witnessed)
         self.core.add_link(self.addresses, self.world.now)
 
     def sent(self, kind, link=0):

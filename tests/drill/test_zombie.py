@@ -6,7 +6,6 @@ import time
 import msgspec
 import pytest
 
-from rollcall.agent.core.memory import Memory
 from rollcall.agent.driver import Agent, Route
 from rollcall.agent.memory import write_memory
 from rollcall.common.config import AgentConfig
@@ -35,7 +34,7 @@ def test_it_could_create_if_its_history_had_the_agents_position(tmp_path, positi
     old = OldController(9, sign(Generation(9, zombie.OLD_STORE, time.time() - 500_000), authority.operator_key))
     authority.issue(files.credentials, "agent", "hv")
     authority.issue(site.zombie, "gateway", "old")
-    write_memory(files.state, Memory(9, zombie.OLD_STORE, position))
+    write_memory(files.state, msgspec.structs.replace(zombie.old_memory(old), position=position))
     site.machines.mkdir()
     machine.create(ROWS)
 

@@ -4,11 +4,10 @@ import os
 import shutil
 import signal
 
-import pytest
-
 from tests import live
 from tests.outsider.cloud import Cloud, ask, until
 from tests.outsider.small_cloud import setting_up
+from tests.outsider.test_withdrawn_trust import replace_signing_key
 
 
 def test_a_revoked_operator_changes_no_member_at_a_replica_whose_store_is_paused(tmp_path):
@@ -59,7 +58,6 @@ def _made(folder):
     return folder
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-key-hides-earlier-members.md")
 def test_a_client_with_a_new_signing_key_learns_of_a_replica_that_was_added_before(tmp_path):
     with Cloud(tmp_path) as cloud, Cloud(_made(tmp_path / "ports")) as unused:
         with setting_up():
@@ -67,7 +65,8 @@ def test_a_client_with_a_new_signing_key_learns_of_a_replica_that_was_added_befo
             cloud.ready()
             cloud.cli("replicas", "add", "--spare", "--host", "127.0.0.1", "--port", unused.port)
             until(lambda: all(cloud.read(number, "directory") for number in cloud.replicas))
-            cloud.cli("enroll", "signing-key")
+            replace_signing_key(cloud)
             cloud.cli("enroll", "client", "new", "--role", "read", "--out", "new")
-            cloud.cli("audit", "--config", "new/client.toml")
+        until(lambda: all(len(cloud.read(number, "directory")) == 2 for number in cloud.replicas))
+        cloud.cli("audit", "--config", "new/client.toml")
         assert list(tmp_path.glob("new/credentials/directory/*.json"))

@@ -20,6 +20,7 @@ from rollcall.agent.connection import Connection, Route
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
 from rollcall.agent.core.fence import rehearse
+from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
 from rollcall.agent.memory import GenerationFile, NoteFiles, PendingFiles, StateFile
@@ -74,6 +75,7 @@ class Agent:
         observer: Observer | None = None,
         route: Route | None = None,
         savers: Savers | None = None,
+        witness: GenerationFile | None = None,
     ) -> None:
         _check_addresses(config.gateways)
         self._config, self._collector, self._actuator = config, collector, actuator
@@ -98,7 +100,7 @@ class Agent:
         self._timer_at = inf
         self._polled_at = -inf
         self._state = StateFile(config.state)
-        self._generation = GenerationFile(config.credentials)
+        self._generation, self._witness = GenerationFile(config.credentials), witness
         self._notes = NoteFiles(config.state, config.credentials)
         self._pending = PendingFiles(config.state, config.credentials)
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
@@ -112,7 +114,9 @@ class Agent:
         self._inherited = old_departures.read(config.state)
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
+        self._core.fence.freshness = Freshness(place.kernel(), tls.enrolled_at(config.credentials))
         self._core.fence.recall(self._generation.read())
+        self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
         self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recall(self._pending.read())
         self._set_deadline()
@@ -417,6 +421,8 @@ class Agent:
                 if creating and (expect := getattr(self._actuator, "expect", None)):
                     expect(creating)
                 self._generation.write(memory.signed)
+                if self._witness and memory.kernel == self._core.fence.freshness.kernel:
+                    self._witness.write(memory.signed)
                 self._state.write(memory)
                 self._notes.write(memory.notes)
                 self._pending.write(memory.pending)

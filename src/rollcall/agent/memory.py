@@ -81,8 +81,8 @@ class GenerationFile:
     It lies with the credentials, so an agent that can connect at all has it.
     """
 
-    def __init__(self, credentials: Path) -> None:
-        self._path = credentials / GENERATION_FILE
+    def __init__(self, credentials: Path, elsewhere: Path | None = None) -> None:
+        self._credentials, self._path = credentials, (elsewhere or credentials) / GENERATION_FILE
         self._saved: Signed | None = None
         self._failed: Signed | None = None
 
@@ -95,7 +95,7 @@ class GenerationFile:
         """One of another site, or of a key that was replaced, counts for nothing."""
         with suppress(Forbidden):
             if self._saved and contents(self._saved, Generation).number > contents(signed, Generation).number:
-                verify(self._saved, Generation, tls.operator_public_key(self._path.parent))
+                verify(self._saved, Generation, tls.operator_public_key(self._credentials))
                 return True
         return False
 

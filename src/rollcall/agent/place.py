@@ -11,10 +11,13 @@ _BURNT_IN = "0"  # A card's `addr_assign_type`.
 
 
 def find(credentials: Path) -> Place:
-    kernel = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     home = credentials.absolute().parent
     folder = f"{_inode(credentials)}:{_disk(credentials)}"
-    return Place(kernel, folder, hardware(Path("/sys/class")), _inode(home), _disk(home))
+    return Place(kernel(), folder, hardware(Path("/sys/class")), _inode(home), _disk(home))
+
+
+def kernel() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def _inode(path: Path) -> str:

@@ -6,6 +6,7 @@ import signal
 
 import uvloop
 
+from rollcall.agent import witness
 from rollcall.agent.driver import Agent
 from rollcall.agent.machines import open_machine
 from rollcall.common.config import AgentConfig
@@ -14,7 +15,7 @@ from rollcall.common.config import AgentConfig
 def run(config: AgentConfig) -> None:
     """Returns on SIGTERM or SIGINT. There is nothing to flush: an agent may be killed at any moment."""
     gc.set_threshold(20_000, 10, 100)  # Rows make no cycles, and each full collection walks all of them.
-    uvloop.run(_serve(Agent(config, *open_machine(config))))
+    uvloop.run(_serve(Agent(config, *open_machine(config), witness=witness.find(config.credentials))))
 
 
 async def _serve(agent: Agent) -> None:

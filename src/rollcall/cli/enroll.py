@@ -52,6 +52,9 @@ def _token(site: Path, hosts: list[str], hours: float, gateways: list[str] | Non
         gateways=cluster.agent_gateways(gateways or ()),
         hosts=hosts,
         expires_at=time.time() + hours * 3600,
+        made_at=time.time(),
+        issuer=pki.issuer_id(cluster.authority.agents.certificate),
+        revocations=cluster.revocations,
     )
     if not ticket.servers:
         raise BadInput("no replica of this site listens for enrolment", next_step="Use `rollcall enroll agents`.")
@@ -190,6 +193,17 @@ def signing_key(site: SiteOption = DEFAULT_SITE) -> None:
     say(f"1. Copy {folder / 'operator.pub'} into the credentials of every replica, gateway and client. Restart them.")
     say("2. Make a client with `rollcall enroll client --signing-key`. With it, run `rollcall epoch renew`.")
     say("3. Run a new bundle on every host, or copy that file to its credentials and restart its agent.")
+
+
+@app.command()
+def agents_key(site: SiteOption = DEFAULT_SITE) -> None:
+    """Replace the key that enrols agents, which a stolen replica has. Every agent must then enrol again."""
+    folder = Site.load(site).directory / "authority"
+    pki.replace_agents_key(folder)
+    say(f"Wrote a new key for enrolling agents to {folder}. Now:")
+    say("1. Copy ca.pem from there into the credentials of every replica and gateway.")
+    say("2. Copy agents.pem and agents.key to each replica that has them. Restart the replicas and gateways.")
+    say("3. Run a new bundle on every host. Each is silent until then.")
 
 
 @app.command()

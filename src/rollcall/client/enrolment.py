@@ -31,13 +31,13 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput, Forbidden, Unavailable
 from rollcall.model.requests import Id, Request
-from rollcall.model.signed import canonical_serial
+from rollcall.model.signed import Revocation, Signed, canonical_serial, contents
 
 TIMEOUT_S = 15
 MAKE_ANOTHER = "Make a new one with `rollcall enroll bundle` or `rollcall enroll token`."
 
 
-class Ticket(msgspec.Struct, frozen=True, tag="join/1"):
+class Ticket(msgspec.Struct, frozen=True, omit_defaults=True, tag="join/1"):
     """What a token says. Its tag keeps it from passing for a generation or an approval, and they for it."""
 
     root: str  # PEM.
@@ -46,6 +46,9 @@ class Ticket(msgspec.Struct, frozen=True, tag="join/1"):
     gateways: list[str]
     hosts: list[str]
     expires_at: float
+    made_at: float = 0.0
+    issuer: str = ""  # The id of the key that enrols agents.
+    revocations: list[Signed] = []
 
     @property
     def serial(self) -> str:
@@ -61,6 +64,7 @@ class Application(Request, frozen=True, kw_only=True):
 
 class Enrolled(msgspec.Struct, frozen=True):
     certificate: str  # PEM.
+    revocations: list[Signed] = []  # So that a revoked server is refused even if the agent dials it first.
 
 
 def make_token(ticket: Ticket, key: Ed25519PrivateKey) -> str:
@@ -102,18 +106,24 @@ def get_credentials(token: str, host: str, folder: Path) -> Identity:
     ticket, key = read_token(token, None), pki.new_key()
     csr = x509.CertificateSigningRequestBuilder(x509.Name([])).sign(key, hashes.SHA256())
     application = Application(token=token, host=host, csr=csr.public_bytes(serialization.Encoding.PEM).decode())
-    certificate = x509.load_pem_x509_certificate(_apply(ticket, application, folder).certificate.encode())
-    if (folder / "ca.pem").exists() and ticket.root.encode() not in (folder / "ca.pem").read_bytes():
+    enrolled = _apply(ticket, application, folder)
+    certificate = x509.load_pem_x509_certificate(enrolled.certificate.encode())
+    if not ((folder / "ca.pem").exists() and ticket.root.encode() in (folder / "ca.pem").read_bytes()):
         with suppress(FileNotFoundError):
             shutil.rmtree(folder / Directory.folder_name)  # Another site's replicas, whose numbers this one uses too.
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        pki.note_enrolment(folder, ticket.made_at)
     pki.write_credentials(folder, ticket.root.encode(), certificate, key, ticket.operator)
     for path in (*(folder / name for name in ("ca.pem", "cert.pem", "key.pem", "operator.pub")), folder, folder.parent):
         disk.sync(path)  # Or a power cut could bring back a signing key that was replaced.
+    Revocations(folder).learn(ticket.revocations, checked=True)
+    Revocations(folder).learn(enrolled.revocations)
     return pki.identity(certificate)
 
 
 def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrolled:
     revocations = Revocations(credentials)  # Those of a host that renews its certificate.
+    revocations.serials.update(*(contents(each, Revocation).serials for each in ticket.revocations))
     context = ssl.create_default_context(cadata=ticket.root)
     context.check_hostname = False
     troubles, expired = [], 0

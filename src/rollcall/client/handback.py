@@ -10,6 +10,7 @@ from rollcall.client.rebuild import new_generation, operator_key, wait_settled
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.handback import HandBack
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE
 from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, sign
 
 POLL_S = 0.2
@@ -38,12 +39,16 @@ def close(client: Client, why: str = "", timeout_s: float = 600, show: OnProgres
     if (progress := client.handback()).stage == "open":
         generation = None if progress.in_incident else new_generation(status, key)
         client.decide(requests.Close(generation=generation), why, after=status.index)
-    if status.generation_signed_at and time.time() - status.generation_signed_at > FRESH_FOR_S / 2:
+    if status.generation_signed_at and _needs_renewal(client, status.generation_signed_at):
         renewed = sign(Generation(status.generation, status.store, time.time()), key)
-        client.decide(requests.Epoch(generation=renewed), "so that agents with no memory obey the hand-back")
+        client.decide(requests.Epoch(generation=renewed), "so that new and rebooted hosts obey the hand-back")
     progress = _drain(client, timeout_s, show)
     wait_settled(client, timeout_s=timeout_s, answered=client.decide(requests.RollCall(), "for the hand-back").index)
     return progress
+
+
+def _needs_renewal(client: Client, signed_at: float) -> bool:
+    return time.time() - signed_at > FRESH_FOR_S / 2 or any(AWAITS_SIGNATURE in host.detail for host in client.hosts())
 
 
 def _drain(client: Client, timeout_s: float, show: OnProgress | None = None) -> HandBack:

@@ -13,6 +13,7 @@ from itertools import count
 
 import msgspec
 
+from rollcall.agent import place
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.driver import Agent
 from rollcall.common.net.link import Link
@@ -31,7 +32,7 @@ _LEAST_S = 45  # However short the fault and busy the machine, wait this long fo
 
 
 def old_memory(old: OldController) -> Memory:
-    return Memory(old.generation, OLD_STORE, OBEYED)
+    return Memory(old.generation, OLD_STORE, OBEYED, kernel=place.kernel())
 
 
 def lair(agent: int, port: int) -> tuple[str, int]:

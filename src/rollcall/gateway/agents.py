@@ -174,6 +174,8 @@ class Agents:
             case Drop(peer, reason) if peer in self._links:
                 if reason:
                     log.warning("dropped an agent", host=self._links[peer].host, reason=reason)
+                    if last_words := self._outlet.waiting.pop(peer, None):
+                        self._links[peer].transport.write(last_words)
                 self._links.pop(peer).close()
             case Accept(True):
                 self._hub.open()

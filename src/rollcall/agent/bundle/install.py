@@ -108,6 +108,8 @@ def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool
         operator = tls.operator_public_key(credentials).public_bytes_raw().hex()
         if pki.identity(certificate := pki.load_certificate(credentials / "cert.pem")).name != host:
             return False
+        if ticket.issuer not in ("", pki.issuer_id(certificate)):
+            return False
         lasts = certificate.not_valid_after_utc.timestamp() > time.time() + RENEW_S
         return lasts and (credentials / "ca.pem").read_text() == ticket.root and operator == ticket.operator
     except (RollcallError, OSError, ValueError):

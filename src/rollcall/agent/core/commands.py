@@ -256,7 +256,7 @@ class Commands:
             return "older-generation"
         if session is None or session.number != command.session:
             return "no-session"
-        if memory is None or session is not self._session:
+        if memory is None or session is not self._session or session.awaits_signature:
             return "observing" if session.trust is Trust.OBSERVER else "stale-signature"
         if command.generation != memory.generation:
             return "wrong-generation"

@@ -113,6 +113,8 @@ class AgentCore:
                 self._hang_up(line, "its store was declined", now)
             elif line.leave_at <= now.steady:
                 line.leave_at, line.hello_at = inf, now.steady
+            elif line.scout_at <= now.steady and (dial := line.scout(now.steady)):
+                self._effects.append(dial)
         if self._hung_at <= now.steady:
             self._hung_at = inf
             self._go_blind(self._hung_reason, now)
@@ -176,7 +178,8 @@ class AgentCore:
 
     def receiving(self, link: int, now: Now) -> None:
         """At least part of a message has arrived, so the gateway is not silent."""
-        self._stop_dialling(line := self.lines[link])
+        if not (line := self.lines[link]).is_scouting:
+            self._stop_dialling(line)
         line.heard(now.steady)
 
     def received(self, link: int, message: wire.ToAgent, now: Now) -> None:
@@ -251,7 +254,7 @@ class AgentCore:
         """It has only this line, and nothing to do before the next tick."""
         scan_at = self._scan_at if self._scan_at == inf or self._may_scan else inf
         due_at = min(self._hung_at, scan_at, line.dial_at, line.hello_at, line.leave_at, self._audit.due_at)
-        due_at = min(due_at, self.inventory.holds.due_at)
+        due_at = min(due_at, self.inventory.holds.due_at, line.scout_at)
         if self._disk_trouble or self._save_hung_at <= now + REST_S or (line.session and line.session.owes_fitness):
             return False
         if len(self.lines) > 1 or line.doubted or due_at <= now + REST_S or self._tidied_at + TIDY_EVERY_S <= now:
@@ -298,6 +301,7 @@ class AgentCore:
             if admit.generation > self.fence.generation:
                 self.inventory.holds.doubt(now.steady, now.steady - self._commands.left_no_trace_at)
             self.fence.adopt(admit, welcome)
+            session.awaits_signature = not self.fence.vouch(now)
             for other in self.lines.values():
                 if other.session and other.session.store == admit.store:
                     self._end_session(other, now)
@@ -305,6 +309,7 @@ class AgentCore:
                     self._ask_again(other, now)
             self._commands.begin(session)
         line.session, line.leave_at = session, inf
+        line.admitted(now.steady, is_astray=admit.is_astray)
         self._scan_at = now.steady
 
     def _in_session(
@@ -396,7 +401,7 @@ class AgentCore:
 
     def _stop_dialling(self, line: Line) -> None:
         if line.is_dialling:
-            line.is_dialling = False
+            line.is_dialling = line.is_scouting = False
             self._effects.append(StopDialling(line.number))
 
     def _forget(self, now: Now) -> None:

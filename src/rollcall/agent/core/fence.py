@@ -7,6 +7,8 @@ from enum import Enum, auto
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
+from rollcall.agent.core.effects import Now
+from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import MAX_PERMITS, Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import MAX_NOTES, Declined, Position, Welcome
@@ -24,6 +26,7 @@ class Admit:
     trust: Trust
     generation: int = 0
     store: str = ""
+    is_astray: bool = False  # An observer, and not the store that the agent remembers.
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,12 +50,22 @@ class Fence:
         self.operator = operator
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
+        self.freshness = Freshness()
 
     def recall(self, signed: Signed | None) -> None:
         """A generation that this agent has obeyed, though its memory may be lost or older."""
         with suppress(Forbidden):  # It was enrolled with another site since.
             if signed and (floor := verify(signed, Generation, self.operator)).number > self.generation:
                 self._floor, self._signed_floor = floor, signed
+
+    def recall_witnessed(self, signed: Signed | None) -> None:
+        """The last that it obeyed in this boot. Another site's has a number that says nothing here, but also a date."""
+        self.recall(signed)
+        with suppress(Forbidden):
+            known_at = contents(self._signed, Generation).signed_at if self._signed else 0.0
+            if signed and (last := contents(signed, Generation)).store != self._store and last.signed_at > known_at:
+                self.freshness.since = max(self.freshness.since, last.signed_at)
+                self.memory = self.memory and replace(self.memory, kernel="")
 
     def recall_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
         """Those on disk. They count even if the memory is lost."""
@@ -85,7 +98,8 @@ class Fence:
         memory = self.memory
         if welcome.generation is None:
             rolled_back = asked is not None and _precedes(welcome.position, asked.position)
-            return Decline("continuity") if rolled_back else Admit(Trust.OBSERVER)
+            is_astray = asked is not None and welcome.proof != asked.position.nonce
+            return Decline("continuity") if rolled_back else Admit(Trust.OBSERVER, is_astray=is_astray)
         try:
             offered = verify(welcome.generation, Generation, self.operator)
         except Forbidden:
@@ -114,7 +128,8 @@ class Fence:
             )
             since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
             kept = creates, since, welcome.generation, memory.notes if memory else tuple(self.synced_notes.items())
-            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept))
+            kernel = memory.kernel if memory else ""
+            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept, kernel=kernel))
             self._generation_revision = self.revision
         elif not memory.creates_from:
             self._remember(replace(memory, creates_from=welcome.session))
@@ -122,6 +137,14 @@ class Fence:
             self._remember(replace(self.memory, signed=welcome.generation))
         self._latest_session = welcome.session
         self.advance(welcome.term, welcome.position)
+
+    def vouch(self, now: Now) -> bool:
+        """Whether it may act for the store that it has just adopted."""
+        if (memory := self.memory) and memory.signed and memory.kernel != self.freshness.kernel:
+            if not self.freshness.accepts(contents(memory.signed, Generation), bool(memory.kernel), now):
+                return False
+            self._remember(replace(memory, kernel=self.freshness.kernel))
+        return True
 
     def advance(self, term: int, position: Position) -> None:
         """Only for what was said in the session that the agent obeys."""

@@ -42,12 +42,15 @@ class Line:
         self.spread_s = 0.0  # Over which the last gateway's agents should spread what they all do.
         self.hello_at = inf
         self.leave_at = inf  # When to give up on a store that was declined.
+        self.scout_at = inf  # When to look past an observer for the store that it obeys.
         self.attempt = 0  # Of the Hello that stands; 0 if none does.
         self.asked: Memory | None = None  # The memory that it spoke of.
         self.welcomed = 0  # The latest session offered in answer to it.
         self.session: Session | None = None
         self.acknowledged = ("", 0, 0)  # A store, its generation, and the inventory's version that it has saved.
         self.in_doubt: bytes | None = None  # The digest of a report whose session ended before it was acknowledged.
+        self.is_scouting = False  # The dial under way leaves a sound connection alone unless it succeeds.
+        self._astray: set[str] = set()  # Addresses that have led to other stores than its own.
         self._random = random
         self._dials = self._failures = 0
         self._address = self._home = ""  # Of the last dial, and of the last that worked.
@@ -77,10 +80,28 @@ class Line:
             self._dials, self._turned_at = self._dials + 1, now
             addresses = self.addresses + self.former * (now > self._failing_since + LAST_RESORT_AFTER_S)
             self._address = addresses[self._dials % len(addresses)]
+        return self._dial_effect()
+
+    def scout(self, now: float) -> Dial | None:
+        if not (untried := [address for address in self.addresses if address not in self._astray]):
+            self.scout_at = inf
+            return None
+        self.scout_at = self._after_a_fault(now)
+        if self.is_dialling or self.doubted:
+            return None
+        self.is_dialling = self.is_scouting = True
+        self._dials += 1
+        self._address = untried[self._dials % len(untried)]
+        return self._dial_effect()
+
+    def _dial_effect(self) -> Dial:
         patience_s = self._patience_s + PATIENCE_PER_SPREAD * self.spread_s
         return Dial(self.number, self._address, patience_s * self._random.uniform(1.0, 1.25))
 
     def dial_failed(self, stalled: bool, now: float) -> None:
+        if self.is_scouting:
+            self.is_dialling = self.is_scouting = False
+            return
         self.is_dialling, self._failures = False, self._failures + 1
         self._redial(stalled, now if stalled else self._dialled_at, now)  # Its wait for an answer counts as the pause.
 
@@ -88,6 +109,7 @@ class Line:
         self.is_up, self.is_dialling, self.doubted, self.spoke = True, False, False, False
         self.peer, self._up_at, self._skipped_at, self.leave_at = peer, now, -inf, inf
         self._home, self._failures = self._address, 0
+        self.is_scouting, self.scout_at = False, inf
         self.gateways_clock, self.answered_as_of = RemoteClock(), inf
         # A TLS client finishes first, so the gateway's half of the handshake may still be queued.
         self.silent_at = now + max(REDIAL_AFTER_S, self._patience_s)
@@ -112,9 +134,12 @@ class Line:
         if not self.doubted:
             self._lost(now, self.spread_s)
         self.is_up, self.doubted, self.spoke, self.attempt = False, False, False, 0
-        self.silent_at = self.hello_at = self.leave_at = inf
+        self.silent_at = self.hello_at = self.leave_at = self.scout_at = inf
 
     def _lost(self, now: float, spread_s: float) -> None:
+        if self.is_scouting:  # That dial will do.
+            self.is_scouting, self._dialled_at = False, now
+            return
         if self.spoke and now - self._up_at > LONGEST_PAUSE_S:
             self._pause_s = FIRST_PAUSE_S
         self._redial(self.doubted and not self.spoke, now + spread_s * self._random.random(), now)
@@ -133,8 +158,17 @@ class Line:
 
     def declined(self, now: float) -> None:
         """The Hello stands, as the operator may yet advance that store's epoch. But another gateway may be ours."""
-        self.leave_at = min(self.leave_at, now + self._jitter(self._fault_pause_s))
-        self._fault_pause_s = min(2 * self._fault_pause_s, LONGEST_FAULT_PAUSE_S)
+        self.leave_at = min(self.leave_at, self._after_a_fault(now))
+        self._astray.add(self._home)
+
+    def admitted(self, now: float, *, is_astray: bool) -> None:
+        """`is_astray`: this store only observes, and the agent remembers another."""
+        self._astray = self._astray | {self._home} if is_astray else set()
+        self.scout_at = min(self.scout_at, now + self._jitter(FAULT_PAUSE_S)) if is_astray else inf
+
+    def _after_a_fault(self, now: float) -> float:
+        pause_s, self._fault_pause_s = self._fault_pause_s, min(2 * self._fault_pause_s, LONGEST_FAULT_PAUSE_S)
+        return now + self._jitter(pause_s)
 
     def made_progress(self) -> None:
         self._hello_pause_s, self._fault_pause_s = 0.0, FAULT_PAUSE_S

@@ -36,6 +36,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     notes: tuple[tuple[str, str], ...] = ()  # See `Keep`. They have a file of their own, since no page could hold them.
     pending: tuple[Pending, ...] = ()  # So have these.
     permits: tuple[str, ...] = ()  # Hashes of this generation's last hand-backs that may have released its daemons.
+    kernel: str = ""  # The last boot in which it was shown a fresh signature. See `Freshness`.
 
 
 class Page(NamedTuple):

@@ -11,6 +11,7 @@ from rollcall.agent.core.inventory import Difference, Inventory
 from rollcall.agent.core.pending import for_report
 from rollcall.model.pending import Pending
 from rollcall.model.protocol.agent import (
+    AWAITS_SIGNATURE,
     EMPTY_DIGEST,
     SLOT_BYTES,
     Answer,
@@ -42,6 +43,7 @@ class Session:
         self.link = link
         self.number = welcome.session
         self.trust, self.generation, self.store = admit.trust, admit.generation, admit.store
+        self.awaits_signature = False
         self.lease_until = -inf
         self.disk_trouble = self._told_unfit = ""
         self.is_slow = False  # It has given up on a command for want of a lease, and has had none since.
@@ -78,7 +80,7 @@ class Session:
 
     @property
     def unfit(self) -> str:
-        return self.disk_trouble or TOO_SLOW * self.is_slow
+        return self.disk_trouble or AWAITS_SIGNATURE * self.awaits_signature or TOO_SLOW * self.is_slow
 
     @property
     def owes_fitness(self) -> bool:

@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -172,6 +172,11 @@ def write_credentials(
     write_private(folder / "key.pem", key_pem(key))
 
 
+def note_enrolment(folder: Path, at: float) -> None:
+    (folder / tls.ENROLLED_FILE).write_text(repr(at), "ascii")
+    disk.sync(folder / tls.ENROLLED_FILE)
+
+
 def public_hex(key: Ed25519PrivateKey) -> str:
     return key.public_key().public_bytes_raw().hex()
 
@@ -185,6 +190,26 @@ def replace_operator_key(authority: Path) -> None:
     disk.sync(authority)
     (authority / "operator.pub").write_text(public_hex(key), "ascii")
     sync_keys(authority)
+
+
+def replace_agents_key(authority: Path) -> None:
+    """What servers are to trust from now on is written beside it, to be handed out. After a crash, do it again."""
+    old = Authority.load(authority)
+    title = unquote(str(old.agents.certificate.subject.get_attributes_for_oid(NameOID.COMMON_NAME)[0].value))
+    (new := Issuer.create(title, only_role="agent")).save(authority, "agents-new")
+    (authority / "ca.pem").write_bytes(old.root.pem + new.pem)
+    sync_keys(authority)
+    for suffix in ("key", "pem"):
+        (authority / f"agents-new.{suffix}").replace(authority / f"agents.{suffix}")
+    disk.sync(authority)
+
+
+def issuer_id(certificate: x509.Certificate) -> str:
+    """Of the key that signed it. An authority signs its own."""
+    for extension in certificate.extensions:
+        if isinstance(extension.value, x509.AuthorityKeyIdentifier | x509.SubjectKeyIdentifier):
+            return (extension.value.key_identifier or b"").hex()
+    return ""
 
 
 def sync_keys(folder: Path) -> None:

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     import asyncio  # Importing it would add 35 ms to every CLI call.
 
 SCHEME = "rollcall://"
+ENROLLED_FILE = "enrolled-1"
 EXPIRY_WARNING_S = 30 * 86_400
 _NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name.
 
@@ -96,6 +97,14 @@ def identity(certificate: dict[str, object]) -> Identity:
             role, _, name = value.removeprefix(SCHEME).partition("/")
             return Identity(role, unquote(name), str(certificate["serialNumber"]).lower().lstrip("0"))
     return Identity("", "")
+
+
+def enrolled_at(credentials: Path) -> float:
+    """When the operator let this agent in, by the operator's clock. Versions before 0.6.0 did not note it."""
+    try:
+        return float((credentials / ENROLLED_FILE).read_text("ascii"))
+    except (OSError, ValueError):
+        return 0.0
 
 
 def operator_public_key(credentials: Path) -> Ed25519PublicKey:

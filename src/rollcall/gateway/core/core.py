@@ -360,6 +360,7 @@ class GatewayCore:
     def _stand(self, peer: Peer, standing: store.Standing, now: float) -> None:
         if standing.ended and standing.barred:
             self._forget_visit(peer)
+            peer.tell(wire.Reset(standing.ended))
             self._drop(peer, standing.ended)
         elif standing.ended:
             self._reset(peer)

@@ -19,6 +19,7 @@ MAX_REPORT_BYTES = 96 << 20
 MAX_HOLDS = 4096
 EMPTY_DIGEST = b""  # The digest of no rows. Digests are opaque to everyone but the agent.
 MAX_NOTES, MAX_NOTE_BYTES = 1024, 256 << 10  # See `Keep`.
+AWAITS_SIGNATURE = "it was booted, enrolled or restored after the generation was signed"  # As `Report.unfit`.
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from rollcall.client.enrolment import MAKE_ANOTHER, Application, Enrolled, read_token
 from rollcall.common.config import ServerConfig
 from rollcall.common.net import pki, tls
+from rollcall.common.net.revocations import Revocations
 from rollcall.model.commands import command
 from rollcall.model.errors import BadInput, Forbidden, RollcallError, Unavailable
 from rollcall.model.protocol.api import SOCKET
@@ -87,7 +88,8 @@ async def serve(config: ServerConfig, link: StoreLink) -> Listener:
         log.info(
             "enrolled", host=application.host, serial=f"{certificate.serial_number:x}", token=token, peer=request.remote
         )
-        return http.answer(Enrolled(certificate.public_bytes(Encoding.PEM).decode()))
+        known = await asyncio.to_thread(Revocations, config.credentials)
+        return http.answer(Enrolled(certificate.public_bytes(Encoding.PEM).decode(), known.documents))
 
     app = web.Application(middlewares=[http.problems])
     app.router.add_post("/v1/enroll", enroll)

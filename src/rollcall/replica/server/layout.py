@@ -7,6 +7,7 @@ SITE/clients/ROLE/    client.toml and credentials/; for `operate` also operator.
 
 import itertools
 import secrets
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,9 +20,11 @@ from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
 from rollcall.common.net import pki
 from rollcall.common.net.directory import Directory
+from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.replicas import BASE_PORT, join_address
 from rollcall.model.replicas import Addresses as Addresses
+from rollcall.model.signed import Signed
 
 CLIENT_ROLES = ("read", "provision", "operate")
 LOOPBACK = "127.0.0.1"
@@ -57,6 +60,16 @@ class Site:
     @cached_property
     def changes(self) -> Directory:
         return Directory(self.directory / "authority", self.authority.operator_key.public_key())
+
+    @cached_property
+    def revocations(self) -> list[Signed]:
+        """Those that the site's own clients have heard of."""
+        folders = sorted(self.directory.glob("clients/*/credentials"))
+        return list(dict.fromkeys(each for folder in folders for each in Revocations(folder).documents))
+
+    def _issue(self, folder: Path, role: str, name: str) -> None:
+        self.authority.issue(folder / "credentials", role, name)
+        Revocations(folder / "credentials").learn(self.revocations, checked=True)
 
     @property
     def everyone(self) -> dict[int, Addresses]:
@@ -119,7 +132,7 @@ class Site:
         self, folder: Path, name: str, listen_agents: str, stores: Sequence[str] = (), processes: int = 2
     ) -> Path:
         split_address(listen_agents)
-        self.authority.issue(folder / "credentials", "gateway", name)
+        self._issue(folder, "gateway", name)
         stores = list(stores) or [replica.store for replica in self.members.values()]
         gateway = GatewayConfig(stores=stores, listen_agents=listen_agents, processes=processes)
         return _save(gateway, folder / "gateway.toml")
@@ -128,7 +141,8 @@ class Site:
         self, folder: Path, host: str, gateways: Sequence[str] = (), machine: Mapping[str, Any] | None = None
     ) -> Path:
         agent = AgentConfig(host=host, gateways=self.agent_gateways(gateways), machine=dict(machine or {}))
-        self.authority.issue(folder / "credentials", "agent", host)
+        self._issue(folder, "agent", host)
+        pki.note_enrolment(folder / "credentials", time.time())
         return _save(agent, folder / "agent.toml")
 
     def agent_gateways(self, named: Sequence[str]) -> list[str]:
@@ -138,7 +152,7 @@ class Site:
 
     def write_client(self, folder: Path, role: str, name: str, *, signs: bool = False) -> Path:
         """With `signs`, the client gets a copy of the operator's key."""
-        self.authority.issue(folder / "credentials", role, name)
+        self._issue(folder, role, name)
         client = ClientConfig(servers=[replica.api for replica in self.members.values()])
         if signs:
             client.operator_key = Path("operator.key")

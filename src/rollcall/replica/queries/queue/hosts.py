@@ -7,6 +7,7 @@ from functools import cache
 
 import numpy as np
 
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE
 from rollcall.model.views import HostView, QueueItem, ScopeView
 from rollcall.replica.queries import census, explain, status
 from rollcall.replica.queries.queue import affected, sites
@@ -55,7 +56,7 @@ _HOST_ADVICE = {
     "unsure": ["What it could hold reads unknown. Mend what the agent reads: this item then clears by itself."],
     "unfit": ["New VMs go elsewhere, unless they need it. Mend its disk or its link: this item then clears by itself."],
     "legacy": ["The plan holds those daemons, and touches no guest."],
-    "stale-generation": ["Its agent has no memory of this store, and the generation was signed over a day ago."],
+    "stale-generation": ["A new or rebooted host cannot tell whether this store was replaced. Sign if it was not."],
 }
 
 
@@ -126,7 +127,7 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     if source and source.reachable and status.lacking(world, view.host):
         return "displaced", ""
     if source and source.reachable and source.unfit:
-        return "unfit", ""
+        return "stale-generation" if source.unfit == AWAITS_SIGNATURE else "unfit", ""
     fences = world.state.epoch.signed and not world.state.handback.release
     if source and source.reachable and fences and (source.legacy or not source.obeys):
         return "legacy" if source.legacy else "stale-generation", ""

@@ -1,0 +1,99 @@
+"""A machine that may have forgotten a later store acts only on a fresh signature."""
+
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from rollcall.agent import witness
+from rollcall.agent.core import memory
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE, Position, Report
+from rollcall.model.signed import Generation, sign
+from tests.agent.fakes import DAY, OPERATOR, TODAY
+from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
+
+
+def booted(world, agent, at, kernel="second"):
+    """`at` is by the agent's clock."""
+    world.unix_offset, agent.kernel = at, kernel
+    agent.restart()
+    world.run()
+
+
+def obedient():
+    world, agent = started()
+    world.run(20)
+    booted(world, agent, TODAY - 10, "first")
+    world.run(70)
+    assert agent.disk.kernel == "first"
+    return world, agent
+
+
+def signed(world, at, number=100):
+    world.store.generation = sign(Generation(number, "ours", at), OPERATOR)
+    world.store.grant()
+    world.run()
+
+
+@pytest.mark.parametrize("number", [100, 101], ids=["renewed", "advanced"])
+@pytest.mark.parametrize("mishap", ["rebooted", "reinstalled", "enrolled later", "obeyed another site"])
+def test_it_reports_but_does_nothing_until_the_operator_signs(mishap, number):
+    world, agent = obedient()
+    if mishap in ("reinstalled", "enrolled later"):
+        agent.disk = None
+    if mishap in ("rebooted", "reinstalled"):
+        booted(world, agent, TODAY + 5)
+    agent.enrolled_at = (TODAY + 5) * (mishap == "enrolled later")
+    agent.witnessed = sign(Generation(7, "other", TODAY + 5), STRANGER) if mishap == "obeyed another site" else None
+    for _ in range(2):
+        agent.restart()
+        world.run(70)
+        assert ask(world, agent, CREATE) == ask(world, agent, approved(agent)) == "stale-signature"
+        assert world.store.logged(Report)[-1].unfit == AWAITS_SIGNATURE and not agent.machine.acts
+    signed(world, TODAY + 6, number)
+    assert ask(world, agent, CREATE) == "" and not world.store.logged(Report)[-1].unfit
+
+
+@pytest.mark.parametrize("ahead_s", [0, 30 * DAY, -30 * DAY])
+def test_a_restart_or_a_later_generation_needs_nobody_whatever_the_clock_does(ahead_s):
+    world, agent = obedient()
+    agent.witnessed = world.store.generation
+    booted(world, agent, TODAY - 10 + ahead_s, "first")
+    assert not world.store.logged(Report)[-1].unfit
+    signed(world, TODAY + 1, 101)
+    assert ask(world, agent, CREATE) == ""
+
+
+def test_a_host_that_booted_before_the_signature_needs_nobody():
+    world, agent = obedient()
+    booted(world, agent, TODAY - 5)
+    assert ask(world, agent, CREATE) == ""
+
+
+@pytest.mark.parametrize("ahead_s", [3600, -3600, -TODAY])
+def test_a_wrong_clock_after_a_reboot_neither_passes_an_old_signature_nor_bars_a_new_one(ahead_s):
+    world, agent = obedient()
+    booted(world, agent, TODAY + 5 + ahead_s)
+    assert ask(world, agent, CREATE) == "stale-signature"
+    signed(world, TODAY + 6)
+    assert ask(world, agent, CREATE) == ""
+
+
+def test_the_fullest_memory_fits_its_page():
+    creates = tuple((f"{n:0{memory.MAX_ID_BYTES - 2}}", False) for n in range(memory.MAX_CREATES))
+    signature = sign(Generation(2**63 - 1, "s" * 32, TODAY + 0.123456), OPERATOR)
+    full = memory.Memory(2**63 - 1, "s" * 32, Position(2**63, bytes(32), bytes(32)), 2**63, creates, 2**63, signature)
+    full = replace(full, permits=("p" * 32,) * memory.MAX_PERMITS, kernel="k" * 36)
+    assert memory.decode(memory.encode(0, full)).memory == full
+
+
+def test_the_witness_is_kept_in_no_folder_that_another_may_have_put_there(tmp_path, monkeypatch):
+    places = [tmp_path / name for name in ("missing", "planted", "sound")]
+    for place in places[1:]:
+        place.mkdir()
+    (places[1] / f"rollcall-agent-{os.geteuid()}").symlink_to(places[1])
+    monkeypatch.setattr(witness, "PLACES", places)
+    witness.find(tmp_path / "credentials").write(generation := sign(Generation(7, "ours", TODAY), OPERATOR))
+    assert witness.find(tmp_path / "credentials").read() == generation
+    assert witness.find(tmp_path / "another").read() is None
+    assert list(places[2].rglob("generation.json")) and len(list(places[1].iterdir())) == 1

@@ -1,0 +1,98 @@
+"""What was revoked or stolen acts nowhere: not after a restore, nor on machines that are enrolled later."""
+
+import contextlib
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.outsider.cloud import Cloud, ask, until
+from tests.outsider.small_cloud import rebuilt
+
+
+def hand_out(cloud, *names):
+    for number in cloud.replicas:
+        cloud.kill(number)
+        for name in names:
+            shutil.copy(cloud.site / "authority" / name, cloud.site / f"replica-{number}/credentials")
+    cloud.start(*cloud.replicas)
+    cloud.ready()
+
+
+def replace_signing_key(cloud):
+    """By the manual's steps. The clients that had the old key are gone."""
+    if not cloud.read(0, "status")["generation"]:
+        cloud.cli("rebuild")
+    cloud.cli("enroll", "signing-key")
+    hand_out(cloud, "operator.pub")
+    cloud.cli("enroll", "client", "signer", "--role", "operate", "--signing-key", "--out", "signer")
+    cloud.cli("epoch", "renew", "--config", "signer/client.toml")
+
+
+def revocations_in(folder):
+    return len(list(folder.glob("credentials/revocations/*.json")))
+
+
+def test_after_a_restore_no_replica_answers_a_client_that_only_one_knew_to_be_revoked(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        leaver = json.loads(cloud.cli("enroll", "client", "leaver", "--role", "operate", "--out", "leaver", "--json"))
+        cloud.cli("snapshot", "save", "saved")
+        cloud.cli("revoke", "--cert", "leaver/credentials/cert.pem")
+        listed = cloud.site / "replica-2/data/revoked"
+        until(lambda: listed.exists() and leaver["serial"] in listed.read_text())
+        for number in cloud.replicas:
+            cloud.kill(number)
+        for lost in ("replica-0/data", "replica-1/data", "replica-2/data/log"):
+            shutil.rmtree(cloud.site / lost)
+        for number in (0, *cloud.replicas):  # So the log that the cold start keeps is one that lacks the revocation.
+            config = cloud.site / f"replica-{number}/server.toml"
+            cloud.cli("snapshot", "restore", "saved", "--accept-data-loss", "--config", config)
+
+        def first_verdict(replica, path, body=None):
+            with contextlib.closing(cloud.connect(replica, "leaver")) as connection:
+                return until(lambda: (status := ask(connection, path, body)[0]) not in (0, 429, 503) and status)
+
+        calls = ("/v1/era",), ("/v1/decide", {"id": "theirs", "what": {"act": "revoke", "serials": ["a1"]}})
+        cloud.start(*cloud.replicas)
+        with ThreadPoolExecutor(4) as threads:
+            verdicts = [threads.submit(first_verdict, number, *call) for number in (0, 1) for call in calls]
+        assert [verdict.result() for verdict in verdicts] == [403] * 4
+        cloud.ready()
+        assert "Revoked a1" not in cloud.cli("audit", "--json")
+
+
+def test_a_new_machine_knows_of_earlier_revocations_before_it_dials_even_with_a_new_signing_key(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
+        cloud.cli("revoke", "a1")
+        until(lambda: all(cloud.read(number, "revocations") for number in cloud.replicas))
+        cloud.cli("enroll", "join", "--token-file", "token", "--host", "a", "--out", "a")
+        cloud.cli("enroll", "agents", "--host", "b", "--out", ".")
+        cloud.cli("enroll", "client", "c", "--role", "read", "--out", "c")
+        cloud.cli("enroll", "gateway", "d", "--listen", "127.0.0.1:1", "--out", "d")
+        assert [revocations_in(tmp_path / name) for name in "abcd"] == [1] * 4
+
+        shutil.rmtree(cloud.site / "clients/operate/credentials/revocations")
+        replace_signing_key(cloud)
+        until(lambda: all(len(cloud.read(number, "revocations")) == 2 for number in cloud.replicas))
+        shutil.rmtree(cloud.site / "clients/operate/credentials/revocations", ignore_errors=True)
+        (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "e"))
+        cloud.cli("enroll", "join", "--token-file", "token", "--host", "e", "--out", "e")
+        assert revocations_in(tmp_path / "e") == 1
+
+
+def test_a_replaced_key_for_agents_vouches_for_nobody(tmp_path):
+    with rebuilt(tmp_path, {"a": ("hypervisor", {}), "b": ("hypervisor", {})}, {}) as cloud:
+        cloud.cli("enroll", "agents-key")
+        hand_out(cloud, "ca.pem", "agents.pem", "agents.key")
+        cloud.kill("a")
+        (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
+        cloud.cli("enroll", "join", "--token-file", "token", "--out", "agents/a")
+        cloud.start_agent("a")
+        wanted = [("a", "covered"), ("b", "silent")]
+        until(lambda: [(each["host"], each["status"]) for each in cloud.read(0, "hosts")] == wanted)
+        until(lambda: any("verify failed" in cloud.log(number) for number in cloud.replicas))
+        assert not cloud.read(0, "hosts")[0].get("detail")
