@@ -88,6 +88,14 @@ def test_a_replica_whose_clock_is_far_behind_enrols_nobody(cli, token, monkeypat
     assert ran.code == 5 and "clock is behind" in ran.err and not Path("agent").exists()
 
 
+def test_a_token_is_not_sent_to_a_replica_that_was_revoked_before_it_was_made(replicas, cli, token):
+    serial = pki.identity(pki.load_certificate(replicas.configs[1].credentials / "cert.pem")).serial
+    key = replicas.site.authority.operator_key
+    ticket = msgspec.structs.replace(read_token(token, None), revocations=[sign(Revocation([serial]), key)])
+    Path("token").write_text(make_token(ticket, key))
+    assert "is revoked" in cli("enroll join --token-file token --out agent --host h1").err
+
+
 def test_a_cut_off_token_is_named_as_such(cli, token):
     Path("token").write_text(token[:200])
     assert "not a whole join token" in cli("enroll join --token-file token --out agent").err

@@ -116,6 +116,14 @@ def test_it_learns_from_an_honest_server_and_says_nothing_to_the_revoked_one(sha
     assert not any(stolen.heard)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard-revocation.md")
+def test_an_agent_that_has_met_no_honest_server_since_says_nothing_to_the_revoked_one(shared_rig, stolen, tmp_path):
+    start, _ = starter(shared_rig, tmp_path, "agent")
+    revoke(shared_rig, stolen.serial)
+    run_until(lambda: start(stolen.address), lambda: any(stolen.heard) or len(stolen.heard) > 20)
+    assert not any(stolen.heard)
+
+
 @pytest.mark.parametrize("kind", [Client, AsyncClient])
 def test_a_client_learns_from_any_answer_and_sends_the_revoked_server_nothing(shared_rig, stolen, tmp_path, kind):
     own = config.load(shared_rig.cluster.write_client(tmp_path / "reader", "read", "reader"), ClientConfig)
@@ -170,6 +178,8 @@ def test_only_the_operators_signature_revokes(shared_rig, tmp_path):
     )
     with pytest.raises(Forbidden, match="did not sign"):
         shared_rig.client.decide(requests.Revoke(serials=["ab"], signed=forged))
+    with pytest.raises(Forbidden, match="did not sign"):
+        shared_rig.client.decide(requests.Revoke(serials=[], anew=[forged]))
     assert not Revocations(tmp_path).learn([forged]) and not knows(tmp_path, "ab")
 
     assert Revocations(tmp_path).learn([forged, true]) and not Revocations(tmp_path).learn([true])

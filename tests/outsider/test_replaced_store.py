@@ -8,6 +8,19 @@ from tests.outsider.small_cloud import SUBNET, provision, rebuilt
 HOSTS, BACKUP = {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}
 
 
+def install_anew(cloud, home):
+    cloud.silence("a")
+    for name in ("state", "credentials"):
+        shutil.rmtree(home / name)
+    (cloud.folder / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
+    cloud.cli("enroll", "join", "--token-file", "token", "--out", home)
+
+
+def takes_commands(cloud):
+    (host,) = cloud.read(0, "hosts")
+    return host["status"] == "covered" and not host.get("detail")
+
+
 def acts_only_after_a_signature(cloud):
     before = cloud.acts()
     cloud.start_agent("a")
@@ -16,7 +29,7 @@ def acts_only_after_a_signature(cloud):
     assert "rollcall epoch renew" in cloud.cli("queue", "--json")
     assert cloud.read(0, "hosts")[0]["fenced"]
     cloud.cli("epoch", "renew")
-    until(lambda: cloud.hosts_are("covered") and not cloud.read(0, "hosts")[0].get("detail"))
+    until(lambda: takes_commands(cloud))
     assert provision(cloud, host="a")["outcome"] == "created"
 
 
@@ -38,9 +51,11 @@ def test_an_agent_whose_files_went_back_or_that_is_new_does_not_act_for_it(tmp_p
         image.rename(home)
         acts_only_after_a_signature(old)
 
-        old.silence("a")
-        for name in ("state", "credentials"):
-            shutil.rmtree(home / name)
-        (old.folder / "token").write_text(old.cli("enroll", "token", "--host", "a"))
-        old.cli("enroll", "join", "--token-file", "token", "--out", home)
+        install_anew(old, home)
         acts_only_after_a_signature(old)
+
+        install_anew(old, home)
+        old.start_agent("a")
+        until(lambda: old.hosts_are("covered") and not takes_commands(old))
+        old.cli("handback")  # It signs by itself.
+        until(lambda: takes_commands(old))

@@ -5,8 +5,10 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from tests.outsider.cloud import Cloud, ask, until
-from tests.outsider.small_cloud import rebuilt
+from tests.outsider.small_cloud import rebuilt, setting_up
 
 
 def hand_out(cloud, *names):
@@ -20,8 +22,6 @@ def hand_out(cloud, *names):
 
 def replace_signing_key(cloud):
     """By the manual's steps. The clients that had the old key are gone."""
-    if not cloud.read(0, "status")["generation"]:
-        cloud.cli("rebuild")
     cloud.cli("enroll", "signing-key")
     hand_out(cloud, "operator.pub")
     cloud.cli("enroll", "client", "signer", "--role", "operate", "--signing-key", "--out", "signer")
@@ -76,6 +76,7 @@ def test_a_new_machine_knows_of_earlier_revocations_before_it_dials_even_with_a_
         assert [revocations_in(tmp_path / name) for name in "abcd"] == [1] * 4
 
         shutil.rmtree(cloud.site / "clients/operate/credentials/revocations")
+        cloud.cli("rebuild")
         replace_signing_key(cloud)
         until(lambda: all(len(cloud.read(number, "revocations")) == 2 for number in cloud.replicas))
         shutil.rmtree(cloud.site / "clients/operate/credentials/revocations", ignore_errors=True)
@@ -96,3 +97,30 @@ def test_a_replaced_key_for_agents_vouches_for_nobody(tmp_path):
         until(lambda: [(each["host"], each["status"]) for each in cloud.read(0, "hosts")] == wanted)
         until(lambda: any("verify failed" in cloud.log(number) for number in cloud.replicas))
         assert not cloud.read(0, "hosts")[0].get("detail")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-token-leaves-certificates.md")
+def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        with setting_up():
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
+            cloud.cli("enroll", "join", "--token-file", "token", "--host", "a", "--out", "agents/a")
+            cloud.cli("revoke", "--token", "token")
+            with (tmp_path / "agents/a/agent.toml").open("a") as file:
+                file.write('kind = "switch"\nlegacy = []\nsources = [{ type = "exec", command = ["echo", "{}"] }]\n')
+            cloud.start_agent("a")
+            until(lambda: cloud.read(0, "hosts") or "revoked" in cloud.log("a"))
+        assert not cloud.read(0, "hosts")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard-revocation.md")
+def test_a_host_that_was_away_gives_up_the_old_signing_key_once_it_is_back(tmp_path):
+    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {}) as cloud:
+        with setting_up():
+            cloud.silence("a")
+            replace_signing_key(cloud)
+            cloud.start_agent("a")
+            until(lambda: cloud.hosts_are("declined", "covered"))
+        assert cloud.read(0, "hosts")[0]["status"] == "covered"

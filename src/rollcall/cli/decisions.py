@@ -235,11 +235,16 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
     from rollcall.client.signing_anew import signed_anew
 
     key, status = operator_key(client.config), client.status(allow_stale=False)
+    if anew := signed_anew(client, key):
+        what = requests.Revoke(serials=[], anew=anew)
+        if not (status.generation or advance):
+            return _decide(client, what, why, json)
+        client.decide(what, why)
     if not status.generation:
         raise Refused("this store has no generation yet", code="no-generation", next_step="Run `rollcall rebuild`.")
     renewed = Generation(status.generation, status.store, time.time())
     generation = new_generation(status, key) if advance else sign(renewed, key)
-    _decide(client, requests.Epoch(generation=generation, documents=signed_anew(client, key)), why, json)
+    return _decide(client, requests.Epoch(generation=generation), why, json)
 
 
 @epoch.command()

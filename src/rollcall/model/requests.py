@@ -197,16 +197,16 @@ class AddSubnet(Act, frozen=True, kw_only=True):
     pools: list[Id] = []  # Each `first-last`. If there are any, nothing outside them is given out.
 
 
-class Epoch(Act, frozen=True, kw_only=True, omit_defaults=True):
+class Epoch(Act, frozen=True, kw_only=True):
     """A higher generation advances the epoch; the current one, signed anew, renews it."""
 
     generation: Signed
-    documents: list[Signed] = []  # Revocations and changes of members that an earlier key signed, signed anew.
 
 
 class Revoke(Act, frozen=True, kw_only=True, omit_defaults=True):
     serials: list[Id]  # In hexadecimal.
     signed: Signed | None = None  # A `Revocation` of the servers among them. Without it, only replicas refuse them.
+    anew: list[Signed] = []  # Revocations and changes of members that an earlier key signed, under the present one.
 
 
 class Abandon(Act, frozen=True, kw_only=True):

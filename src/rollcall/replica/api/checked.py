@@ -56,6 +56,12 @@ class Checked(Proxy):
         if order and order.generation:
             verify(order.generation, Generation, self._key)
 
+    def _verify_revocation(self, what: requests.Revoke) -> None:
+        if what.signed:
+            verify(what.signed, Revocation, self._key)
+        for document in what.anew:
+            verify(document, lasting_kind(document) or Revocation, self._key)
+
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> object:
         self._verify_order(order)
         return await self._ask("rebuild", order, who, serial=serial)
@@ -64,12 +70,8 @@ class Checked(Proxy):
         check_form(decision.what)
         if isinstance(decision.what, requests.Epoch):
             verify(decision.what.generation, Generation, self._key)
-            documents = decision.what.documents
-            await asyncio.to_thread(
-                lambda: [verify(each, lasting_kind(each) or Revocation, self._key) for each in documents]
-            )
-        elif isinstance(decision.what, requests.Revoke) and decision.what.signed:
-            verify(decision.what.signed, Revocation, self._key)
+        elif isinstance(decision.what, requests.Revoke):
+            await asyncio.to_thread(self._verify_revocation, decision.what)
         elif isinstance(decision.what, requests.Close) and decision.what.generation:
             verify(decision.what.generation, Generation, self._key)
         elif isinstance(decision.what, requests.HandBack):

@@ -56,7 +56,7 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
         case requests.Rebuild():
             return begin(world, what, pending.secret, ruling)
         case requests.Epoch():
-            return set_epoch(world, what, pending.secret, ruling)
+            return set_epoch(world, what.generation, pending.secret, ruling)
         case requests.Attest():
             return attest(world, what, ruling)
         case requests.Readmit():

@@ -138,22 +138,20 @@ def advance(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> int:
     return number
 
 
-def set_epoch(world: World, what: requests.Epoch, secret: bytes, ruling: Ruling) -> Result:
-    state, generation = world.state, contents(what.generation, Generation)
+def set_epoch(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> Result:
+    state, generation = world.state, contents(signed, Generation)
     if not state.epoch.signed:
         need_rebuild(world)
     if (generation.number, generation.store) != (state.epoch.generation, state.store):
-        done = f"Advanced the epoch to generation {advance(world, what.generation, secret, ruling)}"
-    else:
-        ruling.effects.append(effects.Renewed(what.generation))
-        done = f"Renewed generation {generation.number}"
-    if what.documents:
-        ruling.effects += [effects.Revoked([], document) for document in what.documents]
-        done += f", with {len(what.documents)} of an earlier key's revocations and changes of members"
-    return done, 0
+        return f"Advanced the epoch to generation {advance(world, signed, secret, ruling)}", 0
+    ruling.effects.append(effects.Renewed(signed))
+    return f"Renewed generation {generation.number}", 0
 
 
 def revoke(what: requests.Revoke, ruling: Ruling) -> Result:
     serials = sorted(set(map(canonical_serial, what.serials)))
     ruling.effects.append(effects.Revoked(serials, what.signed))
-    return f"Revoked {', '.join(serials)}", len(serials)
+    ruling.effects += [effects.Revoked([], document) for document in what.anew]
+    done = [f"Revoked {', '.join(serials)}"] if serials or not what.anew else []
+    done += [f"Signed anew {len(what.anew)} of the revocations and changes of members"] if what.anew else []
+    return ". ".join(done), len(serials)
