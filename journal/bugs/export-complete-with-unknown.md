@@ -7,7 +7,9 @@
 
 **Cause.** `store/pending.py` adds the rows to the export alone. Scopes and verdicts do not know of them.
 
-**Test.** `tests/export/test_pending_scopes.py`.
+[A later fix](readers-disagree-on-what-is-held.md) has replaced the one below.
+
+**Test.** `tests/ledger/test_readers_agree.py`.
 It replaces the finder's test on real processes, whose outcome depended on timing.
 
 **Fix.** The module that adds the rows also opens their scopes: the cloud, the subnet and those that overlap it, the volume's storage

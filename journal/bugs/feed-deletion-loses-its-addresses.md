@@ -7,6 +7,10 @@ cursor. That cursor gave the change with its addresses, and later with none.
 
 **Cause.** `Past.vm` reads the addresses from rows that ended with the departure, and trimming does not keep those.
 
-**Open.** No fix has been tried. Either the rows stay while the feed can tell of the deletion, or the gap keeps the addresses.
+**Fix.** Just before a port's or an address's rows are trimmed, the gap of their VM takes a copy of its addresses.
 
-**Test.** tests/ledger/test_what_a_deletion_tells.py has the expected failure, and its control.
+Two other ways were not built. Keeping the rows would let one dark host undo the bound on history. Copying at each departure would add Python for every VM to the step that retires a site.
+
+**Cost.** Each replica looks up the VMs of the 600 rows in a slice. A gap that outlasts its rows holds its addresses.
+
+**Test.** tests/ledger/test_what_a_deletion_tells.py.

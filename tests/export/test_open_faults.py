@@ -25,7 +25,7 @@ def test_another_stores_postgres_script_erases_no_dark_racks_vm(tmp_path, is_dar
     assert "newer-vm" in out.read_text()
 
 
-@pytest.mark.parametrize("name", ["label", bug("label_{n}", "export-grows-with-label-names")])
+@pytest.mark.parametrize("name", ["label", "label_{n}"])
 def test_four_times_the_vms_take_about_four_times_the_memory(name):
     def peak(count):
         guests = [{"vm": f"vm-{n}", "host": "a", "power": "running", name.format(n=n): "x"} for n in range(count)]

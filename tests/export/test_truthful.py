@@ -107,7 +107,7 @@ def test_what_a_provision_with_no_outcome_holds_is_not_shown_as_free(released):
     desk.decide(requests.Seal())
     desk.ask("new", ip=VIP, volume="data")
     desk.run(2, obey=False)
-    assert [(row["ip"], row["state"]) for row in table(desk, "ips")] == [(VIP, "unknown")]
+    assert [(row["ip"], row["state"]) for row in table(desk, "ips")] == [(VIP, "reserved")]
     assert [(row["volume"], row["vm"]) for row in table(desk, "attachments")] == [("data", new_id("new"))]
 
 

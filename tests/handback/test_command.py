@@ -110,6 +110,12 @@ def test_a_refusal_in_standby_changes_nothing(desk):
     assert desk.command("--backup=wrong", database=RIGHT[:1]) == "database-differs" and desk.state.index == before
 
 
+def test_nor_does_one_in_an_incident_close_provisioning(desk):
+    before = desk.state.index
+    assert desk.command("--backup=wrong", database=RIGHT[:1]) == "database-differs" and desk.state.index == before
+    assert desk.command("--backup=right", "--watch=1", database=RIGHT) == 0 and not desk.held
+
+
 def test_a_vm_that_was_deleted_since_does_not_keep_a_host_held(desk):
     assert desk.command("--no-compare", "--except=hv01", "--watch=1") == 0
     desk.tell("hv00", gone := vm("gone", "hv00", ip="10.0.0.99"))

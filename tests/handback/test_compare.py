@@ -114,10 +114,12 @@ def test_a_reserved_address_must_stay_on_its_port():
 
 
 @pytest.mark.parametrize(
-    "wrong", [None, {"cidr": "10.0.0.0/16"}, {"network": "m"}, {"gateway_ip": ""}, {"allocation_pools": ""}]
+    "wrong",
+    [None, {"cidr": "10.0.0.0/16"}, {"network": "m"}, {"gateway_ip": ""}, {"allocation_pools": ""}, {"kept_back": ""}],
 )
 def test_a_subnet_that_no_machine_shows_must_be_as_on_record(wrong):
     subnet = SUBNET | {"subnet": "unseen", "gateway_ip": "10.0.0.1", "allocation_pools": "10.0.0.10-10.0.0.99"}
+    subnet["kept_back"] = "10.0.0.20-10.0.0.29"
     desk = running(rows(subnets=[subnet]), {})
     assert findings(desk, SITE, rows(subnets=[subnet])) == {}
     assert findings(desk, SITE, rows(subnets=[subnet | wrong] if wrong else [])) == {"subnet unseen": "unknown"}

@@ -54,6 +54,7 @@ class Churn:
         self.desk.run(0.3)
         ledger = self.desk.world
         ledger.effects = facts.Effects()
+        ledger.state.audit.older.clear()  # It keeps each record for good.
         ledger.judge()
         if ledger.claims.notes.forgotten > 50:
             ledger.claims.compact()

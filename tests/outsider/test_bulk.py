@@ -211,9 +211,9 @@ def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
             first = cloud.export(0)
             made = {cells["vm"] for cells in map(dict, first["vms"]) if cells["source"] != "backup"}
             assert before <= made == {cells["vm"] for cells in map(dict, first["ports"])}
-            pending = [cells["state"] for cells in map(dict, first["ips"]) if not cells["source"]]
+            pending = [cells["state"] for cells in map(dict, first["ips"]) if not cells["source"].startswith("agent")]
             assert len(first["ips"]) - len(pending) == len(made)
-            assert pending == ["unknown"] * len(pending) and len(pending) <= len(cloud.replicas)  # One for each caller.
+            assert {*pending} <= {"reserved", "unknown"} and len(pending) <= len(cloud.replicas)  # One a caller.
             assert len(names_in(first)) == len(vms)
             for victim, received in (("reader", 0), ("reader", 1), ("replica", 1)):
                 until(lambda: len(cloud.parts(0, "rollcall-store")) == 1)

@@ -11,10 +11,6 @@ from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, rebuilt, setting_up
 
 
-def bug(name):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{name}.md")
-
-
 def test_a_decision_that_may_have_been_passed_on_is_called_uncertain(tmp_path):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)
@@ -35,7 +31,6 @@ def with_no_act(agent):
     (agent / "agent.toml").write_text(before + rest.partition("]")[2])
 
 
-@bug("checks-that-do-not-look")
 @pytest.mark.parametrize("spoil", [with_another_key, with_no_act])
 def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
     subnets = {"subnets": [SUBNET | {"registrar": "registrar"}]}
@@ -50,7 +45,8 @@ def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
         cloud.cli("standby", "--backup", "backup")
         until(lambda: cloud.hosts_are("covered"))
         found = json.loads(cloud.cli("readiness", "--json", codes=(0, 1)))
-    assert not found["ready"] or "registrar" in str(found["checks"])
+    assert not found["ready"]
+    assert ("no way to bind" if spoil is with_no_act else "another signing key") in str(found["checks"])
 
 
 def test_doctor_names_a_damaged_log(tmp_path):

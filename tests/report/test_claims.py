@@ -59,17 +59,12 @@ def test_a_standby_is_no_unsettled_rebuild(written):
     assert "stands by" in page and "has not settled" not in page
 
 
-ONE_SIDE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/one-copy-passes-for-the-vm.md")
-
-
-@ONE_SIDE
 def test_a_vm_with_a_silent_copy_is_not_placed_on_the_host_that_answers(written):
     desk = cloud([], [guest("web", "a", "acme")], [guest("web", "b", "acme")])
     desk.cut("a")
     assert "web b unreachable" not in sections(written(desk))["unknown"]
 
 
-@ONE_SIDE
 def test_a_disputed_project_is_not_given_as_one_sides(written):
     unknown = sections(written(cloud([], [guest("web", "a", "acme")], [guest("web", "b", "bolt")])))["unknown"]
     assert ("acme" in unknown) == ("bolt" in unknown)

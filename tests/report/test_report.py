@@ -43,7 +43,7 @@ def serving(replicas, desk):
     world, exported = desk.world, io.BytesIO()
     archive.write(world, exported)
 
-    async def audit(kind, _):
+    async def audit(kind, *_):
         refused = views.AuditRecord(
             index=1, at=1, kind="refused-command", who="zombie", what="stop", why="old", count=3
         )

@@ -1,20 +1,14 @@
 """Checks that pass what they have not looked at, and readers that disagree."""
 
-import asyncio
-from unittest.mock import AsyncMock, Mock
-
 import pytest
 
 from rollcall.model import requests
 from rollcall.replica.queries import lists
-from rollcall.replica.store.service import StoreService
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.plain import exported
 from tests.standby.nights import SUBNET
 from tests.standby.test_ageing import cloud
 from tests.standby.test_drift import drift
-
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/checks-that-do-not-look.md")
 
 
 @pytest.fixture
@@ -25,7 +19,6 @@ def desk():
     return desk
 
 
-@BUG
 def test_a_reserved_address_is_listed(desk):
     desk.ask("web", reserve=True, ip="10.0.0.9")
     desk.run(1)
@@ -34,15 +27,7 @@ def test_a_reserved_address_is_listed(desk):
     assert [each.id for each in lists.listing(desk.world, requests.Filter(kind="ip")).readings] == ["10.0.0.9"]
 
 
-@BUG
-def test_the_audit_log_ends_with_the_newest_record(desk):
-    desk.decide(requests.Seal(subnets=["s"]))
-    desk.provision("web")
-    (record,) = asyncio.run(StoreService.audit(Mock(_world=AsyncMock(return_value=desk.world)), "", 1))
-    assert record.kind == "provision"
-
-
-@pytest.mark.parametrize("is_created", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_created", [True, False])
 def test_a_read_agrees_with_the_export(desk, is_created):
     desk.ask("web", ip="10.0.0.9")
     desk.run(1, obey=is_created)

@@ -35,7 +35,7 @@ def strip_verdicts(piece: Piece) -> None:
     if not set(VERDICT) <= set(piece.names) or not (is_exported(piece.sheet) or is_exact(piece.sheet.path)):
         return
     present = piece.cells.filter(pc.not_equal(piece.cells["state"], text("absent")))
-    piece.cells = present.drop_columns([name for name in PROVENANCE if name in piece.names])
+    piece.cells = present.drop_columns([name for name in (*PROVENANCE, "disputed") if name in piece.names])
     if piece.sheet.table == "ips" and "host" in piece.names:
         # Who saw an address is provenance too, unless it may be in use there and no port says so.
         has_port = pc.not_equal(present["port"], EMPTY) if "port" in piece.names else False

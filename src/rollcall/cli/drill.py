@@ -13,7 +13,7 @@ from rollcall.model.errors import BadInput
 
 DEFAULT_OUT = Path("out/drill")
 
-Preset = Annotated[str | None, typer.Option(metavar="NAME", help="Generate an estate: small (default) or larkspur.")]
+Preset = Annotated[str | None, typer.Option(metavar="NAME", help="The estate: small (default), larkspur or libvirt.")]
 Scale = Annotated[float, typer.Option(min=0.001, help="Multiply the preset's size.")]
 Seed = Annotated[int | None, typer.Option(min=0, help="The preset's seed. Default: a random one, which is printed.")]
 Script = Annotated[str, typer.Option(metavar="NAME[:KEY=VALUE,...]", help="The preset's events; see docs/drill.md.")]

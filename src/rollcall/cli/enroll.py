@@ -172,7 +172,7 @@ def client(
     role: Annotated[Literal["read", "provision", "operate"], typer.Option()],
     out: Out,
     signing_key: Annotated[
-        bool, typer.Option("--signing-key", help="Add the operator's key, for `rebuild`, `epoch` and `approve`.")
+        bool, typer.Option("--signing-key", help="Add the operator's key, for every command that signs.")
     ] = False,
     site: SiteOption = DEFAULT_SITE,
     json: JsonOption = False,

@@ -24,7 +24,7 @@ from rollcall.cli.common import (
 from rollcall.client import Client
 from rollcall.client import handback as procedure
 from rollcall.model import requests
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.handback import HandBack, Terms
 
 if TYPE_CHECKING:
@@ -72,22 +72,22 @@ def handback(
     progress, releases, show = client.handback(), bool(backup or repair or no_compare), _Lines()
     if cancel:
         client.decide(requests.Reopen(), why)
-        return (
-            print_json(client.handback()) if json else say("Cancelled. `rollcall plan hold` holds what was released.")
-        )
+        released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
+        return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
     verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work:
-        stands_by = progress.stage == "open" and not progress.in_incident
-        if reloaded and stands_by:  # Closing would fence every host anew.
+        was_open = progress.stage == "open"
+        stands_by = was_open and not progress.in_incident
+        if reloaded and was_open:  # A refusal must not have closed provisioning, or fenced every host anew.
             _gate(client, progress, reloaded, accept, json)
         progress = _close_and_export(client, out, why, show)
         if repair:  # Again, now that nothing more can be granted.
             _verdict(client, repair)
         if reloaded and not stands_by:
-            _gate(client, progress, reloaded, accept, json)
+            _gate(client, progress, reloaded, accept, json, has_closed=was_open)
         if releases:
             despite = progress.stop.index if progress.stop else 0
             procedure.release(
@@ -203,7 +203,9 @@ def _still_held(client: Client, verdict: "Verdict") -> list[str]:
     return hosts
 
 
-def _gate(client: Client, progress: HandBack, reloaded: "Backup", accept: int, json: bool) -> None:
+def _gate(
+    client: Client, progress: HandBack, reloaded: "Backup", accept: int, json: bool, has_closed: bool = False
+) -> None:
     from rollcall.replica.queries import comparison
 
     if (found := comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks)).count <= accept:
@@ -212,8 +214,9 @@ def _gate(client: Client, progress: HandBack, reloaded: "Backup", accept: int, j
         compare.show(found, _MOST_NAMED)
     if not progress.in_incident and progress.stage == "closed":  # It came from standby only for this.
         client.decide(requests.Reopen(), "the database does not match")
-    raise Refused(
-        f"{found.count:,} things are not shown to be as the database has them. Nothing was released.",
+    done = "Provisioning is now closed, but nothing was released." if has_closed else "Nothing was released."
+    raise (RollcallError if has_closed else Refused)(
+        f"{found.count:,} things are not shown to be as the database has them. {done}",
         code="database-differs",
         next_step=f"Mend the database, or add --accept {found.count}.",
     )

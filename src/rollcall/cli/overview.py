@@ -230,12 +230,15 @@ def audit(
         Literal["decision", "members", "provision", "refused-command", "turned-away"] | None, typer.Option()
     ] = None,
     limit: Annotated[int, typer.Option(min=1, max=100_000, help="How many of the newest records.")] = 100,
+    until: Annotated[int, typer.Option(min=0, metavar="INDEX", help="Only those up to this log index.")] = 0,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Show who decided or provisioned what, the commands that agents refused, and callers that were turned away."""
-    records = connect(config).audit(kind or "", limit)
+    records = connect(config).audit(kind or "", limit, until)
     if json:
         return print_json(records)
     rows = ([clock(record.at), record.kind, record.who, record.count, record.why, record.what] for record in records)
     print_table(["time", "kind", "who", "count", "why", "what"], rows)  # The longest goes last.
+    if len(records) == limit:
+        say(f"For earlier records, raise --limit or add --until {records[0].index}.", stderr=True)

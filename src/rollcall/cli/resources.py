@@ -24,6 +24,7 @@ if TYPE_CHECKING:
     from rollcall.client import Client
 
 SUGGESTIONS = 5
+DISPUTED = "(disputed)"
 PAGE_ROWS = 20_000
 Reason = Literal["conflict", "moving", "unreachable", "unconfirmed"]
 KindArgument = Annotated[Kind, typer.Argument(help="What it is.")]
@@ -54,7 +55,7 @@ def _suggest(client: "Client", text: str) -> list[str]:
 def _warn_if_never_seen(client: "Client", reading: Reading) -> None:
     """A VM's name given as its id reads `absent`, which is true and easily taken for the VM's fate."""
     no_scope = reading.kind == "scope" and reading.id != "cloud" and ":" not in reading.id
-    if no_scope or not reading.fields:
+    if no_scope or not (reading.fields or reading.source):
         say(f"No report or backup names any {reading.kind} by this id.", color="yellow", stderr=True)
         for line in _suggest(client, reading.id):
             say(f"  Perhaps: {line}", stderr=True)
@@ -73,12 +74,21 @@ def _print_heading(reading: Reading) -> None:
         say(f"It was last proven absent at {clock(reading.absent_at)}, at log index {reading.absent_index}.")
 
 
+def _undisputed(reading: Reading) -> Reading:
+    """One side of a conflict must not pass for the facts. `explain` has each side's claim."""
+    if not reading.disputed:
+        return reading
+    fields = reading.fields | dict.fromkeys(reading.disputed, DISPUTED)
+    return replace(reading, fields=fields, host=DISPUTED if "host" in reading.disputed else reading.host)
+
+
 def _print_readings(readings: Sequence[Reading]) -> None:
     def details(reading: Reading) -> str:
-        shown = (reading.id, reading.within, reading.host)
-        return pairs({name: value for name, value in reading.fields.items() if value not in shown})
+        shown = {reading.id, reading.within, reading.host} - {DISPUTED}
+        fields = reading.fields | ({"host": ""} if reading.host else {})
+        return pairs({name: value for name, value in fields.items() if value not in shown})
 
-    rows = ([r.kind, r.id, r.within, r.state, r.reason, r.host, details(r)] for r in readings)
+    rows = ([r.kind, r.id, r.within, r.state, r.reason, r.host, details(r)] for r in map(_undisputed, readings))
     print_table(["kind", "id", "within", "state", "reason", "host", "fields"], rows)
 
 
@@ -97,7 +107,7 @@ def get(
         return print_json(reading)
     _print_heading(reading)
     if reading.fields:
-        print_table(["field", "value"], reading.fields.items())
+        print_table(["field", "value"], _undisputed(reading).fields.items())
     say(f"Read at index {reading.index:,}" + (f", from {reading.source}." if reading.source else "."))
     _warn_if_never_seen(client, reading)
 
@@ -130,7 +140,7 @@ def explain(
     explanation = client.explain(make_ref(kind, id, subnet, volume))
     if json:
         return print_json(explanation)
-    reading = explanation.reading
+    reading = _undisputed(explanation.reading)
     _print_heading(reading)
     say(explanation.because)
     if explanation.hint:

@@ -134,4 +134,4 @@ def restore(
     say(f"Its own log, which had reached {done.given_up:,}, is in {server.data / 'log.aside-TIME'}.")
     if done.unread:
         say(f"That log could not be read beyond there: {done.unread}", color="yellow")
-    say("Start the replicas once every one is restored. Then run `rollcall epoch advance`.")
+    say("Start the replicas once every one is restored. Then, unless it is a standby, run `rollcall epoch advance`.")

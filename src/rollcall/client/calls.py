@@ -152,8 +152,8 @@ def queue_page(wanted: requests.QueueQuery) -> Call[views.QueuePage]:
     return survey("queue-page", views.QueuePage, **asdict(wanted))
 
 
-def audit(kind: str = "", limit: int = 100) -> Call[list[views.AuditRecord]]:
-    return survey("audit", list[views.AuditRecord], kind=kind, limit=limit)
+def audit(kind: str = "", limit: int = 100, until: int = 0) -> Call[list[views.AuditRecord]]:
+    return survey("audit", list[views.AuditRecord], kind=kind, limit=limit, until=until or "")
 
 
 def diff(project: str = "", limit: int = 1000, offset: int = 0) -> Call[views.Diff]:

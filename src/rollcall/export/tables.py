@@ -87,7 +87,7 @@ def typed(table: str, batch: pa.RecordBatch) -> dict[str, pa.Array]:
         place = next((place for place, (found, _) in enumerate(rest) if found == name), None)
         text = pa.nulls(len(batch), pa.string()) if place is None else _or_null(rest.pop(place)[1])
         columns[name] = text.cast(pa.int64() if name in COUNTS else pa.bool_() if name in FLAGS else pa.string())
-    members = [(name, json_text(_or_null(text))) for name, text in rest]
+    members = [(name, json_text(_or_null(text))) for name, text in rest if len(text_bytes(text))]
     return columns | {ATTRIBUTES: json_objects(members, len(batch))}
 
 

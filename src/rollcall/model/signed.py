@@ -141,6 +141,11 @@ def is_permit(signed: Signed) -> bool:
     return signed.payload.startswith(b'{"type":"permit/')
 
 
+def key_mark(key: Ed25519PublicKey) -> str:
+    """Enough of a public key to tell it from another."""
+    return key.public_bytes_raw()[:8].hex()
+
+
 def verify(signed: Signed, kind: type[Document], key: Ed25519PublicKey) -> Document:
     try:
         key.verify(signed.signature, signed.payload)

@@ -64,8 +64,9 @@ class Forecast(View, kw_only=True):
     blocked: int  # Subnets that would give out no address,
     blocked_subnets: list[ScopeView]  # and at most 100 of them.
     hosts: int
-    silent: int  # Hosts with no agent that reports,
+    silent: int  # Hosts with no agent that would report,
     silent_hosts: list[str]  # and at most 100 of them.
+    declining: list[str] = field(default_factory=list)  # At most 100 whose agent has another signing key.
 
     @property
     def share(self) -> float:

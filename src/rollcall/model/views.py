@@ -55,6 +55,7 @@ class Reading(View, kw_only=True):
     index: int = 0  # The log position that this was read at.
     absent_index: int = 0  # For unconfirmed: where in the log it was last proven to be nowhere, if it ever was,
     absent_at: float = 0  # and the Unix time of that.
+    disputed: list[str] = []  # Those of `fields` that are only one side's, since another host reports something else.
 
 
 class ClaimView(View, kw_only=True):

@@ -20,6 +20,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.machine import Scan
 from rollcall.model.protocol import agent as wire
 from rollcall.model.protocol.gateway import LEASE_S
+from rollcall.model.signed import key_mark
 
 TICK_S = 1.0
 TICK_SLACK_S = 0.1  # So that a ping comes first, if one is coming, and the driver can tick then.
@@ -377,7 +378,8 @@ class AgentCore:
         line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
         index = memory.position.index if memory else 0
         generation, store = self.fence.generation, self.fence.signed_for
-        self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store))
+        key = key_mark(self.fence.operator)
+        self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store, key))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.
             line.attempt = 0

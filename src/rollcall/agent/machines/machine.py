@@ -21,6 +21,7 @@ from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
 _OF_CREATES = ("migrations", "starts")  # These are true only of the VMs that their own source makes.
 _MAX_CHANGES = 100_000
+_REGISTRAR = COLUMNS["subnets"].index("registrar")
 LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
@@ -220,7 +221,9 @@ class Machine:
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)
-        fields["cannot"] = " ".join(action for action in _PLANNED[described.kind] if action not in able)
+        registrars = (row[_REGISTRAR] for each in readings for row in each.tables.get("subnets", ()))
+        asked = ("bind",) * (self._host in registrars) + _PLANNED[described.kind]
+        fields["cannot"] = " ".join(action for action in asked if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})
 
 
@@ -232,6 +235,5 @@ def _for_sources(action: Action) -> Action:
 def _parts(readings: list[Reading]) -> Parts:
     parts = {table: [reading.tables.get(table, []) for reading in readings] for table in COLUMNS}
     # One row for each subnet. Where two sources describe it, the one that is its registrar prevails.
-    registrar = COLUMNS["subnets"].index("registrar")
-    ranked = sorted(chain(*parts["subnets"]), key=lambda row: (row[registrar], row))
+    ranked = sorted(chain(*parts["subnets"]), key=lambda row: (row[_REGISTRAR], row))
     return parts | {"subnets": [list({row[0]: row for row in ranked}.values())]}

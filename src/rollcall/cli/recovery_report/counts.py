@@ -10,6 +10,7 @@ import pyarrow.compute as pc
 from rollcall.export.tables import Table
 
 MAX_LISTED = 10_000
+_OF_UNKNOWN_VMS = ("vm", "name", "project", "host", "reason", "disputed")
 # Columns that a running machine usually knows, but that nothing forces it to.
 _WANTED = {"vms": ("name", "project"), "volumes": ("project",)}
 
@@ -40,9 +41,14 @@ def _count_batch(table: str, batch: pa.RecordBatch) -> Counts:
     for column in _WANTED.get(table, ()):
         counts.blank[column] = pc.sum(pc.and_(live, pc.equal(batch[column], ""))).as_py()
     if table == "vms":
-        shown = batch.select(["vm", "name", "project", "host", "reason"])
-        counts.unknown_vms = shown.filter(unknown).slice(0, MAX_LISTED).to_pylist()
+        shown = batch.select([name for name in _OF_UNKNOWN_VMS if name in batch.column_names])
+        counts.unknown_vms = list(map(_undisputed, shown.filter(unknown).slice(0, MAX_LISTED).to_pylist()))
     return counts
+
+
+def _undisputed(vm: dict[str, str]) -> dict[str, str]:
+    disputed = {"name", "project", "host"}.intersection(vm.get("disputed", "").split())
+    return vm | dict.fromkeys(disputed, "(disputed)")
 
 
 def _count_parts(table: Table) -> Iterator[Counts]:

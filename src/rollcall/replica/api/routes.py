@@ -44,6 +44,7 @@ class Search(Request, frozen=True, kw_only=True):
 class AuditQuery(Request, frozen=True, kw_only=True):
     kind: Literal["", "decision", "members", "provision", "refused-command", "turned-away"] = ""
     limit: Annotated[int, Meta(ge=1, le=100_000)] = 100
+    until: Annotated[int, Meta(ge=0, le=1 << 62)] = 0  # The last log index to include. 0: the newest.
 
 
 class DiffQuery(Request, frozen=True, kw_only=True):
@@ -177,7 +178,8 @@ ROUTES = (
     Route("GET", "/v1/queue-page", "A page of the queue, with like conflicts, or a lost site, as one item.",
           lambda c: c.relay.queue_page(c.query), views.QueuePage, "survey", query=requests.QueueQuery),
     Route("GET", "/v1/audit", "The newest audit records, oldest first.",
-          lambda c: c.relay.audit(c.query.kind, c.query.limit), list[views.AuditRecord], "survey", query=AuditQuery),
+          lambda c: c.relay.audit(c.query.kind, c.query.limit, c.query.until), list[views.AuditRecord], "survey",
+          query=AuditQuery),
     Route("GET", "/v1/diff", "What changed since the backup.",
           lambda c: c.relay.diff(c.query.project, c.query.limit, c.query.offset), views.Diff, "survey",
           query=DiffQuery),

@@ -4,13 +4,16 @@ import msgspec
 
 from rollcall.model.rows import VmRow
 
+Address = tuple[str, str, str, bool]  # As `VmAddress`.
 
-class Gap(msgspec.Struct, frozen=True, array_like=True, gc=False):
+
+class Gap(msgspec.Struct, array_like=True, gc=False):
     """A time in which no host reports a VM."""
 
     row: VmRow  # Its last, with no attribute but `unseen`.
     since: int = 0  # 0: only the backup has it.
     at: float = 0
+    addresses: list[Address] | None = None  # That it left with, once their rows may have been trimmed.
 
 
 class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,5 +1,7 @@
 """Applying the log, entry by entry."""
 
+from collections.abc import Callable
+
 from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.views import AuditRecord
@@ -11,7 +13,7 @@ from rollcall.replica.facts.requests import outcomes, reservations
 from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, standby, trimming
 
 
-def apply(facts: Facts, entry: log.Entry) -> None:
+def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Trimmed], None] | None = None) -> None:
     state = facts.state
     if facts.topology.unlocated:
         facts.topology.catch_up()
@@ -19,6 +21,8 @@ def apply(facts: Facts, entry: log.Entry) -> None:
     facts.claims.changed = True  # An answer to a roll call can end a trouble too.
     if decoded := prefetch.take(facts, entry):
         state.at, content = decoded
+        if before_trimming and isinstance(content, entries.Trimmed):
+            before_trimming(content)
         _apply(facts, content)
         facts.claims.changed = True
     elif entry.kind != "member":

@@ -3,6 +3,8 @@
 No entry does this. It is for a copy that is then thrown away, such as a forked child's.
 """
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from rollcall.model.machine import UNHOLDABLE
@@ -14,10 +16,16 @@ from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.ledger import order
 
 
-def rebuild(facts: Facts) -> None:
-    """Each reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
+def with_another_key(facts: Facts, key: str) -> list[str]:
+    """The hosts whose agents would decline a generation that is signed with the key of this mark."""
+    hellos = (each.hello for gateway in facts.state.fleet.gateways.values() for each in gateway.connections.values())
+    return sorted({hello.host for hello in hellos if key and hello.key not in ("", key)})
+
+
+def rebuild(facts: Facts, declining: Collection[str]) -> None:
+    """Each other reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
     state = facts.state
-    answering = [source for source in state.fleet.sources.values() if source.reachable]
+    answering = [source for source in state.fleet.sources.values() if source.reachable and source.host not in declining]
     state.index += 1
     standby = replace(state.standby)
     order.record(facts, effects.Advanced(0, Signed(b"", b""), b""))

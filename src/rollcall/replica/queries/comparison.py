@@ -10,7 +10,7 @@ import numpy as np
 from rollcall.model.made_up import FROM_REQUEST, attribute
 from rollcall.model.protocol import log
 from rollcall.model.requests import Kind, Provision, Ref
-from rollcall.model.rows import SubnetRow, VmRow
+from rollcall.model.rows import IpRow, SubnetRow, VmRow
 from rollcall.model.tables import COLUMNS, Key, Row, row_fields, row_key
 from rollcall.model.views import Difference
 from rollcall.replica.control.follow import follow
@@ -51,7 +51,10 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     ordered_for, renumbered = _ordered(copy)
     reserved = (reserved | _on_live_ports(copy, unproven) | ordered_for) - renumbered
     on_record, holders = list(_on_record(copy)), _holders(copy, reserved | unproven)
+    attached = _on_live_ports(copy, {name for name in reserved if name[0] == "ips"})
+    shared = {key for key in holders if any(row.shared == "true" for row in _rows_of_address(copy, key))}
     subnets, baseline = _subnets_on_record(copy), copy.backup.columns
+    kept_back = {name: ranges.kept_back(row) for name, row in copy.state.map.backup_subnets.items()}
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     _replace_backup(copy, parts)
     excused = _excused(copy, unproven) | (renumbered & unproven)
@@ -73,7 +76,11 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
-    doubts += *_reassigned(copy, holders), *_unvouched_subnets(copy, subnets), *_rival_subnets(copy, subnets)
+    doubts += (
+        *_reassigned(copy, holders, attached, shared),
+        *_unvouched_subnets(copy, subnets, kept_back),
+        *_rival_subnets(copy, subnets),
+    )
     found += (each for each in doubts if (each.kind, each.id, each.within) not in listed)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
@@ -188,10 +195,14 @@ def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]
     """The ports for which the store keeps each reserved address."""
     keys = (key for table, key in reserved if table == "ips")
     return {
-        key: {row.port for row in (*world.backup.find("ips", key), *(c.row for c in world.claims.find("ips", key)))}
+        key: {row.port for row in _rows_of_address(world, key)}
         | {port for held in reservations.holding(world, "ips", key) for port in _ports_for(world, held, key)}
         for key in keys
     }
+
+
+def _rows_of_address(world: World, key: Key) -> list[IpRow]:
+    return [*world.backup.find("ips", key), *(claim.row for claim in world.claims.find("ips", key))]
 
 
 def _ports_for(world: World, held: Reservation, key: Key) -> set[str]:
@@ -201,11 +212,18 @@ def _ports_for(world: World, held: Reservation, key: Key) -> set[str]:
     return set() if world.claims.current("vms", (held.request.vm,)) else {_ANY_PORT}
 
 
-def _reassigned(copy: World, holders: dict[Key, set[str]]) -> Iterator[Difference]:
+def _reassigned(
+    copy: World, holders: dict[Key, set[str]], attached: set[tuple[str, Key]], shared: set[Key]
+) -> Iterator[Difference]:
     for key, ports in sorted(holders.items()):
-        others = {row.port for row in copy.backup.find("ips", key)} - ports - {""}
-        if others and _ANY_PORT not in ports:
+        rows = copy.backup.find("ips", key)
+        named = {row.port for row in rows} - {""}
+        if (others := named - ports) and _ANY_PORT not in ports:
             yield _doubt("ips", key, f"the store holds it reserved, but not for port {min(others)}")
+        elif rows and not named and ("ips", key) in attached:
+            yield _doubt("ips", key, "the store holds it for a port that is live, and the database for none")
+        elif key not in shared and any(row.shared == "true" for row in rows):
+            yield _doubt("ips", key, "the store holds it reserved, and only the database calls it shared")
 
 
 def _subnets_on_record(world: World) -> dict[str, SubnetRow]:
@@ -214,7 +232,9 @@ def _subnets_on_record(world: World) -> dict[str, SubnetRow]:
     return {name: row for name, row in rows if readings.read(world, Ref(kind="subnet", id=name)).state != "absent"}
 
 
-def _unvouched_subnets(copy: World, on_record: dict[str, SubnetRow]) -> Iterator[Difference]:
+def _unvouched_subnets(
+    copy: World, on_record: dict[str, SubnetRow], kept_back: dict[str, list[range]]
+) -> Iterator[Difference]:
     """Machines outrank the record, in whatever they report."""
     known = copy.state.map
     for name, old in sorted(on_record.items()):
@@ -228,13 +248,21 @@ def _unvouched_subnets(copy: World, on_record: dict[str, SubnetRow]) -> Iterator
             why = "the store has it on record, and the database lacks it"
         elif not reported and (new.cidr, new.network) != (old.cidr, old.network or new.network):
             why = f"the store has it as {old.cidr} on network {old.network}, which no machine shows"
+        elif old.racks and new.racks and not reported and sorted(new.racks.split()) != sorted(old.racks.split()):
+            why = f"the store has it in the racks {old.racks}, which no machine shows"
         elif lacking := gateways.difference(ranges.gateways(new)):
             why = f"the database lacks its gateway, {min(lacking)}"
-        elif any(ranges.without(allowed(new), pools) for pools in stated):
+        elif any(ranges.without(_on_offer(new), pools) for pools in stated):
             why = "the store has narrower allocation pools for it"
+        elif ranges.common(_on_offer(new), kept_back.get(name, [])):
+            why = "the database would give out addresses that the store's backup keeps back"
         else:
             continue
         yield Difference(kind="subnet", id=name, project="", change="unknown", after={"why": why})
+
+
+def _on_offer(subnet: SubnetRow) -> list[range]:
+    return ranges.without(allowed(subnet), ranges.kept_back(subnet))
 
 
 def _pools(rows: Iterable[SubnetRow]) -> list[list[range]]:

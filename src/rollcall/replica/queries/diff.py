@@ -8,7 +8,6 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.model.made_up import has_true_port
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
 from rollcall.model.views import Diff, Difference
 from rollcall.replica.columns.column import Hashes, Numbers, view
@@ -20,6 +19,7 @@ from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
 from rollcall.replica.queries.likeness import Grounds
+from rollcall.replica.queries.sides import disputed
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing
 from rollcall.replica.rules.moves import traced
@@ -245,20 +245,12 @@ def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
             old = with_host(world, table, old) if old and CHANGES[changes[at]] == "changed" else old
             difference = _difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden)
             if row and difference.change == "unknown":
-                difference.after = _undisputed(world, table, row, difference.after)
+                for name in disputed(world, table, row):
+                    difference.after.pop(name, None)
             result.differences.append(difference)
         offset = max(offset - len(changes), 0)
     result.projects = {name: by_project[name] for name in sorted(by_project)}
     return result
-
-
-def _undisputed(world: World, table: str, row: Row, fields: dict[str, str]) -> dict[str, str]:
-    """One side of a conflict must not pass for the facts."""
-    claims = world.claims.current(table, world.claims.names.own(table, row_key(table, row)))
-    sides = [row_fields(table, claim.row) for claim in claims if claim.role == "claim"]
-    if table == "ips" and any(has_true_port(claim.row) for claim in claims if claim.role == "claim"):
-        sides += [fields | {"port": claim.row.port} for claim in claims if claim.role == "binding" and claim.row.port]
-    return {name: value for name, value in fields.items() if all(side.get(name) == value for side in sides)}
 
 
 def _difference(table: str, project: str, change: Change, row: Row | None, old: Row | None, hidden: bool) -> Difference:

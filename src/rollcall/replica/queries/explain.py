@@ -5,7 +5,7 @@ from rollcall.model.tables import Key, Row, row_fields
 from rollcall.model.views import ClaimView, Explanation
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.queries import readings, related, reservations
+from rollcall.replica.queries import readings, related, reservations, set_apart
 from rollcall.replica.queries.scopes import Scopes, tainted_by, troubles
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.verdicts import identity, verdicts
@@ -97,6 +97,8 @@ def explain(world: World, ref: Ref) -> Explanation:
         result.because += (
             f". Request {result.reservations[0]} has a reservation on it, for VM {held[0].request.vm}{more}"
         )
+    elif holder := set_apart.holder(world, f"{ref.kind}s", readings.key_of(ref)):
+        result.because += f". Request {holder.partition(':')[2]} holds it, and has no outcome yet"
     return result
 
 

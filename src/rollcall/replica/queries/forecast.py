@@ -4,6 +4,7 @@ Unlike other queries it ruins its `World`, so it belongs in a forked child.
 """
 
 from collections import Counter
+from collections.abc import Collection
 
 import numpy as np
 
@@ -25,12 +26,12 @@ from rollcall.replica.rules.cover import proving
 from rollcall.replica.rules.world import World
 
 
-def rehearse(world: World) -> list[str]:
+def rehearse(world: World, declining: Collection[str] = ()) -> list[str]:
     """Returns the commands that it has played."""
     need_standby(world)
     steps = ["rollcall rebuild"] + ["rollcall plan hold"] * bool(world.cover.progress().unfenced)
     _play(world, Ruling(incidents.before_the_next(world)))
-    rehearsal.rebuild(world)
+    rehearsal.rebuild(world, declining)
     proving.remember(world)
     if needs_roster(world):
         steps.append("rollcall roster confirm hosts.csv")
@@ -50,8 +51,10 @@ def _play(world: World, ruling: Ruling) -> None:
     proving.remember(world)
 
 
-def forecast(world: World) -> Forecast:
-    steps, topology, states, deleted = rehearse(world), world.topology, {}, 0
+def forecast(world: World, key: str) -> Forecast:
+    """`key` is the mark of the operator's."""
+    declining = rehearsal.with_another_key(world, key)
+    steps, topology, states, deleted = rehearse(world, set(declining)), world.topology, {}, 0
     grounds = Grounds(world)
     for table in JUDGED:
         survey, counts = census.to_show(world, table, grounds), Counter[str]()
@@ -77,6 +80,7 @@ def forecast(world: World) -> Forecast:
         hosts=len(topology.hosts),
         silent=len(silent),
         silent_hosts=silent[:MOST_LISTED],
+        declining=declining[:MOST_LISTED],
     )
 
 

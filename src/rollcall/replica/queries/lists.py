@@ -10,12 +10,12 @@ from rollcall.model.requests import Filter, Ref
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, row_key
 from rollcall.model.views import Listing, Reading
 from rollcall.replica.columns.column import view
-from rollcall.replica.columns.hashing import hash_keys, hash_text
+from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.reported import CURRENT
-from rollcall.replica.queries import census, readings, reservations, withheld
+from rollcall.replica.queries import census, readings, set_apart, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts.troubles import hiding_sharing
@@ -45,21 +45,40 @@ class Selection:
 
     def __init__(self, world: World, wanted: Filter) -> None:
         self._world = world
-        self._found = _select(world, wanted) if wanted.kind in readings.TABLE else _list_few(world, wanted)
-        self.total = len(self._found if isinstance(self._found, list) else self._found.label)
+        self._many, self._few = (
+            _select(world, wanted) if wanted.kind in readings.TABLE else (None, _list_few(world, wanted))
+        )
+        self._counted = len(self._many.label) if self._many else 0
+        self.total = self._counted + len(self._few)
 
     def page(self, offset: int, limit: int) -> Listing:
-        found, world, wanted = self._found, self._world, slice(offset, offset + limit)
-        shown = found[wanted] if isinstance(found, list) else _read_all(world, found.only(wanted))
+        world, end = self._world, offset + limit
+        shown = _read_all(world, self._many.only(slice(offset, end))) if self._many else []
+        shown += self._few[max(offset - self._counted, 0) : max(end - self._counted, 0)]
+        if self._many:
+            shown.sort(key=attrgetter("within", "id"))
         return Listing(total=self.total, readings=shown, index=world.state.index)
 
 
-def _select(world: World, wanted: Filter) -> census.Census:
+def _select(world: World, wanted: Filter) -> tuple[census.Census, list[Reading]]:
+    """The second are those that only a request holds."""
     table = readings.TABLE[wanted.kind]
     found = census.to_show(world, table, Grounds(world))
-    if held := [key for key in reservations.promised(world, table) if reservations.holding(world, table, key)]:
-        among = within(found.rest.hashes(world, range(KEY_WIDTH[table])), np.unique(hash_keys(held)))
-        found.rest.label[among & (found.rest.label == census.ABSENT)] = census.RESERVED
+    held = (readings.read(world, readings.ref_of(table, key)) for key in set_apart.take_over(world, found))
+    few = [
+        each
+        for each in held
+        if wanted.subnet in ("", each.within) and wanted.host in ("", each.host) and _has_state(each, wanted)
+    ]
+    return _filtered(world, wanted, found), few
+
+
+def _has_state(reading: Reading, wanted: Filter) -> bool:
+    return wanted.state in ("", reading.state, reading.reason)
+
+
+def _filtered(world: World, wanted: Filter, found: census.Survey) -> census.Census:
+    table = found.rest.table
     labels = [at for at, label in enumerate(census.LABELS) if not wanted.state or wanted.state in label]
     rows, rest = census.labelled(found.label, labels), census.labelled(found.rest.label, labels)
     for name in ("host", "project", "subnet"):
@@ -134,7 +153,7 @@ def _read_all(world: World, found: census.Census) -> list[Reading]:
             reading = Reading(kind=kind, id=key[-1], within=parent, state=state, reason=reason, index=index)
             old = backup and readings.counterpart(table, row, [backup])
             shown.append(readings.show(world, reading, row, old, claim))
-    return sorted(shown, key=attrgetter("within", "id"))
+    return shown
 
 
 def _having(columns: Columns, table: str, column: str, text: str) -> Flags:
@@ -151,5 +170,5 @@ def _list_few(world: World, wanted: Filter) -> list[Reading]:
         names = sorted(world.topology.hosts) if wanted.kind == "host" else world.topology.subnet_names()
         names = [name for name in names if (wanted.host or wanted.subnet) in ("", name)]
         found = [readings.read(world, Ref(kind=wanted.kind, id=name)) for name in names]
-        found = [reading for reading in found if wanted.state in ("", reading.state, reading.reason)]
+        found = [reading for reading in found if _has_state(reading, wanted)]
     return found

@@ -20,8 +20,8 @@ def drift(world: World, wanted: DriftQuery) -> Drift:
     return differences.page(differences.find(world), wanted, index)
 
 
-def sample(world: World, now: float) -> entries.Sampled:
-    index, found, items = world.state.index, forecast(world), differences.find(world)
+def sample(world: World, now: float, key: str = "") -> entries.Sampled:
+    index, found, items = world.state.index, forecast(world, key), differences.find(world)
     counts = differences.page(items, DriftQuery(limit=0), index)
     figures = Sample(
         index=index,
@@ -35,9 +35,9 @@ def sample(world: World, now: float) -> entries.Sampled:
     return entries.Sampled(figures, sorted(world.state.standby.aside.keys() - set(map(differences.name_of, items))))
 
 
-def readiness(world: World, bounds: Bounds, now: float) -> Readiness:
+def readiness(world: World, bounds: Bounds, now: float, key: str = "") -> Readiness:
     state = world.state
-    index, found = state.index, forecast(world)
+    index, found = state.index, forecast(world, key)
     counts = differences.page(differences.find(world), DriftQuery(limit=0), index)
     age_s = max(now - state.backup.taken_at, 0) if state.backup.taken_at else None
     checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(found), _backup(world, age_s, bounds)]
@@ -73,12 +73,21 @@ def _subnets(found: Forecast, bounds: Bounds) -> Check:
 
 
 def _agents(found: Forecast) -> Check:
-    names = ", ".join(found.silent_hosts[:SHOWN]) + ", ..." * (found.silent > SHOWN)
+    advice = {
+        "Each has another signing key, and would decline the rebuild. Enrol it again.": found.declining,
+        "Mend each, or `rollcall retire` one that is gone for good.": sorted(
+            {*found.silent_hosts} - {*found.declining}
+        ),
+    }
     return Check(
         name="agents",
         result="warning" if found.silent else "ok",
-        detail=f"{found.silent:,} of {found.hosts:,} do not report",
-        evidence=[f"{names}. Mend each, or `rollcall retire` one that is gone for good."] * bool(found.silent),
+        detail=f"{found.silent:,} of {found.hosts:,} {'would' if found.declining else 'do'} not report",
+        evidence=[
+            f"{', '.join(hosts[:SHOWN])}{', ...' * (len(hosts) > SHOWN)}. {text}"
+            for text, hosts in advice.items()
+            if hosts
+        ],
     )
 
 

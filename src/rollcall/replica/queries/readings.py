@@ -16,7 +16,7 @@ from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import dropped
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
-from rollcall.replica.queries import reservations
+from rollcall.replica.queries import set_apart, sides
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
@@ -30,6 +30,7 @@ KIND: dict[str, Kind] = {table: kind for kind, table in TABLE.items()}
 _FEW_ROWS = 200
 VERDICT_COLUMNS = ("state", "reason", "source", "report", "from_backup")  # Of an export.
 EXPORT_COLUMNS = (*VERDICT_COLUMNS, "proof")
+DISPUTED = "disputed"  # A further column, which only VMs may have.
 # An agent that leaves one of these out says that it does not hold. An export that is now the backup may have them.
 _MARKS = frozenset(
     {"witness", "held", "seen", "via", "needs_witness", "unseen", "unsure", "unsure_why", "cannot", "ghost_ports"}
@@ -90,7 +91,7 @@ def words(table: str, key: Key) -> list[str]:
 
 def header(attribute: str) -> str:
     """Its name in an export, and so in a backup that was one."""
-    return f"attribute_{attribute}" if attribute in EXPORT_COLUMNS else attribute
+    return f"attribute_{attribute}" if attribute in (*EXPORT_COLUMNS, DISPUTED) else attribute
 
 
 def counterpart(table: str, row: Row, listed: Sequence[Row]) -> Row | None:
@@ -188,8 +189,9 @@ def read(world: World, ref: Ref, scopes: Scopes | None = None) -> Reading:
         table, key = TABLE[ref.kind], key_of(ref)
         verdict = verdicts.judge(world, table, identity.locate(world, table, key))
         reading.id, reading.state, reading.reason = key[-1], verdict.state, verdict.reason
-        if verdict.state == "absent" and table in reservations.HELD and reservations.holding(world, table, key):
-            reading.state = "reserved"
+        if verdict.state == "absent" and (holder := set_apart.holder(world, table, key)):
+            reading.state, reading.source = "reserved", holder
+            return reading
         if verdict.proven:
             reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
         if row := verdict.row:
@@ -211,6 +213,8 @@ def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Cl
     if table == "vms" and reading.state == "live" and is_leftover(row[-1]):  # No other host has it.
         reading.fields["power"] = "stopped"
     reading.source = f"agent:{claim.source.host}" if claim else "backup"
+    if claim and reading.state == "unknown":
+        reading.disputed = sides.disputed(world, table, row)
     return _placed(reading)
 
 

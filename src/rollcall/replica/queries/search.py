@@ -12,7 +12,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.requests import Ref
 from rollcall.model.tables import COLUMNS, Key
 from rollcall.model.views import MAX_FOUND, Reading
-from rollcall.replica.queries import readings, related, reservations
+from rollcall.replica.queries import readings, related, reservations, set_apart
 from rollcall.replica.rules.world import World
 
 SHORTEST_BEGINNING = 4
@@ -56,6 +56,9 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
         for columns in (world.claims.columns, world.backup.columns):
             rows = columns.scan(table, COLUMNS[table].index(column), text)
             yield from ((table, columns.row(table, number)[:1]) for number in rows.tolist())
+    for held in reservations.listing(world):
+        if text.casefold() in (held.name.casefold(), held.project.casefold(), *(port.mac for port in held.ports)):
+            yield "vms", (held.vm,)
 
 
 def _where(world: World, table: str, column: str, fits: Callable[[str], bool]) -> Iterator[tuple[str, Key]]:
@@ -70,9 +73,8 @@ def _matches(world: World, text: str) -> Iterator[Ref]:
 
     def new(names: Iterator[tuple[str, Key]]) -> Iterator[Ref]:
         for name in names:
-            if name not in seen and (
-                world.claims.find(*name) or world.backup.find(*name) or reservations.holding(world, *name)
-            ):
+            is_held = reservations.holding(world, *name) or set_apart.holder(world, *name)
+            if name not in seen and (is_held or world.claims.find(*name) or world.backup.find(*name)):
                 seen.add(name)
                 yield readings.ref_of(*name)
 

@@ -11,13 +11,15 @@ import numpy as np
 
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import VmRow
-from rollcall.model.tables import pack_attributes
+from rollcall.model.tables import Key, pack_attributes
 from rollcall.replica.columns.column import Hashes, view
-from rollcall.replica.facts import clock, news
+from rollcall.replica.facts import clock, entries, news
 from rollcall.replica.facts.missing import Gap, Missing, Turn
+from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
+from rollcall.replica.rules.addresses import of_a_vm
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -53,6 +55,24 @@ def remember(world: World) -> None:
         _judge_some(world)
         _trim(world)
     return None
+
+
+def before_trimming(world: World, entry: entries.Trimmed) -> None:
+    """A deletion may be proven long after the VM left, and the feed must still give its addresses."""
+    vms = {vm for trim in entry.trims for vm in _vms_with(world, trim.table, trim.key)}
+    notes = world.missing
+    ended = (turn.gap for turn in notes.turns if turn.vm in vms) if vms else ()
+    for gap in filter(None, (*map(notes.gaps.get, vms), *ended)):
+        if gap.since:
+            gap.addresses = of_a_vm.left_with(world, gap)
+
+
+def _vms_with(world: World, table: str, key: Key) -> list[str]:
+    claims = world.claims
+    ports = claims.find(table, key) if table == "ports" else []
+    for entry in (each for each in claims.find(table, key) if each.ending) if table == "ips" else ():
+        ports += (*claims.find("ports", (entry.row.port,)), *second_hand.lessees(world, entry))
+    return [port.row.vm for port in ports if port.ending]
 
 
 def _unclaimed(world: World, keys: Hashes) -> Flags:

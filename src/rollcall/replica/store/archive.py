@@ -8,6 +8,7 @@ import hashlib
 import tarfile
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
@@ -31,20 +32,22 @@ from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
-from rollcall.replica.queries import census, holders, readings, withheld
+from rollcall.replica.queries import census, holders, readings, set_apart, sides, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
+from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts.troubles import is_leftover
 from rollcall.replica.rules.grants import owners, proofs
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
-from rollcall.replica.store import cells, child, pending
-from rollcall.replica.store.attributes import Attributes
+from rollcall.replica.store import cells, child
+from rollcall.replica.store.attributes import Attributes, TooSparse
 from rollcall.replica.store.unshown import unshown
 
 FORMAT = 1
 THREADS = 4  # Each holds several copies of a slice. The reader is no faster than these.
 SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
+MOST_CELLS = 1 << 24  # In a slice, with the empty ones.
 MOST_RECENT = 10_000  # Fewer than the ledger keeps of either kind.
 MANY_SUBNETS = 5000
 
@@ -69,7 +72,7 @@ def _report(origin: Provenance | None) -> str:
     return f"{origin.session}.{origin.sequence}@{origin.log_index}" if origin else ""
 
 
-def _slices(found: census.Survey) -> list[Callable[[], census.Census]]:
+def _slices(found: census.Survey, size: int) -> list[Callable[[], census.Census]]:
     """Agents' rows, then those that only the backup has, each in the order in which they lie in memory.
 
     Each is listed only when it is wanted, since the whole list would be four times the size of `found`."""
@@ -80,12 +83,12 @@ def _slices(found: census.Survey) -> list[Callable[[], census.Census]]:
     wanted = found.label != census.NO_ENTRY
 
     def reported(first: int) -> census.Census:
-        return found.census(first + np.flatnonzero(wanted[first : first + SLICE_ROWS]), slice(0))
+        return found.census(first + np.flatnonzero(wanted[first : first + size]), slice(0))
 
-    slices = [partial(reported, at) for at in range(0, len(wanted), SLICE_ROWS) if wanted[at : at + SLICE_ROWS].any()]
+    slices = [partial(reported, at) for at in range(0, len(wanted), size) if wanted[at : at + size].any()]
     return [
         *slices,
-        *(partial(listed.only, slice(at, at + SLICE_ROWS)) for at in range(0, len(listed.label), SLICE_ROWS)),
+        *(partial(listed.only, slice(at, at + size)) for at in range(0, len(listed.label), size)),
     ]
 
 
@@ -148,12 +151,23 @@ def _with_owners(world: World, part: census.Census, extras: _Extras) -> _Extras:
     columns, rows = sides[0] if part.claim[0] >= 0 else sides[1]
     for at, (volume,) in zip(np.flatnonzero(unnamed).tolist(), columns.rows("volumes", rows[unnamed], 1), strict=True):
         found[at] = owners.spell(owners.of_volume(world, volume))
+    return _with_column(extras, owners.LAST_PROJECT, found)
+
+
+def _disputes(world: World) -> dict[int, str]:
+    """By the number of each row of a VM that several hosts report."""
+    copies = (claim for key, _ in world.troubles.found["vms"].each() for claim in world.claims.current("vms", key))
+    return {copy.number: " ".join(map(header, sides.disputed(world, "vms", copy.row))) for copy in copies}
+
+
+def _with_column(extras: _Extras, added: str, found: list[str]) -> _Extras:
+    """`found` has a value for each row."""
     if not any(found):
         return extras
     return _Extras(
         np.arange(len(found), dtype=np.uint16),
         {name: column.take(extras.kind) for name, column in extras.fields.items()}
-        | {owners.LAST_PROJECT: cells.from_rows([found], 1)},
+        | {added: cells.from_rows([found], 1)},
         {name: np.flatnonzero(np.isin(extras.kind, kinds)).tolist() for name, kinds in extras.unseen.items()},
     )
 
@@ -216,6 +230,7 @@ class _Resources:
 
     def __init__(self, world: World) -> None:
         self._world, self._grounds = world, Grounds(world)
+        self._disputes = _disputes(world)
         self._labels = cells.from_rows(census.LABELS, 2)
         reports = sorted(world.claims.notes.reports.items())
         self._report_numbers = np.array([number for number, _ in reports], np.int64)
@@ -224,16 +239,13 @@ class _Resources:
 
     def file(self, table: str) -> _File:
         found = census.to_show(self._world, table, self._grounds)
-        bare = pending.take_over(self._world, found)
+        bare = list(set_apart.take_over(self._world, found).values())
         bare += _only_named(self._world, withheld.take_out(self._world, found))
         if table == "ips":
             holders.Shared(self._world, found).show_each()
         if table == "volumes":
             _prefer_unshared(self._world, found)
-        slices = _slices(found)
-        heap.trim()
-        measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
-        names = ["from_backup", *sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})]
+        slices, measured, names = self._cut(found, SLICE_ROWS)
         columns = (*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)
         top = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
         commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
@@ -243,6 +255,19 @@ class _Resources:
             pieces=chain([top], map_ahead(lambda job: self._lines(job[0](), job[1], names), jobs, THREADS)),
             rows=len(bare) + sum(len(extras.kind) for extras, _ in measured),
         )
+
+    def _cut(
+        self, found: census.Survey, size: int
+    ) -> tuple[list[Callable[[], census.Census]], list[tuple[_Extras, int]], dict[str, int]]:
+        """Slices, their measures, and the places of the last columns. Many rare attributes need shorter slices."""
+        slices = _slices(found, size)
+        heap.trim()
+        with suppress(TooSparse):
+            measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
+            names = sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})
+            if size == 1 or size * len(names) <= MOST_CELLS:
+                return slices, measured, {name: at for at, name in enumerate(["from_backup", *names])}
+        return self._cut(found, max(size // 4, 1))
 
     def _origin(self, part: census.Census) -> Numbers:
         if part.claim[0] < 0:
@@ -254,13 +279,15 @@ class _Resources:
         extras = _extras(self._world, part)
         if part.table == "volumes":
             extras = _with_owners(self._world, part, extras)
+        if part.table == "vms" and self._disputes:
+            extras = _with_column(extras, readings.DISPUTED, [self._disputes.get(n, "") for n in part.claim.tolist()])
         size = cells.size(_own_columns(self._world, part, extras))
         size += cells.size(self._labels, part.label) + cells.size(self._origins, self._origin(part))
         return extras, size + sum(cells.size(column, extras.kind) for column in extras.fields.values())
 
-    def _lines(self, part: census.Census, extras: _Extras, names: list[str]) -> memoryview:
-        empty = cells.from_rows([[""] * len(extras.fields["from_backup"])], 1)
-        last = cells.side_by_side([extras.fields.get(name, empty) for name in names]).take(extras.kind)
+    def _lines(self, part: census.Census, extras: _Extras, names: dict[str, int]) -> memoryview:
+        own = {names[name]: column for name, column in extras.fields.items()}
+        last = cells.among_empty(own, len(names)).take(extras.kind)
         verdict = self._labels.take(part.label), self._origins.take(self._origin(part))
         return cells.lines([_own_columns(self._world, part, extras), *verdict, last])
 
@@ -318,7 +345,7 @@ def _limits(world: World, shown: dict[str, str]) -> dict[str, str]:
 def _small_table(world: World, name: str) -> _File:
     topology = world.topology
     if name == "scopes":
-        scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in pending.scopes(world)]
+        scopes = [{"scope": s.scope, "state": s.state, "because": s.because} for s in Scopes(world).all()]
         return _from_dicts(("scope", "state", "because"), scopes)
     if name == "hosts":
         rows = _described(world, name, sorted({*topology.hosts, *topology.map.retired}), readings.judge_host)

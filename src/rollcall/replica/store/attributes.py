@@ -9,6 +9,12 @@ from rollcall.replica.columns.column import Numbers
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.store import cells
 
+MOST_CELLS_A_VALUE = 128
+
+
+class TooSparse(Exception):
+    """With a column for each name, nearly all cells of these rows would be empty. Take fewer at a time."""
+
 
 class Attributes:
     """`places` has, by name, each row's place among `values`. Place 0 is empty, for a row without that attribute."""
@@ -24,6 +30,8 @@ class Attributes:
         said, offsets = pc.binary_length(lists.values).to_numpy() > 0, pairs.offsets.to_numpy()
         value = np.where(np.diff(offsets) > 1, offsets[1:], len(self.values) - 1)[said]
         names = pairs.values.take(offsets[:-1][said]).dictionary_encode()
+        if len(names.dictionary) * len(rows) > MOST_CELLS_A_VALUE * max(len(value), len(rows)):
+            raise TooSparse
         places = np.zeros((len(names.dictionary), len(rows)), np.int64)
         places[names.indices.to_numpy(), there[pc.list_parent_indices(lists).to_numpy()[said]]] = value
         self.places: dict[str, Numbers] = dict(zip(map(bytes.decode, names.dictionary.tolist()), places, strict=True))

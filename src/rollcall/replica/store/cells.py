@@ -1,6 +1,7 @@
 """CSV from Arrow arrays. A cell is its text and one more byte, as in the ledger's pool, so a line needs no joining."""
 
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -53,6 +54,13 @@ def size(joined: pa.Array, places: NDArray[np.integer] | slice = slice(None)) ->
 
 def side_by_side(parts: Sequence[pa.Array]) -> pa.Array:
     return pc.binary_join_element_wise(*parts, _NOTHING)
+
+
+def among_empty(columns: dict[int, pa.Array], width: int) -> pa.Array:
+    """These columns at their places among so many, side by side."""
+    places = sorted(columns)
+    gaps = (pa.scalar(b"," * (after - before - 1), _TYPE) for before, after in pairwise([-1, *places, width]))
+    return side_by_side([next(gaps), *(part for at in places for part in (columns[at], next(gaps)))])
 
 
 def lines(parts: Sequence[pa.Array]) -> memoryview:

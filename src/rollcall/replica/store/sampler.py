@@ -28,7 +28,7 @@ def _has_news(state: State) -> bool:
     return not standby.samples or standby.samples[-1].index < max(standby.since, *latest, 0)
 
 
-async def keep_sampling(driver: Driver, surveys: Surveys) -> None:
+async def keep_sampling(driver: Driver, surveys: Surveys, key: str) -> None:
     node, sampled_at, due_since = driver.node, -inf, inf
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
@@ -40,7 +40,7 @@ async def keep_sampling(driver: Driver, surveys: Surveys) -> None:
         if (state.awaits_vouching or not is_settled(node.world)) and now < due_since + SETTLING_S:
             continue
         with suppress(RollcallError, OSError):  # The age of the last sample shows a failure that lasts.
-            encoded = await surveys.ask(lambda world: readiness.sample(world, time.time()))
+            encoded = await surveys.ask(lambda world: readiness.sample(world, time.time(), key))
             node.propose(msgspec.json.decode(msgspec.json.encode(encoded), type=entries.Sampled), time.time())
             sampled_at, due_since = now, inf
         await asyncio.sleep(min(REST_FACTOR * (time.monotonic() - now), EVERY_S))

@@ -56,8 +56,9 @@ COMPARED_AT_ONCE = 2000
 
 
 class StoreService:
-    def __init__(self, driver: Driver) -> None:
-        self._driver, self._node = driver, driver.node
+    def __init__(self, driver: Driver, key: str = "") -> None:
+        """`key` is the mark of the operator's."""
+        self._driver, self._node, self._key = driver, driver.node, key
         self._surveys = Surveys(self._judged_world, lambda: self._node.status.replica)
         self._turned_at, self._judging = 0.0, asyncio.Lock()
         self._scope_counter = ScopeCounter()
@@ -215,13 +216,9 @@ class StoreService:
     async def queue_page(self, wanted: requests.QueueQuery) -> views.QueuePage:
         return await self._surveys.ask(lambda world: queue.page(world, wanted))
 
-    async def audit(self, kind: str, limit: int) -> list[views.AuditRecord]:
+    async def audit(self, kind: str, limit: int, until: int) -> list[views.AuditRecord]:
         state = (await self._world()).state
-        others = state.audit.decisions + state.audit.members + state.audit.refusals
-        records = [record for record in others if kind in ("", record.kind)]
-        if kind in ("", "provision") and (room := limit - len(records)) > 0:  # They push nothing else off the list.
-            records += state.audit.provisions[-room:]
-        return sorted(records, key=lambda record: record.index)[-limit:]
+        return state.audit.newest(kind, limit, until or state.index)
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
         return await self._surveys.ask(lambda world: diff.diff(knowing(world, project), project, limit, offset))
@@ -238,7 +235,7 @@ class StoreService:
         return await self._surveys.ask(lambda world: readiness.drift(world, wanted))
 
     async def readiness(self, bounds: standby.Bounds) -> standby.Readiness:
-        return await self._surveys.ask(lambda world: readiness.readiness(world, bounds, time.time()))
+        return await self._surveys.ask(lambda world: readiness.readiness(world, bounds, time.time(), self._key))
 
     async def history(self) -> list[views.Sample]:
         return (await self._world()).state.standby.samples
@@ -247,7 +244,7 @@ class StoreService:
         return self._surveys.export(forecast=True)
 
     async def keep_sampling(self) -> None:
-        await keep_sampling(self._driver, self._surveys)
+        await keep_sampling(self._driver, self._surveys, self._key)
 
     async def losses(self) -> views.Losses:
         return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))

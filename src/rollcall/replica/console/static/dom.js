@@ -30,6 +30,11 @@ export function query(parameters) {
 export const address = (page, parameters = {}) => `#/${page}${query(parameters)}`;
 export const link = (page, parameters, ...text) => el("a", { href: address(page, parameters) }, text);
 export const explainLink = (kind, id, within = "") => link("explain", { kind, id, within }, id);
+// An address with its subnet, or an attachment with its volume.
+export const qualifiedLink = ({ kind, id, within }) => [
+  explainLink(kind, id, within),
+  within && ` ${kind === "ip" ? "in" : "of"} ${within}`,
+];
 
 // Each tone has a sign of its own, so colour never carries a meaning alone.
 const TONES = {

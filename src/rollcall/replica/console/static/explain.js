@@ -11,7 +11,7 @@ const KIND_OF_FIELD = new Map([
 ]);
 
 const hostOf = (claim) => claim.source.slice("agent:".length);
-const isContested = (reading) => ["conflict", "moving"].includes(reading.reason);
+const isContested = (reading) => ["conflict", "moving"].includes(reading.reason) || reading.disputed.length > 0;
 
 function standing(claim) {
   if (claim.ended_index) return `${claim.ended_why || "ended"} at index ${claim.ended_index}`;
@@ -88,8 +88,12 @@ function explanation(found) {
   const { reading, because, hint, waiting_for, claims, related } = found;
   // A host's name has no spaces. The others are phrases, such as "rack r7 (no agent known)".
   const waiting = waiting_for.map((name) => (name.includes(" ") ? name : explainLink("host", name)));
+  // A VM's name given as its id reads absent, which is true and easily taken for the VM's fate.
+  const isNameless = !(reading.source || claims.length || Object.keys(reading.fields).length);
+  const search = link("search", { text: reading.id }, "Search for it");
   return [
     el("p.verdict", {}, state(reading), because),
+    isNameless && note(`No report or backup names any ${reading.kind} by this id. `, search),
     reading.absent_index && el("p", {}, "Last proven absent: ", clock(reading.absent_at)),
     hint && el("p", {}, el("strong", {}, "Hint, not proof: "), hint),
     waiting.length && section("Waiting for", el("p", {}, joined(waiting))),

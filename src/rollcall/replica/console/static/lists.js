@@ -3,10 +3,11 @@
 import { badge, clock, command, el, empty, explainLink, filter, joined, link, note, number } from "./dom.js";
 import { PAGE_ROWS, paged, pageOf, pager, prose, table, withCounts } from "./dom.js";
 import { hostState } from "./overview.js";
-import { read, readQueue, when } from "./store.js";
+import { live, read, readQueue, when } from "./store.js";
 
 const AUDIT_LIMIT = 1000;
 const PROJECTS_SHOWN = 5;
+const BLOCKS_LISTED = 20; // By the store, for one item.
 
 // An `explain` that needed no quoting can also be opened here, as can the conflicts of a group.
 function commandWithLink(line) {
@@ -30,6 +31,7 @@ function owners({ key, projects, assignee, note: said }) {
 
 export function queueItem(item) {
   const blocks = joined(item.blocks.map((scope) => explainLink("scope", scope)));
+  const others = link("scopes", {}, "All scopes");
   return el(
     "article.card.item",
     {},
@@ -40,17 +42,27 @@ export function queueItem(item) {
       {},
       item.evidence.map((line) => el("li", {}, prose(line))),
     ),
-    item.blocks.length && note("Holds up: ", blocks),
+    item.blocks.length && note("Holds up: ", blocks, item.blocks.length >= BLOCKS_LISTED && [", … ", others]),
     item.commands.map(commandWithLink),
   );
+}
+
+// Why a short queue may not mean that all is well.
+function caveat({ troubles }) {
+  const { phase, settled, conflicts, moving } = live.status;
+  if (phase === "empty") return note("No rebuild has been ordered.");
+  if (!settled) return note("The rebuild has not settled, so this will change.");
+  const young = conflicts + moving - troubles;
+  return young > 0 && note(`Conflicts or moves that may yet clear by themselves: ${number(young)}.`);
 }
 
 export function queue(parameters) {
   const { item, like, project, assignee } = parameters;
   const only = like || project || assignee;
-  const draw = ({ items, total }) => {
-    if (!total) return empty(item ? "That item has left the queue." : "Nothing to decide.");
-    return [items.map(queueItem), pager("queue", parameters, total)];
+  const draw = (page) => {
+    const warning = !(item || only) && caveat(page);
+    if (!page.total) return [empty(item ? "That item has left the queue." : "Nothing to decide."), warning];
+    return [warning, page.items.map(queueItem), pager("queue", parameters, page.total)];
   };
   const about = "One item for each cause, with what would reopen most first. Run the commands in a terminal.";
   return [

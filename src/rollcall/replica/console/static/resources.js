@@ -1,7 +1,7 @@
 // Search, lists of resources, and what changed since the backup.
 
 import { address, badge, el, empty, explainLink, link, note, number } from "./dom.js";
-import { PAGE_ROWS, paged, pageOf, pager, pairs, section, table } from "./dom.js";
+import { PAGE_ROWS, paged, pageOf, pager, pairs, qualifiedLink, section, table } from "./dom.js";
 import { live, read, when } from "./store.js";
 
 const MAX_FOUND = 100;
@@ -12,19 +12,22 @@ export const state = (reading) => badge(reading.state, reading.state + (reading.
 const without = (fields, ...shown) => Object.fromEntries(Object.entries(fields).filter(([, v]) => !shown.includes(v)));
 
 // A reading in conflict holds one side's row, which must not pass for the facts.
-function otherFields({ id, reason, fields }) {
-  const left = ["name", ...(reason === "conflict" ? OF_ONE_SIDE : [])];
-  return Object.fromEntries(Object.entries(without(fields, id)).filter(([name]) => !left.includes(name)));
+function undisputed({ reason, fields, disputed }) {
+  const left = [...disputed, ...(reason === "conflict" ? OF_ONE_SIDE : [])];
+  return Object.fromEntries(Object.entries(fields).filter(([name]) => !left.includes(name)));
 }
 
 export function readingTable(readings) {
-  const named = readings.some((r) => r.fields.name);
-  const rows = readings.map((r) => [
-    r.kind,
-    [explainLink(r.kind, r.id, r.within), named && el("strong.name", {}, r.fields.name)],
-    state(r),
-    pairs(otherFields(r)),
-  ]);
+  const named = readings.some((r) => undisputed(r).name);
+  const rows = readings.map((r) => {
+    const { name, ...others } = undisputed(r);
+    return [
+      r.kind,
+      [explainLink(r.kind, r.id, r.within), named && el("strong.name", {}, name)],
+      state(r),
+      [pairs(without(others, r.id)), r.disputed.length > 0 && badge("disputed", `disputed: ${r.disputed.join(", ")}`)],
+    ];
+  });
   return table(["Kind", named ? "Id and name" : "Id", "State", "Fields"], rows);
 }
 
@@ -80,7 +83,7 @@ function differenceTable(differences) {
     const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, ...said)));
     const unknown = ["Not known.", after.length > 0 && [" Last heard, and not disputed: ", after]];
     const now = { unknown, lost: after.length > 0 && ["Last heard: ", after] }[d.change] ?? after;
-    return [d.kind, explainLink(d.kind, d.id, d.within), badge(d.change), before, now];
+    return [d.kind, qualifiedLink(d), badge(d.change), before, now];
   });
   return table(["Kind", "Id", "Change", "In the backup", "Now"], rows);
 }

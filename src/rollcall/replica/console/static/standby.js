@@ -1,6 +1,6 @@
 // A standby's page: readiness, drift over time, and the differences.
 
-import { badge, clock, command, el, empty, explainLink, filter, note, number } from "./dom.js";
+import { badge, clock, command, el, empty, qualifiedLink, filter, note, number } from "./dom.js";
 import { PAGE_ROWS, pageOf, pager, prose, section, table } from "./dom.js";
 import { live, read, when } from "./store.js";
 
@@ -91,7 +91,7 @@ function differences(parameters, drift) {
   const rows = drift.items.map((item) => [
     item.cause,
     item.kind,
-    explainLink(item.kind, item.id, item.within),
+    qualifiedLink(item),
     item.host,
     item.project,
     [item.detail, item.why && note(`${item.who}: ${item.why}`)],

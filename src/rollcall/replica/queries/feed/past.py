@@ -1,24 +1,20 @@
 """A VM as it was at a recent log position. Every row tells where in the log it came, and where it ended."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Iterable
 from operator import attrgetter
 
 from rollcall.model.feed import VmAddress, VmChange
-from rollcall.model.rows import IpRow, PortRow, VmRow
-from rollcall.replica.columns.hashing import hash_keys
+from rollcall.model.rows import VmRow
 from rollcall.replica.facts.backup import blanks
-from rollcall.replica.facts.missing import Gap, Turn
-from rollcall.replica.facts.rows import second_hand
+from rollcall.replica.facts.missing import Address, Gap, Turn
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries.lookups import Lookups
-from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.addresses import of_a_vm
 from rollcall.replica.rules.conflicts.troubles import power_of
 from rollcall.replica.rules.world import World
 
 _LIVELIEST_FIRST = ("running", "migrating-out", "paused", "migrating-in", "", "stopped")
-_Counts = Callable[[str, Claim], bool]
-_Address = tuple[str, str, str, bool]  # As `VmAddress`.
 
 
 class Past:
@@ -40,19 +36,14 @@ class Past:
         if copies := [claim for claim in self._rows.find("vms", (vm,)) if stood("vms", claim)]:
             first = min(copies, key=lambda copy: (_LIVELIEST_FIRST.index(power_of(copy)), copy.row))
             change.hosts, change.power = sorted({copy.source.host for copy in copies}), power_of(first)
-            return self._fill(change, first.row, self._addresses(vm, stood))
+            return self._fill(change, first.row, of_a_vm.addresses(self._world, vm, stood))
         gap, ended = self._gap(vm, index)
         if not gap:
             return None
 
-        def left(_: str, claim: Claim) -> bool:
-            return bool(claim.ending and claim.ending.log_index == gap.since)
-
         change.state = "unknown" if ended != index else "deleted" if gap.since else "absent"
         change.left_at = gap.at
-        ports = self._world.backup.children("ports", vm)
-        listed = (address for port in ports for address in self._listed(port.port))
-        return self._fill(change, gap.row, self._addresses(vm, left) if gap.since else listed)
+        return self._fill(change, gap.row, of_a_vm.left_with(self._world, gap))
 
     def _gap(self, vm: str, index: int) -> tuple[Gap | None, int]:
         """With where it ended, if it has."""
@@ -68,7 +59,7 @@ class Past:
         gap = notes.gaps.get(vm)
         return gap if gap and gap.since <= index else otherwise, 0
 
-    def _fill(self, change: VmChange, row: VmRow, addresses: Iterator[_Address]) -> VmChange:
+    def _fill(self, change: VmChange, row: VmRow, addresses: Iterable[Address]) -> VmChange:
         row = VmRow._make(blanks.completed("vms", row, min(self._world.backup.find("vms", row[:1]), default=None)))
         change.project, change.name = row.project, row.name
         change.vcpus, change.ram_mb = int(row.vcpus or 0), int(row.ram_mb or 0)
@@ -78,32 +69,3 @@ class Past:
             for (subnet, ip, port), from_backup in reversed(reported_first.items())
         ]
         return change
-
-    def _addresses(self, vm: str, counts: _Counts) -> Iterator[_Address]:
-        claims = self._world.claims
-        for port in claims.children_of("ports", vm):
-            if not counts("ports", port):
-                continue
-            # With bindings, since a registrar that runs the VM has one row for both.
-            rows = claims.at("ips", (each[0] for each in claims.columns.look_up("ips", port.row[:1], True)))
-            own = [row for row in rows if row.source is port.source and row.role != "witness"]
-            for address in own + self._leased(port):
-                if counts("ips", address):
-                    yield address.row.subnet, address.row.ip, port.row.port, False
-            if unseen.hides_addresses(port.row):
-                yield from self._listed(port.row.port) or self._reserved(port.row)
-
-    def _reserved(self, port: PortRow) -> list[_Address]:
-        given = (each for record in self._world.state.requests.given.get(port.vm, ()) for each in record.ports)
-        found = [(subnet, ip, id, True) for subnet, ip, id in given if ip and id == port.port]
-        return found if found and not self._world.backup.find("ports", port[:1]) else []
-
-    def _leased(self, port: Claim[PortRow]) -> list[Claim[IpRow]]:
-        world = self._world
-        if not second_hand.servers(world):
-            return []
-        entries = world.claims.at("ips", world.macs.find("ips", hash_keys([(port.row.mac,)])).rows.tolist())
-        return [each for each in entries if port.number in (p.number for p in second_hand.lessees(world, each))]
-
-    def _listed(self, port: str) -> list[_Address]:
-        return [(row.subnet, row.ip, port, True) for row in self._world.backup.children("ips", port)]

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rollcall.model.commands import command
+from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
@@ -190,6 +191,9 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
         if not world.topology.registrars.get(name):
             message = f"{subnet.registrar} no longer serves subnet {name}"
             return Obstacle("subnet-gone", message, "Choose another subnet.", passing=not state.epoch.has_settled)
+        if "bind" in attribute(world.topology.hosts[subnet.registrar].row, "cannot").split():
+            message = f"{subnet.registrar}, the registrar of subnet {name}, has no way to bind an address"
+            return Obstacle("bind-failed", message, "Give its source an `act` script that can `bind`.")
     if fresh := verdicts.yet_to_answer(world, subnet):
         return Obstacle("subnet-blocked", "The first roll call is still under way", "Try again.", fresh, passing=True)
     if name in state.operator.sealed:
@@ -588,7 +592,9 @@ class Grant(NamedTuple):
 def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     """All that does not depend on the choice of host and address."""
     request = job.request
-    if obstacle := _closed(world) or open_for_business(world) or check_vm_id(world, job):
+    if unopened := open_for_business(world):  # The refusal is saved, and outlasts its cause.
+        unopened = unopened._replace(next_step=f"{unopened.next_step} Once that is done, ask under a new request id.")
+    if obstacle := _closed(world) or unopened or check_vm_id(world, job):
         return [obstacle]
     if unknown := [port.subnet for port in request.all_ports if not world.topology.subnet(port.subnet)]:
         silent = world.cover.everyone().missing

@@ -305,6 +305,8 @@ def _unclaimed_address(
                 because = f"no agent that answers has it, and on an operator's word {some_hosts(off)} off"
     if held:
         why = "it is a gateway" if world.spaces.is_gateway(key) else "it has been in use and is not released"
+        if bound and not (backup or any(claim.role == "claim" for claim in rows)):
+            why = "it is bound to a port"
         if unplaced.is_unplaced(world, key, backup):
             why = "its port still has it, on a network that its host cannot name"
         elif unseen.is_still_kept(world, rows, backup):

@@ -1,0 +1,57 @@
+"""What open provisions and reservations hold. No report may name it, and yet no reader may show it as free."""
+
+import numpy as np
+
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.queries import census, reservations
+from rollcall.replica.rules.grants.reservations import mates, port_with
+from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.world import World
+
+
+def holder(world: World, table: str, key: Key) -> str:
+    """The request that holds an address or attachment, as a source. With one, it is `reserved` and not `absent`."""
+    index = world.reserved
+    if table not in reservations.HELD:
+        return ""
+    if held := reservations.holding(world, table, key):
+        return f"reservation:{held[0].request.request}"
+    if table == "ips":
+        names = index.subnets[key[1]] & mates(world, key[0]) if key[1] in index.subnets else ()
+        jobs = [job for name in names for job in index.addresses[name, key[1]]]
+    else:
+        users = (job for name in world.claims.names.all(key[0]) for job in index.volumes.get(name, ()))
+        jobs = [job for job in users if job.request.vm == key[1]]
+    return min((f"provision:{job.request.request}" for job in jobs), default="")
+
+
+def unshown(world: World, table: str) -> dict[Key, dict[str, str]]:
+    """Those that a census lacks, calls absent or shows with no port. Each has its row for an export."""
+    found = {}
+    for key in reservations.promised(world, table):
+        verdict = verdicts.judge(world, table, key)
+        port = _unseen_port(world, key, verdict) if table == "ips" else ""
+        if port or verdict.state == "absent" or not verdict.row:
+            state = "reserved" if verdict.state == "absent" else verdict.state
+            found[key] = dict(zip(COLUMNS[table], key, strict=False)) | ({"port": port} if port else {})
+            found[key] |= {"state": state, "reason": verdict.reason}
+            found[key]["source"] = holder(world, table, key) if port or state == "reserved" else ""
+    return found
+
+
+def _unseen_port(world: World, key: Key, verdict: verdicts.Verdict) -> str:
+    """For an address that nothing else ties to its card. With no port, the next rebuild could release it."""
+    if any(each.row.port and not each.ending for each in verdict.shown) or verdict.state == "live":
+        return ""
+    ports = (port_with(world, each, key[0], key[1]) for each in reservations.holding(world, "ips", key))
+    return next(filter(None, ports), "")
+
+
+def take_over(world: World, found: census.Survey) -> dict[Key, dict[str, str]]:
+    """`unshown`, which are removed from the survey."""
+    rest, table = found.rest, found.rest.table
+    if rows := unshown(world, table):
+        found.rest = rest.only(~within(rest.hashes(world, range(KEY_WIDTH[table])), np.unique(hash_keys(list(rows)))))
+    return rows
