@@ -45,9 +45,11 @@ class Selection:
 
     def __init__(self, world: World, wanted: Filter) -> None:
         self._world = world
-        self._many, self._few = (
-            _select(world, wanted) if wanted.kind in readings.TABLE else (None, _list_few(world, wanted))
-        )
+        self._many: census.Census | None = None
+        if wanted.kind in readings.TABLE:
+            self._many, self._few = _select(world, wanted)
+        else:
+            self._few = _list_few(world, wanted)
         self._counted = len(self._many.label) if self._many else 0
         self.total = self._counted + len(self._few)
 
