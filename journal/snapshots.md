@@ -22,8 +22,8 @@ Only the first was built.
 | Writing the present into the snapshot itself | Replicas know different things, so they would hold different ledgers at one index |
 
 Each replica's entry has a random stamp, so the cold start keeps just one, and that one's replica may have been behind or empty. So each also
-keeps its entry in `data/restored`, and proposes it until the ledger has all of it. Until then, a fraction of a second, a certificate
-that only another replica knew to be revoked is refused only there.
+keeps its entry in `data/restored`, and proposes it until the ledger has all of it. Until then
+[it serves nobody](bugs/restore-forgets-a-revocation.md).
 
 ## Limits
 

@@ -21,28 +21,16 @@ an address since. It also blocked a subnet added after the cold start, which no 
 
 ## An agent with no memory and a replaced store
 
-Such an agent obeyed a replaced store whose generation was signed within a day, and could be made to create a VM. These are two cases.
+Such an agent obeyed a replaced store whose generation was signed within a day, and could be made to create a VM. These are three cases.
 
 **It had obeyed the new store, and then its memory was lost, damaged or restored.** That breaks promise 1, and is fixed. The agent keeps a
 second copy of the signed generation with its credentials, and declines anything older. It cannot connect without that folder.
 The cost is one small write for each generation, [which is synced](small-files-not-synced.md).
 Test: `test_an_agent_obeys_no_replaced_store_whatever_becomes_of_its_memory` in tests/agent/test_drivers.py.
 
-**Nothing on its machine has heard of the new store:** it is new, or its whole disk went back. No fix is possible.
+**It is new, or its whole disk went back.** This file once said that no fix was possible. That was wrong: such a machine can tell that it *may* have
+missed something. It now [waits for a fresh signature](../fresh-signatures.md).
 
-| Idea | Why it does not help |
-| --- | --- |
-| Ask a majority of replicas for the epoch | The replaced store has a majority of its own |
-| Ask other agents | Those that it can reach may be cut off with it, and agents listen on no port |
-| Require a signature that is later than the agent's start | The same as the next |
-| Have the enrolling replica name the generation | The old store holds the key that enrols agents too |
-| Have the operator sign for each new agent | The operator cannot reach a dark rack, so this is safe. But every new host and lost disk would need a human |
-
-An agent that is cut off with the old store gets exactly the messages that it would get had no new store been made. It must obey
-if there is none, so no rule of its own can refuse if there is. An agent with all its memory is in the same
-position until the new store reaches it. Expiry does not change that: a shorter day only narrows the gap, and
-needs a signature more often. What could be done is done: the old store now stops as soon
-as one agent that obeyed it has seen the new one.
-
-Generations that expire would end it, if a new store waited them out. That costs hours in a disaster, and a signing key that is always at hand.
-So it is [an assumption](../../docs/promises.md#assumptions): a replaced store is kept off the network.
+**It has been up all the time, and never heard of the new store.** That is open, and [cannot be fixed](../fresh-signatures.md#what-is-impossible).
+The old store does stop as soon as one agent that obeyed it has seen the new one.
+Expected failure: the last test of tests/agent/test_outcomes.py.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.model.commands import command
 from rollcall.model.made_up import attribute
-from rollcall.model.protocol.agent import MAX_NOTES
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE, MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, VmRow, may_hide_clients
@@ -90,7 +90,8 @@ def commandable(world: World, host: str, role: str) -> Source | Obstacle:
         return Obstacle("host-unfenced", message, "Run `rollcall plan hold`.")
     if source.unfit:
         message = f"The {role} {host} takes no commands: {source.unfit}"
-        return Obstacle("host-unfit", message, "See `rollcall queue`.")
+        next_step = "Run `rollcall epoch renew`." if source.unfit == AWAITS_SIGNATURE else "See `rollcall queue`."
+        return Obstacle("host-unfit", message, next_step)
     if not source.obeys:
         message = f"{host} has no memory, and the generation was signed over a day ago"
         return Obstacle("host-unfenced", message, "Run `rollcall epoch renew`.")

@@ -1,0 +1,53 @@
+# How does a host that may have forgotten the new store refuse the old one?
+
+**Problem.** A store is replaced, but stays on the network. An independent tester (a model) took a host back to its earlier files. It created
+a VM for the old store, on an address that the new one had given out. A host that was enrolled afterwards did the same.
+
+**Rule.** A host acts only on a signature that is later than the last moment at which it could have forgotten something.
+
+| Case | How the agent knows | The signature must be later than |
+| --- | --- | --- |
+| Its disk went back to an image, or was installed again | That takes a boot, and its memory names the boot in which it last saw a fresh signature | The boot |
+| Its files were restored with no boot | A copy of the generation in /run, under the path of its credentials | That generation's. If one key signed both, the older number is declined |
+| It is new | `credentials/enrolled-1` has the time at which the operator made its token or folder | That time |
+
+Until then it saves the generation, reports, and counts as fenced, so reads and other hosts' subnets go on. It reports itself unfit, as with a full disk,
+and refuses commands. One `rollcall epoch renew` serves the whole fleet, and a hand-back runs it when needed. A restart keeps the boot, and a rebuild signs after
+the hosts' boots and the making of their bundle, so neither needs a person.
+
+**Clocks.** The boot is dated by the host's clock, once for each boot. After a reboot, a signature from the future shows that this clock is behind, and counts for nothing.
+A signature that the store replaces while the agent waits is fresh whatever the clocks say. A clock that is behind by less than the signature's age
+still dates the boot too early by that much.
+
+## Options
+
+Those that lost were judged by reading.
+
+| Option | Outcome |
+| --- | --- |
+| A signature later than the agent's start | Every restart would need a person |
+| Sign over each host's boot id | It needs no clock. But a rack that was dark at the rebuild would need a person |
+| Date a new agent by its certificate | So would a host that runs the bundle late in a rebuild |
+| Treat it like an agent with no memory and an old signature | That one saves no generation and tells no outcome, so a reboot would leave creates in doubt |
+| Keep the copy in /run under the host's name alone | It would also stop a second installation in another folder. But a name says nothing across sites: trials and drills on one machine would stop each other |
+
+**Cost.** During an incident, a host that reboots or is added takes no commands until someone signs. If it is a registrar or a storage node, the provisions that need it
+are refused meanwhile. After a power cut of the whole cloud, that is every host. A hand-back that is under way can neither release nor hold such a host until then.
+
+## What is impossible
+
+Take a host that has been up and enrolled since before the old store's last signature, and is cut off with that store. In one world nothing else happens. In the other,
+a new store is made behind the cut. The host has the same files, kernel, clock and messages in both, so it acts alike in both. Promise 6 makes it act in the first.
+
+Expiry does not help. If a person must renew, the first world needs a person for as long as the incident lasts. If a program renews, it may be cut off with the old store.
+The new store treats such a host as silent, so it gives out nothing that the host could hold, unless the operator seals or attests.
+
+A machine that is resumed from a snapshot of its memory is in the same position.
+
+## The tester's script
+
+It keeps two installations side by side, each with its own folder, site and machine file, and starts the first again with no boot. To that agent it is a mere restart, so
+the script **still shows its bug**. The last option above would end it. With a new boot id and uptime for that start, as a disk image needs, it fails without this change and passes with it.
+
+**Tests.** tests/agent/test_freshness.py, and tests/outsider/test_replaced_store.py on real processes. The drill's agents now remember their boot, or this rule would refuse
+the zombie before the guards under test could.
