@@ -97,3 +97,17 @@ def addresses(tables, **wanted):
 def causes(scan, table):
     """The first column of each row that left -> why."""
     return {row[0]: change.why for change in scan.changes for row in change.removed.get(table, ())}
+
+
+# Runs a program as in a container that shares nothing with this machine, which other tests scan meanwhile.
+APART = (
+    "unshare",
+    "--map-root-user",
+    "--mount",
+    "--net",
+    "--uts",
+    "sh",
+    "-ec",
+    'mount -t tmpfs own /run; exec "$@"',
+    "sh",
+)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import shutil
 import subprocess
 import sys
@@ -12,7 +13,9 @@ import pytest
 
 from rollcall.agent.machines import keeper, legacy, processes
 from rollcall.agent.machines.hypervisor import qemu
-from rollcall.model.machine import ActionFailed
+from rollcall.model.machine import ActionFailed, Blind
+from tests.machines.samples import APART
+from tests.open_bugs import bug
 
 ENDINGS = {
     "it fails": "exit 1",
@@ -23,19 +26,27 @@ ENDINGS = {
 
 
 @pytest.mark.parametrize(
-    ("program", "ending"), [*(("firecracker", each) for each in ENDINGS), ("unknown-monitor", "it fails")]
+    "case",
+    [
+        *(("firecracker", each) for each in ENDINGS),
+        ("unknown-monitor", "it fails"),
+        bug(("unknown-monitor", "it is killed"), "failed-script-has-its-guest-killed"),
+    ],
+    ids=" ".join,
 )
-def test_a_guest_outlives_the_script_that_started_it(machine, tmp_path, program, ending):
+def test_a_guest_outlives_the_script_that_started_it(machine, tmp_path, case):
+    program, ending = case
     (tmp_path / program).symlink_to(shutil.which("sleep"))
     # In namespaces of its own it is no guest of this machine, which other tests scan meanwhile.
-    start = f"unshare --user --net --uts {tmp_path / program} 600 & echo $! >{tmp_path}/pid"
+    start = f"{shlex.join(APART)} {tmp_path / program} 600 & echo $! >{tmp_path}/pid"
     script = f"{start}; while grep -qv {program} /proc/$!/comm; do sleep 0.01; done; {ENDINGS[ending]}"
     host = machine({"type": "exec", "command": ["echo", "{}"], "act": ["sh", "-c", script], "act_timeout_s": 60})
-    with pytest.raises(ActionFailed if "nothing" in ending else TimeoutError):
+    with pytest.raises((ActionFailed, TimeoutError, Blind)) as failure:
         host.act("stop", {})
-    guest = psutil.Process(int((tmp_path / "pid").read_text()))
-    assert guest.status() != psutil.STATUS_ZOMBIE
-    guest.kill()
+    guest = int((tmp_path / "pid").read_text())
+    assert processes.arguments_of(guest)
+    psutil.Process(guest).kill()
+    assert failure.errisinstance(ActionFailed if "nothing" in ending else TimeoutError)
 
 
 def test_a_program_of_any_name_that_runs_a_machine_of_kvm_is_a_guest(monkeypatch):

@@ -1,4 +1,4 @@
-"""What agents still miss of old daemons and of nova's shared folders."""
+"""Old daemons and guests in containers, and nova's shared folders: what agents find, and what they still miss."""
 
 import subprocess
 import sys
@@ -6,12 +6,15 @@ import uuid
 
 import pytest
 
+from rollcall.agent.machines import keeper, processes
+from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.ids import folder_mark
 from tests.ledger.desk import Desk, host_row, rows
-from tests.machines.samples import Guest
+from tests.machines.samples import APART, Guest
+from tests.open_bugs import bug
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gaps-around-old-daemons.md")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gaps-around-old-daemons.md")
 A = Guest(11)
 
 
@@ -33,6 +36,7 @@ def start(tmp_path):
             daemon.kill()
 
 
+@OPEN
 def test_an_order_that_came_during_a_hold_is_not_carried_out(start, monkeypatch):
     monkeypatch.setattr("rollcall.agent.machines.legacy._HOLD_WITHIN_S", 300)
     daemon, legacy = start()
@@ -47,11 +51,28 @@ def test_a_daemon_with_a_network_and_a_name_of_its_own_is_found(start):
     assert legacy.survey()[0]
 
 
-def beside_a_folder(vm):
+@OPEN
+def test_also_if_it_has_none_of_the_hosts_sockets(start):
+    assert start(*APART)[1].survey()[0]
+
+
+@pytest.mark.parametrize("has_kvm", [True, bug(False, "guest-under-another-monitor")])
+def test_a_guest_in_such_a_container_is_a_doubt_until_that_has_an_agent(start, monkeypatch, has_kvm):
+    guest = processes.Process(start(*APART)[0].pid, ["qemu-system-x86_64"])
+    running = [guest]
+    monkeypatch.setattr(processes, "everywhere", lambda wanted: list(filter(wanted, running)))
+    monkeypatch.setattr(keeper, "has_kvm_machine", lambda _: has_kvm)
+    monkeypatch.setattr(qemu.Path, "is_char_device", lambda _: True)
+    assert qemu.unwatched() == [guest.pid] and not qemu.running()
+    running.append(processes.Process(guest.pid, ["python3", "/usr/local/bin/rollcall", "agent"]))
+    assert not qemu.unwatched()
+
+
+def beside_a_folder(vm, mark=folder_mark):
     """A's folder is on shared storage. The backup has this VM, and no host has a domain."""
     desk = Desk(rows(hosts=[host_row("hv1")], vms=[{"vm": vm, "host": "hv1"}]))
     desk.connect("hv1")
-    desk.report("hv1", rows(hosts=[host_row("hv1") | {"folders": folder_mark(A.vm)}]))
+    desk.report("hv1", rows(hosts=[host_row("hv1") | {"folders": mark(A.vm)}]))
     desk.settle()
     return desk
 
@@ -63,3 +84,9 @@ def test_the_cloud_is_not_complete_beside_a_vm_that_has_only_a_folder():
 def test_a_deleted_vm_is_not_taken_for_another_whose_id_begins_alike():
     deleted = A.vm[:8] + Guest(12).vm[8:]
     assert beside_a_folder(deleted).read("vm", deleted) == "absent"
+    assert beside_a_folder(deleted).read("scope", "cloud") == "complete"
+
+
+def test_the_shorter_marks_of_older_agents_still_count():
+    desk = beside_a_folder(A.vm, lambda vm: vm[:8])
+    assert desk.read("vm", A.vm).startswith("unknown") and desk.read("scope", "cloud") != "complete"

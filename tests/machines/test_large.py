@@ -72,6 +72,16 @@ def test_a_pools_images_take_turns_but_new_and_removed_ones_show_at_once(machine
     assert pool.exports() == {(image, "198.51.100.7") for image in "bcdef"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-pool-is-read-slowly.md")
+def test_an_export_that_has_ended_is_gone_at_the_next_scan(machine, tmp_path, monkeypatch):
+    monkeypatch.setattr(ceph, "REVISITS", 2)
+    pool = FakePool(machine, tmp_path)
+    pool.has(**{image: ["198.51.100.7"] for image in "abcde"})
+    pool.agent.scan()
+    pool.has(a=[], b=[], c=[], d=[], e=[])
+    assert not pool.exports()
+
+
 @pytest.mark.parametrize("client", ["hv1", "198.51.100.7"], ids=["another host", "the same host"])
 def test_a_volume_is_not_granted_on_an_old_reading_of_its_watchers(machine, tmp_path, client):
     pool = FakePool(machine, tmp_path)

@@ -28,8 +28,9 @@ def is_given(disk, *more_volumes, plain=(), **about):
     desk.report("hv1", reading.tables | rows(hosts=[host]), made_up=True)
     desk.settle()
     desk.run(3)
+    is_complete = desk.read("scope", "cloud") == "complete"
     answer = desk.provision("new", subnet="s", volume="data")
-    assert answer.outcome == "created" or answer.problem.code == "volume-unknown"
+    assert answer.outcome == "created" or (answer.problem.code == "volume-unknown" and not is_complete)
     return answer.outcome == "created"
 
 

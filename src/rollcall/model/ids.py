@@ -47,4 +47,4 @@ def mac_for(port: str) -> str:
 
 def folder_mark(vm: str) -> str:
     """How a host's `folders` names a VM. If two have one mark, a deleted one may read `unknown` needlessly."""
-    return vm[:8] if re.fullmatch(UUID, vm) else ""
+    return vm[:13] if re.fullmatch(UUID, vm) else ""

@@ -3,6 +3,7 @@
 import subprocess
 
 import psutil
+import pytest
 
 from tests.machines.samples import Guest, one
 from tests.real.machines.guests import boot, migrate, plug, qemu_pids, start_daemon, virsh
@@ -11,12 +12,19 @@ from tests.real.machines.remote import RemoteMachine
 A = Guest(11)
 
 
+def start_apart(node, name, *folders):
+    """In a container that has only these folders of the node's /run. The first is the daemon's own."""
+    binds = "".join(f"mkdir /var/lib/{each}; mount --bind /run/{each} /var/lib/{each}; " for each in folders)
+    script = f'mount -t tmpfs own /var/lib; {binds} mount --rbind /var/lib /run; exec "$@"'
+    return start_daemon(node, name, folders[0], "--mount", "--uts", "--net", "sh", "-ec", script, "sh")
+
+
 def test_a_hold_reaches_only_this_machines_daemons(hv1):
     boot(hv1, A)
     plain = start_daemon(hv1, "nova-compute", "plain")
     in_container = start_daemon(hv1, "neutron-openvswitch-agent", "container", "--mount", "--uts")
     metadata = start_daemon(hv1, "neutron-metadata-agent", "metadata")
-    elsewhere = start_daemon(hv1, "neutron-l3-agent", "elsewhere", "--mount", "--uts", "--net")
+    elsewhere = start_apart(hv1, "neutron-l3-agent", "elsewhere")
     everyone = [plain, in_container, metadata, elsewhere, psutil.Process(*qemu_pids(A.vm))]
 
     def stopped():
@@ -39,6 +47,23 @@ def test_a_hold_reaches_only_this_machines_daemons(hv1):
     assert not stopped()
     for name in ("plain", "container", "metadata", "elsewhere", "respawned"):
         hv1.stop(name)
+
+
+def test_a_container_with_nothing_of_the_hosts_but_libvirts_socket_is_part_of_it(hv1):
+    daemon = start_apart(hv1, "nova-compute", "apart", "libvirt")
+    with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        assert machine.scan().legacy == ["nova-compute"]
+        machine.act("hold", {})
+    assert daemon.status() == psutil.STATUS_STOPPED
+    hv1.stop("apart")
+
+
+def test_a_guest_of_an_unknown_monitor_that_has_a_tap_outlives_a_script_that_is_killed(bare):
+    script = "sleep 600 3</dev/net/tun & echo $! >/run/pid; until [ -e /proc/$!/fd/3 ]; do sleep 0.1; done; kill -9 $$"
+    source = {"type": "exec", "command": ["echo", "{}"], "act": ["sh", "-c", script]}
+    with RemoteMachine(bare, "hypervisor", source) as machine, pytest.raises(TimeoutError):
+        machine.act("stop", {})
+    assert "sleep" in bare.run("sh", "-c", "cat /proc/$(cat /run/pid)/cmdline")
 
 
 def test_a_hold_during_a_hard_reboot_leaves_the_host_unsure(hv1):

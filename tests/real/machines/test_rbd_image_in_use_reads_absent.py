@@ -26,3 +26,4 @@ def test_its_volume_is_not_absent(hv1, ceph, volume):
             roll_call(site)
             assert virsh(hv1, "domstate", A.name).strip() == "running"
         assert state(site, "volume", volume) != "absent"
+        assert ("in_trash" in str(site.ask("get", "volume", volume))) == (volume == "trashed")

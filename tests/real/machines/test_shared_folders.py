@@ -19,7 +19,7 @@ def test_a_new_agent_lists_the_folders_that_a_dead_nova_left_on_shared_storage(h
     virsh(hv1, "define", "/dev/stdin", input=B.xml(disks=log))
     with watch(hv1) as machine:
         host = one(machine.whole(), "hosts")
-    assert (host["folders"].split(), host.get("unsure")) == (sorted([A.vm[:8], B.vm[:8]]), None)
+    assert (host["folders"].split(), host.get("unsure")) == (sorted([A.vm[:13], B.vm[:13]]), None)
 
 
 @pytest.mark.parametrize(("output", "omits"), [("{}", "volumes"), ('{"volumes": []}', None)])

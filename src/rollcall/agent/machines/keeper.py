@@ -21,6 +21,8 @@ from io import BufferedRandom
 NEVER_STARTED = -1000  # Not a status that a process can have.
 QEMU = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
 OTHER_MONITOR = re.compile("firecracker|cloud-hypervisor|crosvm|lkvm|VBoxHeadless|VirtualBoxVM|vmware-vmx")
+_KVM_CPU = "anon_inode:kvm-vcpu"
+_OF_GUESTS = (_KVM_CPU, "/dev/kvm", "/dev/net/tun", "/dev/tap", "/dev/vhost-", "/dev/xen/", "/dev/mshv")
 _COMPLAINT_BYTES = 400
 _LOOK_EVERY_S = 0.02
 _SEEK_GUESTS_EVERY_S = 0.2
@@ -154,10 +156,14 @@ def _let_go(pipes: Iterable[int]) -> None:
 
 def has_kvm_machine(pid: int) -> bool:
     """Whatever the program's name."""
+    return _has_open(pid, _KVM_CPU)
+
+
+def _has_open(pid: int, *starts: str) -> bool:
     with contextlib.suppress(OSError):
         for number in os.listdir(f"/proc/{pid}/fd"):
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{pid}/fd/{number}").startswith("anon_inode:kvm-vcpu"):
+                if os.readlink(f"/proc/{pid}/fd/{number}").startswith(starts):
                     return True
     return False
 
@@ -166,7 +172,7 @@ def _has_guest(session: int) -> bool:
     for pid in _members(session):
         with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", errors="replace") as file:
             program = os.path.basename(file.read().partition("\0")[0])
-            if QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or has_kvm_machine(pid):
+            if QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or _has_open(pid, *_OF_GUESTS):
                 return True
     return False
 

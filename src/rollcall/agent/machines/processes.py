@@ -12,6 +12,12 @@ from pathlib import Path
 import psutil
 
 _MAX_BYTES = 1 << 20
+# Whoever has one of these can change this machine's guests, switch or targets.
+_CONTROLS = (
+    "/run",
+    *(f"/run/{name}" for name in ("libvirt", "openvswitch", "tgtd", "netns")),
+    *(f"/run/{name}" for name in ("libvirt/libvirt-sock", "libvirt/virtqemud-sock", "openvswitch/db.sock")),
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,14 +112,23 @@ def is_here(pid: int) -> bool:
     """Whether a process belongs to this machine and not to another that shares its process table.
 
     Mount namespaces say nothing, since libvirt and systemd give their children their own. A service in a container
-    keeps the host's network, and one in a network namespace keeps its host name. Another machine has neither.
+    keeps the host's network, and one in a network namespace keeps its host name. One with neither is given the host's
+    sockets. Another machine has none of these.
     """
     try:
-        return shares(pid, "net") or shares(pid, "uts")
+        return shares(pid, "net") or shares(pid, "uts") or any(_has_ours(pid, path) for path in _CONTROLS)
     except PermissionError:
         return True  # Overlooking a guest or a daemon is the worse mistake.
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def _has_ours(pid: int, path: str) -> bool:
+    """An absolute link on the way would lead to the agent's own file."""
+    with contextlib.suppress(OSError):
+        way = [Path(f"/proc/{pid}/root{each}") for each in (path, *Path(path).parents[:-1])]
+        return not any(map(Path.is_symlink, reversed(way))) and way[0].samefile(path)
+    return False
 
 
 def machine() -> str:

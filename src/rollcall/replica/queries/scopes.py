@@ -17,6 +17,8 @@ from rollcall.replica.rules.verdicts import unsure, verdicts
 from rollcall.replica.rules.world import World
 
 UNSURE_GUEST = "a VM may have more ports or attachments than are reported"
+ONLY_A_FOLDER = "a VM has a folder on shared storage, but no domain"
+UNPROVEN_SERIAL = "a disk's serial is no known volume's id, so it could be any volume"
 LOOKALIKE = "a VM or a port of the backup may be reported under another id"
 UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"
 UNSEALED = "a guest may use an address that nothing names, and no operator has sealed its subnet"
@@ -207,7 +209,8 @@ class Scopes:
 
     def _subnet(self, scope: str, subnet: Subnet) -> ScopeView:
         doubt = "agents describe it differently" if subnet.contradicted else ""
-        if not doubt and self._world.state.map.unsure_vms and self._hides_addresses(subnet):
+        may_hide = self._world.state.map.unsure_vms or self._world.topology.folders.by_owner
+        if not doubt and may_hide and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
         if not doubt and subnet.name in self._world.lookalikes.subnets():
             doubt = LOOKALIKE
@@ -277,6 +280,10 @@ class Scopes:
                 doubt = "something is in conflict or moving"
             elif world.state.map.unsure_vms:
                 doubt = UNSURE_GUEST
+            elif unsure.vms_with_folder(world):
+                doubt = ONLY_A_FOLDER
+            elif unsure.unproven_serial(world):
+                doubt = UNPROVEN_SERIAL
             elif next(world.lookalikes.pairs(), None):
                 doubt = LOOKALIKE
             elif any(world.cover.lacks_witness(subnet) for subnet, _ in world.topology.catalogue.alike()):

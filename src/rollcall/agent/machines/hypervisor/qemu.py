@@ -79,6 +79,27 @@ def running() -> list[Guest]:
     return [guest for guest in guests if guest.option("machine").partition(",")[0] != "none"]
 
 
+def unwatched() -> list[int]:
+    """Guests of this kernel's KVM in containers that share nothing with this machine, and have no agent."""
+    if not _KVM.is_char_device():
+        return []
+    apart = processes.everywhere(lambda each: not processes.is_here(each.pid))
+    watched = {place for each in apart if _is_agent(each) for place in _places(each.pid)}
+    guests = {each.pid: _places(each.pid) for each in apart if keeper.has_kvm_machine(each.pid)}
+    return [pid for pid, places in guests.items() if places and watched.isdisjoint(places)]
+
+
+def _is_agent(process: processes.Process) -> bool:
+    """A bundle's has only its file for an argument."""
+    return bool(re.search(r"rollcall\0agent(\0|$)|/agent\.toml$", "\0".join(process.arguments)))
+
+
+def _places(pid: int) -> list[str]:
+    with contextlib.suppress(OSError):
+        return [os.readlink(f"/proc/{pid}/ns/{each}") for each in ("net", "uts")]
+    return []
+
+
 def as_domain(guest: Guest, host: str) -> Domain:
     """A guest that someone started without libvirt. A monitor can add devices that its options lack, so those are
     checked against what the process has open."""

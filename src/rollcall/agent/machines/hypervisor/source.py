@@ -111,6 +111,8 @@ class Hypervisor(Source):
         has_bindings = any(port in around.bindings for port, *_ in reading.tables.get("ports", ()))
         if around.hidden_ports and (has_bindings or any(domain.manager == "nova" for domain in domains)):
             reading.doubt("ports", around.hidden_ports)
+        for pid in qemu.unwatched()[:1]:
+            _doubt_guests(reading, f"Process {pid} runs a guest in a container that has no agent. Give it one.")
         reading.lost_events |= self._lost_events
         if reading.lost_events:
             self._folders.lost_events()
@@ -154,8 +156,7 @@ class Hypervisor(Source):
             )
         elif not (why := self._add_shared_folders(reading, views)):
             return
-        for table in ("vms", "ports", "ips", "attachments"):
-            reading.doubt(table, why)
+        _doubt_guests(reading, why)
 
     def _add_shared_folders(self, reading: Reading, views: list[nova.View]) -> str:
         """nova may have died in a hard reboot. Only the store can tell which of these VMs no host has.
@@ -229,6 +230,11 @@ class Hypervisor(Source):
             was_leaving = any(vm["power"] == "migrating-out" for vm in fields_of(before, "vms"))
             why = "migrated" if trace.running and was_leaving else trace.why
             reading.changes += departures.changes(before, between, now.get(uuid), why, trace.destination)
+
+
+def _doubt_guests(reading: Reading, why: str) -> None:
+    for table in ("vms", "ports", "ips", "attachments"):
+        reading.doubt(table, why)
 
 
 def _ghosts(domains: list[Domain], around: Surroundings) -> list[str]:

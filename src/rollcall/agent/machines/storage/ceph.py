@@ -16,7 +16,7 @@ import psutil
 
 from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.programs import run
-from rollcall.agent.machines.source import Reading, Source
+from rollcall.agent.machines.source import Reading, Source, flag
 from rollcall.agent.machines.storage.clients import Clients, add_volume
 from rollcall.model.ids import UUID
 from rollcall.model.machine import ActionFailed, Blind
@@ -56,7 +56,7 @@ class Pool(Source):
         self._clients = Clients(described)
         self._images: dict[str, Image] = {}  # By Ceph's id, in the order in which they were last opened.
         self._ids: dict[str, str] = {}  # By volume, at the last reading.
-        self._rows: dict[str, tuple[object, Tables]] = {}  # By volume: what its rows were made from, and the rows.
+        self._rows: dict[str, tuple[Image, bool, Tables]] = {}  # By volume: what its rows came from, and the rows.
         self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
         self._urgent: dict[str, float] = {}  # Volume -> until when.
         self._own: set[str] = set()
@@ -87,9 +87,11 @@ class Pool(Source):
             if began < until and volume in self._ids and client not in self._watchers(volume)
         }
         reading = Reading(self._host)
-        self._rows = {volume: self._describe(volume) for volume in self._ids}
+        self._rows = {
+            volume: self._describe(volume, names[id].startswith(_IN_TRASH)) for volume, id in self._ids.items()
+        }
         for table in ("volumes", "exports"):
-            reading.tables[table] = [row for _, rows in self._rows.values() for row in rows.get(table, ())]
+            reading.tables[table] = [row for *_, rows in self._rows.values() for row in rows.get(table, ())]
         for volume, client in self._grants:
             reading.add("exports", {"volume": volume, "client": client})
         self._add_unopened(reading, {volume: ids[volume] for volume in ids.keys() - self._ids.keys()})
@@ -141,17 +143,17 @@ class Pool(Source):
         addresses = map(watcher_address, self._images[self._ids[volume]].watchers)
         return {self._host if ip in self._own else self._clients.name(ip) for ip in addresses}
 
-    def _describe(self, volume: str) -> tuple[object, Tables]:
+    def _describe(self, volume: str, is_in_trash: bool) -> tuple[Image, bool, Tables]:
         image = self._images[self._ids[volume]]
-        if (known := self._rows.get(volume)) and known[0] is image:
+        if (known := self._rows.get(volume)) and known[0] is image and known[1] == is_in_trash:
             return known
         reading, source = Reading(self._host), f"{self._described.pool}/{self._described.prefix}{volume}"
         # Only cinder's, each as `ID,BYTES`.
         named = ((_SNAPSHOT.fullmatch(name), size) for name, size in sorted(image.snapshots.items()))
         about = spread("snapshots", " ".join(f"{found[1]},{size}" for found, size in named if found))
-        about |= {"backend": "rbd", "source": source, "exports": "open-only"}
+        about |= {"backend": "rbd", "source": source, "exports": "open-only", "in_trash": flag(is_in_trash)}
         add_volume(reading, volume, image.size, self._watchers(volume), **about)
-        return image, reading.tables
+        return image, is_in_trash, reading.tables
 
     def _refresh(self, ids: dict[str, str], began: float) -> None:
         """Open the new images, for as long as a scan may take, and then some of the others."""

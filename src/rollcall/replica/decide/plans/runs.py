@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import ON_DAEMONS, Approval, contents
 from rollcall.model.tables import COLUMNS, Key, row_key
 from rollcall.replica.decide.plans import last_calls
@@ -160,6 +161,8 @@ def _prove(
         return f"two machines report as {step.host}"
     if place not in run.unheard and _has_changed_back(world, step, source):
         return f"what it would {step.action} has changed since the draft"
+    if step.action == "hold" and place not in run.unheard and (vm := _may_lead(world, step.host)):
+        return f"VM {vm} is migrating, and holding a daemon that leads that could leave it paused; hold again later"
     if not needs_proof(step):
         return source
     if not world.state.reports_count:
@@ -173,6 +176,18 @@ def _prove(
         return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
     may_be_over, call.outwaited = place in run.unheard or _follows_its_unassign(run, place), lags
     return grounds.objection(step, witnesses, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
+
+
+def _may_lead(world: World, host: str) -> str:
+    """A VM of libvirt's whose migration a controller may be leading. nova leads its own from the hypervisor."""
+    if world.topology.hosts[host].kind == "hypervisor":
+        return ""  # Or no plan for thousands of them would get through.
+    leaving = world.claims.columns.scan("vms", COLUMNS["vms"].index("power"), "migrating-out")
+    for claim in world.claims.at("vms", leaving.tolist()):
+        is_under_way = claim.source.reachable and not (claim.ending or attribute(claim.row, "leftover"))
+        if is_under_way and attribute(claim.row, "manager") not in ("", "nova"):
+            return claim.row.vm
+    return ""
 
 
 def _has_changed_back(world: World, step: Approval, source: Source) -> bool:

@@ -18,13 +18,17 @@ from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.rules.verdicts import by_path
 from rollcall.replica.rules.world import World
 
+_OLD_MARK = 8  # The length of a folder's mark from an agent of 0.5.0.
+
 
 def hosts_with_folder(world: World, vm: str) -> tuple[str, ...]:
     """For a VM that no host reports: those where nova may have died while it had no domain."""
     lists, mark = world.topology.folders.by_owner, folder_mark(vm)
     if not (lists and mark) or vm in world.state.operator.abandoned or world.claims.current("vms", (vm,)):
         return ()
-    return tuple(sorted({host for marks, hosts in lists.items() if mark in marks for host in hosts}))
+    old = mark[:_OLD_MARK]
+    found = (hosts for marks, hosts in lists.items() if mark in marks or f"{old} " in marks or marks.endswith(old))
+    return tuple(sorted({host for hosts in found for host in hosts}))
 
 
 def vms_with_folder(world: World) -> list[str]:
@@ -35,7 +39,8 @@ def vms_with_folder(world: World) -> list[str]:
     present, found = view(claims.columns.keys["vms"])[view(claims.status["vms"]) == CURRENT], set[str]()
     for side in (claims.columns, world.backup.columns):
         found.update(side.values("vms", 0, np.flatnonzero(~within(view(side.keys["vms"]), present)))[0])
-    return sorted(vm for vm in found - world.state.operator.abandoned.keys() if folder_mark(vm) in marks)
+    found -= world.state.operator.abandoned.keys()
+    return sorted(vm for vm in found if (mark := folder_mark(vm)) in marks or mark[:_OLD_MARK] in marks)
 
 
 def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:

@@ -1,0 +1,29 @@
+"""A controller's daemon may lead a migration between two other hosts, which its own agent cannot see."""
+
+import pytest
+
+from rollcall.model import requests
+from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.test_grounds import answer, approved, ending, sent, start
+from tests.open_bugs import bug
+
+
+def is_held(leader, **guest):
+    desk = Desk(rows(hosts=[host_row("a"), host_row(leader)]))
+    desk.join("a", rows(vms=[{"vm": "web", "host": "a", "power": "migrating-out", "manager": "none"} | guest]))
+    desk.join(leader, legacy=["cloud-manager"])
+    desk.settle()
+    start(desk, file := approved(desk, requests.Goal(goal="hold")))
+    answer(desk)
+    assert sent(desk) == [(leader, "hold")] or "web is migrating" in ending(desk, file)
+    return bool(sent(desk))
+
+
+@pytest.mark.parametrize("leader", ["sw-control", bug("hv-third", "hold-freezes-migrating-guest")])
+def test_it_is_not_held_meanwhile(leader):
+    assert not is_held(leader)
+
+
+@pytest.mark.parametrize("guest", [{"power": "running"}, {"manager": "nova"}, {"leftover": "true"}])
+def test_but_no_other_guest_bars_that(guest):
+    assert is_held("sw-control", **guest)
