@@ -19,12 +19,14 @@ from tests.real.cloud.recovery import Operator
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import Cloud, together
 from tests.real.oracle import locks, machines, records
-from tests.real.oracle.routing import RoutingTenants
+from tests.real.oracle.extensions import EXTENSIONS, ExtendedTenants
+from tests.real.oracle.report import lasting
 from tests.real.oracle.tenants import HOST
 
 SEED = int(os.environ.get("ROLLCALL_SEED", "0"))
 HAS_DARK_HOST, HAS_NEWER_HOST = SEED % 3 == 0, SEED % 7 in (0, 1, 4)
 CALLS_BEFORE, ROUTING_CALLS_BEFORE, CALLS_AFTER = 10, 6, {"ovs": 25, "ovn": 32}
+FIRST_WITH_EXTENSIONS = 2000  # Earlier seeds draw as they did without those.
 PROJECT = "os-vol-tenant-attr:tenant_id"
 WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
 
@@ -51,10 +53,11 @@ def cloud():
 
 @pytest.fixture(scope="module")
 def tenants(cloud):
-    tenants = RoutingTenants(cloud, SEED)
+    tenants = ExtendedTenants(cloud, SEED)
+    more = [EXTENSIONS] * (cloud.driver.name == "ovn" and SEED >= FIRST_WITH_EXTENSIONS)
     tenants.begin()
     tenants.work(CALLS_BEFORE, None)
-    tenants.work(ROUTING_CALLS_BEFORE, "ovn")
+    tenants.work(ROUTING_CALLS_BEFORE, "ovn", *more)
     cloud.database.dump(tenants.dump, *cloud.lost_databases)
     tenants.dumped = records.listing(cloud)
     tenants.rebuilt.clear()
@@ -64,7 +67,7 @@ def tenants(cloud):
         cloud.driver.wait_until_wired(cloud)  # Zed takes a new chassis for dead until it has answered a sync.
         wait_for("neutron to use it", lambda: any(a["alive"] for a in cloud.api.get("network", "/agents?host=hv4")))
         tenants.add_vm("hv4")
-    tenants.work(CALLS_AFTER[cloud.driver.name], None, cloud.driver.name)
+    tenants.work(CALLS_AFTER[cloud.driver.name], None, cloud.driver.name, *more)
     cloud.driver.wait_until_wired(cloud)
     return tenants
 
@@ -78,9 +81,8 @@ def operator(cloud, tenants):
 def lost(cloud, tenants, operator):
     dump = cloud.database.dump(operator.folder / "lost.sql", *cloud.lost_databases)
     guests, listed = machines.guests(cloud), records.listing(cloud)
-    (operator.folder / "lost.json").write_text(json.dumps(list(listed.values()), indent=1))
     ports = {port: row for port, row in tenants.ports().items() if row[0] in guests.get(row[1], ())}
-    wiring, domains = machines.wiring(cloud, ports), machines.domains(cloud)
+    wiring, domains = machines.settled_wiring(cloud, ports), machines.domains(cloud)
     machinery = {"guests": guests, "ports": ports, "wiring": wiring, "domains": domains}
     machinery["up"] = machines.ports_up(cloud, wiring)
     return SimpleNamespace(dump=dump, records=listed, dumped=tenants.dumped, rebuilt=tenants.rebuilt, **machinery)
@@ -107,7 +109,7 @@ def first(cloud, tenants, operator, lost, dark):
     cloud.restore(tenants.dump)
     operator.apply(repair, release=False)
     cloud.start_control_plane()
-    cloud.start_daemons([node for node, _ in cloud.daemons if node not in dark])
+    operator.hand_back("--watch=1", "--stay", repair=repair, without=[node.name for node in dark])
     if HAS_NEWER_HOST:  # As the report says.
         cloud.wait_for_periodic_tasks(cloud.hypervisors["hv4"])
         if any(server[HOST] == "hv4" for server in tenants.listed().values()):
@@ -146,16 +148,20 @@ def second(cloud, operator, lost, first, dark):
     assert operator.verify(repair, dump)["locked"] == []
     operator.apply(repair)
     cloud.start_control_plane()
-    cloud.start_daemons()
+    assert operator.hand_back("--watch=1", repair=repair)["left"] == {}
     return (repair / "report.txt").read_text()
 
 
 @pytest.fixture(scope="module")
 def used(cloud, tenants, second):
-    """Each resource is edited, and each VM that the report does not lock is hard rebooted and migrated."""
+    """Each resource is edited, and each VM is hard rebooted and migrated. A locked one is first unlocked, unmended."""
 
     def use(label):
-        tenants.api.call("PUT", "compute", f"/servers/{tenants.vms[label]}", {"server": {"name": f"{label}-again"}})
+        if (vm := tenants.vms[label]) in locked(second):
+            tenants.request(label, "unlock", None)
+            if tenants.server(label)["status"] == "ERROR":
+                tenants.act(label, "os-resetState", {"state": "active"})
+        tenants.api.call("PUT", "compute", f"/servers/{vm}", {"server": {"name": f"{label}-again"}})
         if tenants.server(label)["status"] != "ACTIVE":
             tenants.wake_vm(label)
         tenants.act(label, "reboot", {"type": "HARD"})
@@ -165,10 +171,8 @@ def used(cloud, tenants, second):
     for kind, resource in records.listing(cloud):
         if kind not in ("server", "volume", "snapshot"):
             tenants.edit(kind.replace("-", "_"), resource, description="edited")
-    labels = [label for label, vm in tenants.vms.items() if vm not in locked(second)]
-    together(*(lambda label=label: use(label) for label in labels))
+    together(*(lambda label=label: use(label) for label in tenants.vms))
     cloud.driver.wait_until_wired(cloud)
-    return set(map(tenants.vms.get, labels))
 
 
 def rewiring(cloud, lost, seen):
@@ -201,10 +205,12 @@ def assert_wired_as_before(cloud, lost, seen=set, but=lambda change: False):
     assert not (found := changes()), "\n".join(found)
 
 
-def assert_named(cloud, lost, *reports, is_knowable=lambda resource: True):
+def assert_named(cloud, lost, out, *reports, is_knowable=lambda resource: True):
     now = records.listing(cloud)
     truth = {key: row for key, row in lost.records.items() if key in now or is_knowable(key[1])}
     truth = records.caught_up(truth, now, lost.up)
+    listings = {"lost": truth, "now": now, "dumped": lost.dumped}  # For whoever looks into a failure.
+    out.write_text(json.dumps({name: list(each.items()) for name, each in listings.items()} | {"reports": reports}))
     assert not (found := records.unnamed(truth, now, lost.dumped, *reports)), "\n".join(found)
 
 
@@ -225,18 +231,20 @@ def test_the_first_repair_disturbs_nothing(cloud, lost, first, dark):
     assert_undisturbed(cloud, lost, but=dark)
 
 
-def test_it_names_each_difference(cloud, tenants, lost, first, dark):
+def test_it_names_each_difference(cloud, tenants, operator, lost, first, dark):
     """While a host is dark, a newer resource may be known there alone."""
     dumped = tenants.dump.read_text()
-    assert_named(cloud, lost, first, is_knowable=lambda resource: not dark or resource in dumped)
+    assert_named(
+        cloud, lost, operator.folder / "first.json", first, is_knowable=lambda resource: not dark or resource in dumped
+    )
 
 
 def test_the_second_disturbs_nothing(cloud, lost, second):
     assert_undisturbed(cloud, lost)
 
 
-def test_what_still_differs_has_been_named(cloud, lost, first, second):
-    assert_named(cloud, lost, records.lasting(first), second)
+def test_what_still_differs_has_been_named(cloud, operator, lost, first, second):
+    assert_named(cloud, lost, operator.folder / "second.json", lasting(first), second)
 
 
 def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost, second):
@@ -245,11 +253,14 @@ def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost,
     assert not locks.unfounded(second, lost, is_terse=cloud.release.name in ("zed", "2025.1"))
 
 
-def test_further_use_builds_the_same_machines(cloud, lost, used):
+def test_further_use_builds_the_same_machines(cloud, lost, second, used):
     now, wanted = machines.domains(cloud), {vm: machines.after_a_start(parts) for vm, parts in lost.domains.items()}
-    wanted |= {vm: lost.domains[vm] for vm in wanted.keys() - used}
-    changes = [f"{vm} lost {part}" for vm, parts in wanted.items() for part in parts - now[vm]]
-    changes += [f"{vm} gained {part}" for vm, parts in now.items() for part in parts - wanted[vm]]
+    changes = [
+        f"{vm} {'lost' if part in parts else 'gained'} {part}"
+        for vm, parts in wanted.items()
+        for part in parts ^ now[vm]
+        if not locks.warns_of(second, vm, part)
+    ]
     assert not changes, "\n".join(sorted(changes))
 
 

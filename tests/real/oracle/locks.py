@@ -12,6 +12,20 @@ _OF_A_REBUILD = (
     rf"if it was rebuilt and not unshelved, remove its ({_PROPERTY}(, )?)+ before a hard reboot",
 )
 
+_PARTS = {
+    "qemu_guest_agent": '<channel |<controller type="virtio-serial"',
+    "devices/channel": '<channel |<controller type="virtio-serial"',
+    "watchdog": "<watchdog ",
+    "input_bus": '<input |<controller type="usb"',
+    "video_model": "<video>",
+}
+
+
+def warns_of(report, vm, part):
+    """Whether the VM's lock names this part of its domain. Each such device may take a root port."""
+    line = next((line for line in section(report, "VMs locked") if vm in line), "")
+    return any(word in line and re.match(rf"{its}|\d+ root ports in use", part) for word, its in _PARTS.items())
+
 
 def unfounded(report, lost, *, is_terse):
     """`is_terse` is for releases up to 2025.1, whose domains do not say which property or extra spec gave a device."""

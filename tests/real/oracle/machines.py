@@ -101,6 +101,15 @@ def wiring(cloud, ports):
     return lines | set(_routers(cloud.network))
 
 
+def settled_wiring(cloud, ports):
+    """neutron's agents hear of a change some rounds after the call that made it has returned."""
+    before = None
+    while (now := wiring(cloud, ports)) != before:
+        before = now
+        cloud.driver.wait_until_wired(cloud)
+    return now
+
+
 def ports_up(cloud, lines):
     """`lines` are from `wiring`."""
     if cloud.driver.name == "ovn":

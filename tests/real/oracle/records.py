@@ -1,8 +1,9 @@
 """All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
 
 import json
-import re
 from collections import Counter
+
+from tests.real.oracle.report import warnings
 
 LISTS = {
     "server": ("compute", "/servers/detail?all_tenants=1"),
@@ -17,16 +18,13 @@ HARMLESS = {
     "times and counters": "created updated created_at updated_at OS-SRV-USG:launched_at revision_number progress",
     "history": "OS-EXT-SRV-ATTR:reservation_id volume.user_id snapshot.user_id",
     "for later requests": "volume_image_metadata bootable",
-    "owners' locks": "locked locked_reason",
     "compared by their effect, on rules and flows": "port.member_of",
 }
-# What is under these headings is said to be right.
-RIGHT = ("Added", "Corrected", "No longer withheld", "Marked deleted")
-LASTING = ("Not recovered", "Given a safe value", "Seemingly gone", "Ports whose host enforces")
 _HARMLESS = {field for fields in HARMLESS.values() for field in fields.split()}
 _RULE = ("direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix")
 _DOOMED = "delete_on_termination"  # Also harmless once it is cleared.
 _MAC, _TYPE = "OS-EXT-IPS-MAC:mac_addr", "OS-EXT-IPS:type"
+_OWNER = ("project_id", "tenant_id")
 _GROUPS = "Security groups as such"
 _PROTOCOLS = {"6": "tcp", "17": "udp"}
 
@@ -61,6 +59,9 @@ def listing(cloud):
             row["security_group_rules"] = rules[resource]
         elif kind == "port":  # Open vSwitch shows what a port's groups pass, and not which groups those are.
             row["binding:profile"].pop("os_vif_delegation", None)  # Left over from a migration.
+            if policy := row.get("qos_policy_id"):  # Likewise, OVN shows its limits.
+                limits = cloud.api.get("network", f"/qos/policies/{policy}")["rules"]
+                row["qos_policy_id"] = [[each["direction"], each["max_kbps"]] for each in limits] or None
             row["member_of"] = row["security_groups"]
             row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
     return {key: _in_order(row) for key, row in found.items()}
@@ -90,15 +91,6 @@ def _in_order(value):
     if isinstance(value, dict):
         return {key: _in_order(value[key]) for key in sorted(value) if key != "links"}
     return sorted(map(_in_order, value), key=str) if isinstance(value, list) else value
-
-
-def warnings(report):
-    return "".join(part for part in re.split(r"\n(?=\S)", report) if not part.startswith(RIGHT))
-
-
-def lasting(report):
-    """What no later repair takes back."""
-    return "\n".join(part for part in re.split(r"\n(?=\S)", report) if part.startswith(LASTING))
 
 
 def caught_up(lost, now, up):
@@ -155,33 +147,37 @@ def _is_only_behind(lost, now, dumped):
 
 
 def differences(lost, now, dumped):
-    """Each with the words by which a report may name it."""
+    """Each with its kind, the words by which a report may name it, and the fields of which the line must speak."""
     for kind, resource in sorted(lost.keys() | now.keys()):
-        old, new = lost.get((kind, resource)), now.get((kind, resource))
+        old, new, backed_up = lost.get((kind, resource)), now.get((kind, resource)), dumped.get((kind, resource), {})
         row = old or new
         about = f"{kind} {resource} ({row.get('name') or row.get('device_owner')})"
         if not (old and new):
             # Of a port that is on no host, only DHCP knows, and by its MAC.
-            yield (
-                f"{about} is {'lost' if old else 'extra'}",
-                {resource, row.get("mac_address", resource), *_other_names(kind, row, lost, dumped)},
-            )
+            names = {resource, row.get("mac_address", resource), *_other_names(kind, row, lost, dumped)}
+            fate = "lost" if old else "extra"
+            yield f"{about} is {fate}", kind, names, {fate}
             continue
-        # neutron's own ports take their owner from their network.
-        names = {resource, row["network_id"]} if row.get("device_owner", "").startswith("network:") else {resource}
         for field in sorted((old.keys() | new.keys()) - ({_DOOMED} if not new.get(_DOOMED) else set())):
-            if old.get(field) != new.get(field) and _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
-                # Only their names. What they pass is compared on the VM's ports.
-                is_of_groups = (kind, field) == ("server", "security_groups")
-                is_unshown = is_of_groups and _is_only_behind(old, new, dumped.get((kind, resource), {}))
-                unshown = {_GROUPS} if is_unshown else set()
-                yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", names | unshown
+            if old.get(field) == new.get(field) or not _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
+                continue
+            names, fields = {resource}, {field}
+            if field in backed_up and new.get(field) == backed_up[field]:
+                fields.add("dumped")
+            if field in _OWNER and (kind == "subnet" or row.get("device_owner", "").startswith("network:")):
+                names.add(row["network_id"])  # These take their owner from their network.
+            elif (kind, field) == ("server", "security_groups") and _is_only_behind(old, new, backed_up):
+                names.add(_GROUPS)  # Only their names. What they pass is compared on the VM's ports.
+            elif kind == "server" and old["locked"] and not backed_up.get("locked"):
+                names.add("Owners' locks")
+            yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", kind, names, fields
 
 
 def unnamed(lost, now, dumped, *reports):
-    said, silent = "".join(map(warnings, reports)), []
-    for difference, names in differences(lost, now, dumped):
-        is_named = any(name in said for name in names)
+    said, silent = warnings(*reports), []
+    for difference, kind, names, fields in differences(lost, now, dumped):
+        lines = (line for line, of, covered in said if of == kind and fields & covered)
+        is_named = any(name in line for line in lines for name in names)
         print("named:" if is_named else "UNNAMED:", difference)
         silent += [difference] * (not is_named)
     return silent
