@@ -13,4 +13,4 @@ Hosts of one machine that share a daemon go in one batch. All the machine's role
 | Watch every host in every batch | Any guest's shutdown anywhere would stop the hand-back |
 
 **What the store cannot know.** An agent that has never reported, or is of 0.5.0, names no machine. While a hypervisor is like that, nova-compute is released only by a hypervisor's own agent.
-The converse has no guard: a hypervisor's agent releases the network daemons beside it, though their own agent has never reported. Compute hosts rightly run those daemons with no such agent.
+The same now holds [for DHCP and L3 agents and cinder-volume](bugs/network-daemons-released-unwatched.md).

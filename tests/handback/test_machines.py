@@ -65,6 +65,23 @@ def test_a_hypervisors_daemon_stays_held_while_its_own_agent_may_never_have_repo
     assert other in desk.finish().left and desk.held == {other}
 
 
+@pytest.mark.parametrize(
+    ("daemon", "dark", "roles", "waits"),
+    [
+        ("neutron-dhcp-agent", "sw1", "", True),
+        ("neutron-l3-agent", "sw1", "", True),
+        ("cinder-volume", "st1", "", True),
+        ("neutron-dhcp-agent", "st1", "", False),
+        ("neutron-openvswitch-agent", "sw1", "", False),
+        ("neutron-l3-agent", "sw1", "hypervisor switch", False),
+    ],
+)
+def test_so_does_another_roles_daemon_on_a_hypervisor(daemon, dark, roles, waits):
+    desk = Incident(2, {"hv01": daemon}, dark=[dark], listed={"hv01": {"roles": roles}})
+    desk.hand_back()
+    assert ("hv01" in desk.finish().left, desk.held) == (waits, {"hv01"} if waits else set())
+
+
 def unheld(**about):
     desk = Incident(2)
     desk.held = set()

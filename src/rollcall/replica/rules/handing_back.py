@@ -70,9 +70,7 @@ def is_ready(world: World, machines: Machines, host: str, kept: Collection[str] 
     affected = machines.affected(host)
     if not (affected.isdisjoint(kept) and all(map(world.topology.answers, affected))):
         return False
-    return all(obedient(world, each) for each in machines.sharing(host)) and not machines.may_be_a_silent_hypervisor(
-        host
-    )
+    return all(obedient(world, each) for each in machines.sharing(host)) and not machines.may_have_a_silent_role(host)
 
 
 def left_behind(world: World) -> dict[str, str]:

@@ -6,7 +6,13 @@ from rollcall.model.machine import MACHINE
 from rollcall.model.tables import unpack_attributes
 from rollcall.replica.rules.world import World
 
-_OF_HYPERVISORS = "nova-compute"
+# The kind of agent that sees what each daemon changes.
+_WATCHERS = {
+    "nova-compute": "hypervisor",
+    "neutron-dhcp-agent": "switch",
+    "neutron-l3-agent": "switch",
+    "cinder-volume": "storage",
+}
 
 
 def words(world: World, host: str, *attributes: str) -> set[str]:
@@ -19,11 +25,12 @@ def words(world: World, host: str, *attributes: str) -> set[str]:
 class Machines:
     def __init__(self, world: World) -> None:
         self._world, self._hosts = world, defaultdict[str, list[str]](list)
-        self._has_unplaced_hypervisor = False
+        self._unplaced = set[str]()  # The kinds of the hosts that have never said where they run.
         for name, host in world.topology.hosts.items():
             for machine in (own := words(world, name, MACHINE)):
                 self._hosts[machine].append(name)
-            self._has_unplaced_hypervisor |= host.kind in ("hypervisor", "") and not own
+            if not own and (host.kind in ("hypervisor", "") or not host.reported):  # A switch may be no machine.
+                self._unplaced.add(host.kind or "hypervisor")
 
     def _daemons(self, host: str) -> set[str]:
         """The processes that its agent has found. A script's daemons are that script's alone."""
@@ -42,7 +49,11 @@ class Machines:
         hosts = self._world.topology.hosts
         return {*self.sharing(host), *(other for other in self._others(host) if hosts[other].kind != hosts[host].kind)}
 
-    def may_be_a_silent_hypervisor(self, host: str) -> bool:
-        """It has a hypervisor's daemon and no hypervisor's agent, while one has never said where it runs."""
-        kinds = {self._world.topology.hosts[each].kind for each in self.affected(host)}
-        return self._has_unplaced_hypervisor and _OF_HYPERVISORS in self._daemons(host) and "hypervisor" not in kinds
+    def may_have_a_silent_role(self, host: str) -> bool:
+        """It has a role's daemon and no agent for that role, while such an agent has never said where it runs."""
+        world, affected = self._world, self.affected(host)
+        roles = {world.topology.hosts[each].kind for each in affected}
+        if lacking := self._unplaced.intersection(map(_WATCHERS.get, self._daemons(host))) - roles:
+            for row in (row for each in affected for row in world.state.map.listed(each)):
+                lacking.difference_update(unpack_attributes(row.attributes).get("roles", "").split())
+        return bool(lacking)
