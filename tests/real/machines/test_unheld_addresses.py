@@ -2,12 +2,13 @@
 
 import pytest
 
-from tests.machines.samples import NETWORK, Guest
+from tests.machines.samples import NETWORK, Guest, one
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_network import ovn
+from tests.real.machines.test_odd_layouts import scan, shell
 from tests.real.machines.test_plain_libvirt import card, front, provision, roll_call
 
 __all__ = ["front", "ovn"]
@@ -65,3 +66,16 @@ def test_nor_is_the_hosts_address_on_a_plain_bridge_and_the_cloud_is_still_compl
         roll_call(site)
         assert site.ask("status")["cloud"] == "complete"
         assert [provision(site, ip=ip).outcome for ip in ("10.1.0.2", "10.1.0.3")] == ["refused", "created"]
+
+
+def test_a_tenants_route_keeps_back_no_block_of_the_external_subnet(ovn):
+    ids = {"device_owner": "network:router_gateway", "cidrs": "203.0.113.5/24"}
+    ovn.run(
+        "ovn-nbctl", "set", "logical_switch_port", "g", *(f'external_ids:"neutron:{k}"="{v}"' for k, v in ids.items())
+    )
+    for route in ("203.0.113.0/25 10.1.0.9", "203.0.113.128/25 10.1.0.9", "0.0.0.0/0 203.0.113.1"):
+        shell(ovn, f"ovn-nbctl lr-route-add router {route}")
+    kept = one(scan(ovn, "switch", "ovn"), "subnets", network="public")["kept_back"]
+    assert "203.0.113.1" in kept.split() and "-" not in kept
+    shell(ovn, """ovn-nbctl remove logical_switch_port g external_ids '"neutron:device_owner"'""")
+    assert "203.0.113.0-203.0.113.127" in one(scan(ovn, "switch", "ovn"), "subnets", network="public")["kept_back"]

@@ -140,20 +140,27 @@ class Mirror:
         if subnet := switch["other_config"].get("subnet"):
             yield str(ipaddress.ip_network(subnet, strict=False).network_address + 1)
         fresh = set(mentions.texts_of(switch, self._naming["Logical_Switch"] - {"ports", "other_config"}))
-        of_ports = self._naming[_PORTS] - _OWN
+        of_ports, tenants = self._naming[_PORTS] - _OWN, set[str]()
         for port in self.ports(switch):
             fresh.update(set(mentions.texts_of(port, of_ports)).difference(members(port["addresses"])))
             if router := self._router(port):
-                fresh.add(router["_uuid"])
+                is_tenants = port["external_ids"].get("neutron:device_owner") == "network:router_gateway"
+                (tenants if is_tenants else fresh).add(router["_uuid"])
         fresh.update(uuid for table in self._loose for uuid in self.tables[table])
         self.consulted.update(("table", table) for table in self._loose)
+        yield from mentions.named_in(self._reached_from(fresh), ranges)
+        # No block, or a tenant's route could keep back all of an external subnet.
+        yield from mentions.named_in(self._reached_from(tenants), ())
+
+    def _reached_from(self, fresh: set[str]) -> set[str]:
+        """These texts, and those of every row to which they lead."""
         texts = set[str]()
         while fresh:
             texts |= fresh
             rows = ((table, self._follow(table, list(self.tables[table].keys() & fresh))) for table in self._naming)
             found = (mentions.texts_of(row, self._naming[table]) for table, some in rows for row in some)
             fresh = set[str]().union(*found) - texts
-        yield from mentions.named_in(texts, ranges)
+        return texts
 
     def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
         for port in self.ports(switch):
