@@ -82,3 +82,11 @@ def test_the_leases_of_a_port_that_no_host_reports():
     assert unshown(a=claim, sw=dhcp)["unseen_leases"] == [
         {"host": "sw", "mac": "02:02", "subnet": "s", "ip": "10.0.0.6"}
     ]
+
+
+@pytest.mark.parametrize("other", [{}, {"sw2": "10.0.0.1"}, {"sw2": "10.0.0.9"}])
+def test_each_dhcp_servers_list_is_given_if_a_network_has_several(other):
+    gateways, served = {"sw1": "10.0.0.1"} | other, WIDE | {"neutron_subnets": "a=10.0.0.0/24"}
+    said = {host: rows(subnets=[served | {"gateways": ip}]) for host, ip in gateways.items()}
+    found = {row["source"].removeprefix("agent:"): row["gateways"] for row in unshown(**said)["dhcp_lists"]}
+    assert found == (gateways if other else {})

@@ -1,8 +1,10 @@
 """Subnets that are newer than the dump, or have DHCP only since, where each segment has a server of its own."""
 
+import json
+
 import pytest
 
-from tests.openstack.samples import dump_text
+from tests.openstack.samples import dump_text, section
 from tests.openstack.test_dhcp_switched_off import NETWORK, V4_ID, changed, routed, row, server_ip, switched
 from tests.openstack.test_differences import unshow
 from tests.openstack.test_kept_from_the_dump import BLUE
@@ -115,7 +117,27 @@ def test_a_gateway_is_taken_only_from_a_server_of_the_subnets_own_segment(comple
     assert bool(statements(script, "`gateway_ip` = '198.51.100.29'")) == (lister == "net1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/routed-gateway-from-another-segment.md")
 def test_a_gateway_that_only_another_segments_server_confirms_is_not_served_on_the_dumps_word(complete, repair):
     complete.change("subnets", BLUE, source="agent:far")
     assert V4_ID in complaints(repair, complete, on_segments())
+
+
+@pytest.mark.parametrize("has_changed", [False, True])
+def test_a_subnet_follows_its_own_segments_server_whichever_list_the_table_has(complete, repair, has_changed):
+    if has_changed:
+        complete.change("subnets", BLUE, gateways="198.51.100.29")
+        complete.serve(BLUE, **{V4_ID: {"gateway": "198.51.100.29"}})
+    own = complete.one("subnets", **BLUE)
+    stale = json.dumps({V4_ID: {"gateway": "198.51.100.28", "dns": ["192.0.2.53"]}})
+    complete.change("subnets", BLUE, source="agent:far", gateways="198.51.100.28", dhcp_options=stale)
+    unshow(complete, dhcp_lists=[own])
+    script, report = repair(complete, on_segments())
+    assert ["198.51.100.29" in line for line in statements(script, "`gateway_ip` = ")] == [True] * has_changed
+    assert V4_ID not in "".join(section(report, "Kept as"))
+
+
+def test_a_dns_server_that_only_its_own_segments_server_names_is_not_dropped(complete, repair):
+    options = json.dumps({V4_ID: {"gateway": "198.51.100.1", "dns": ["192.0.2.53"]}})
+    unshow(complete, dhcp_lists=[complete.one("subnets", **BLUE) | {"dhcp_options": options}])
+    complete.change("subnets", BLUE, source="agent:far")
+    assert "192.0.2.53" in complaints(repair, complete, on_segments())

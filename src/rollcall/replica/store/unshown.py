@@ -71,6 +71,7 @@ def unshown(world: World) -> dict[str, Rows]:
         "unseen_leases": _unseen_leases(ips, ports),
         "routers": _on_routers(ips),
         "dhcp": _held_as(ips, "role", "dhcp"),
+        "dhcp_lists": _dhcp_lists(world),
         "metadata": _held_as(ips, "owner", "network:distributed"),
         "tunnel_ends": [{"peer": peer} for peer in links.values_where("peer", attributes=_IS_TUNNEL.search)],
         "tunnel_hosts": [{"host": host} for host in links.values_where("host", attributes=_IS_TUNNEL.search)],
@@ -151,6 +152,17 @@ def _held_as(ips: _Current, attribute: str, value: str) -> Rows:
     rows = (each for each in ips.mentioning(value.rpartition(":")[2]) if each.get(attribute) == value)
     found = {(each["host"], each["subnet"], each["ip"]) for each in rows}
     return [{"host": host, "subnet": subnet, "ip": ip} for host, subnet, ip in sorted(found)]
+
+
+def _dhcp_lists(world: World) -> Rows:
+    """Each server's row, if a network has several. On a routed one, each is current only for its own segment."""
+    return [
+        row_fields("subnets", row) | {"source": f"agent:{world.state.fleet.sources[source].host}"}
+        for _, rows in sorted(world.state.map.reported_subnets.items())
+        for row, sources in sorted(rows.items())
+        if (len(rows) > 1 or len(sources) > 1) and made_up.attribute(row, "neutron_subnets")
+        for source in sorted(sources)
+    ]
 
 
 def _pairs(ips: _Current) -> Rows:

@@ -14,9 +14,9 @@ def repair_options(work: Work, networks: Networks) -> None:
     if Driver.OVS not in work.drivers:
         return
     for name, space in sorted(work.evidence.subnets.items()):
-        served, options = space.as_reported("neutron_subnets") if space.live else "", options_of(space)
+        served = space.as_reported("neutron_subnets") if space.live else ""
         for subnet in (each for each in networks.subnets.get(name, ()) if f"{each.id}=" in served):
-            if subnet.id in options:
+            if subnet.id in (options := options_of(networks.current_list(subnet, space) or space)):
                 _correct(work, networks, subnet, options[subnet.id])
             else:
                 _keep_stopped(work, subnet, "its DNS servers and routes are not read")

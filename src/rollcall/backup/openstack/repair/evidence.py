@@ -85,6 +85,7 @@ class Unshown(msgspec.Struct, frozen=True):
     unseen_leases: list[dict[str, str]] = []
     routers: list[dict[str, str]] = []
     dhcp: list[dict[str, str]] = []
+    dhcp_lists: list[dict[str, str]] = []
     metadata: list[dict[str, str]] = []
     tunnel_ends: list[dict[str, str]] = []
     tunnel_hosts: list[dict[str, str]] = []
@@ -139,6 +140,7 @@ class Evidence:
             if port["owner"] == "dhcp" and port.reported:
                 own = self.addresses_by_port.get(port["port"], ())
                 self.dhcp_servers[port["network"]] |= {(port["host"], each.ip) for each in own if each.claimed}
+        self.dhcp_lists = _group(map(Fact, unshown.dhcp_lists), "subnet")
         # By address space, what OVN's metadata ports have.
         self.metadata = _group(map(Fact, unshown.metadata), "subnet")
         self.released = {(address.subnet, address.ip) for address in self.addresses if address.state == "absent"}

@@ -391,18 +391,32 @@ class Networks:
             self.sql.update("networks", {"id": network.row.id}, changes)
             self.by_id[network.row.id] = Network(replace(network.row, **wanted), network.segments)
 
-    def _correct_subnet(self, subnet: Subnet, space: Fact) -> None:
+    def _own_servers(self, subnet: Subnet) -> set[str]:
+        """As sources. A silent one's list may be older than the dump."""
+        evidence = self.work.evidence
+        hosts = (host for host, ip in evidence.dhcp_servers.get(subnet.network, ()) if ip in subnet)
+        return {f"agent:{host}" for host in hosts if evidence.hosts.get(host, Fact()).live}
+
+    def current_list(self, subnet: Subnet, space: Fact) -> Fact | None:
+        """On a routed network `space` may be another segment's, whose server is told of no change in this subnet."""
+        hosts = self._own_servers(subnet)
+        if len(self.by_id[subnet.network].segments) <= 1 or not hosts:
+            return space
+        lists = (space, *self.work.evidence.dhcp_lists.get(subnet.space, ()))
+        return next((each for each in lists if each["source"] in hosts), None)
+
+    def _correct_subnet(self, subnet: Subnet, shown: Fact) -> None:
         about = f"subnet {subnet.id} ({subnet.range})"
-        # On a routed network the list may be another segment's, whose server is told of no change in this one.
+        if not (space := self.current_list(subnet, shown)):
+            why = f"{about} keeps gateway {subnet.gateway or 'none'}, but only another segment's server is read"
+            self.work.keep_stopped(f"the DHCP hosts of network {subnet.network}: {why}", daemon="neutron-dhcp-agent")
+            return
         servers = self.work.evidence.dhcp_servers.get(subnet.network, ())
         is_hearsay = len(self.by_id[subnet.network].segments) > 1 and bool(servers)
         if not is_hearsay:
             self._switch_on(subnet)
-        is_anothers = is_hearsay and not any(
-            f"agent:{host}" == space["source"] and ip in subnet for host, ip in servers
-        )
-        if is_anothers:
-            self.work.note(Topic.UNCONFIRMED, f"the gateway of {about}: only another segment's server is read")
+        if is_anothers := is_hearsay and not self._own_servers(subnet):
+            self.work.note(Topic.UNCONFIRMED, f"the gateway of {about}: no server of its segment is read")
         listed = space.as_reported("gateways").split()
         # Among several ranges, a gateway outside this one may be another's, or the router of a single port.
         is_alone = len(space.as_reported("cidrs").split()) == 1
