@@ -7,3 +7,6 @@
 **What failed.** Taking a subnet for unchanged if OVN has the dump's revision of it. In the real sample, a subnet whose servers were changed still has revision 0 in its `DHCP_Options`. A deleted floating IP and a dissociated one both leave nothing in OVN.
 
 **Test.** An expected failure in tests/openstack/test_values_that_act.py.
+
+**Why no fix is possible.** A subnet whose owner names the default server, and one that names none, give the same rows in OVN. So do a deleted and a dissociated floating IP.
+Of each pair the repair takes the safe one: guests keep their server, and the address stays taken.

@@ -10,7 +10,10 @@
 
 **Cost.** Other projects cannot join a shared network until the operator applies that line of `restore-flags.sql`.
 
-**Only named.** An external network's share with `*`, since withholding it would end floating IPs for new projects in an ordinary cloud. Also the shares of QoS policies, address groups, scopes and subnet pools. The report lists each.
+**External networks.** At first their share with `*` was only named, to spare new projects the wait. But a project that had been shut out could put a router there.
+Now it is withheld too, and each project that has a router there gets a share of its own. A project with none cannot use the network until that line is applied.
+
+**Only named.** The shares of QoS policies, address groups, scopes and subnet pools, which let no project reach another's VM. The report lists each.
 
 **Tests.** tests/openstack/test_policy.py, tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.
 

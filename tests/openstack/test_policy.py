@@ -134,7 +134,7 @@ def test_a_share_that_may_have_been_ended_lets_nobody_onto_a_network(complete, r
     text = with_row(text, "networkrbacs", f"'exit','{NETWORK}','owner','*','access_as_external'")
     script, _ = repair(complete, text)
     updates = statements(script, "`networkrbacs` SET `target_project`")
-    assert ["'share'" in each for each in updates] == [True] * (not is_used or target == "*")
+    assert ["'share'" in each for each in updates] == [True] * (not is_used or target == "*") + [False]
     narrowed = statements(script, "INTO `neutron`.`networkrbacs`")
     assert [GUEST in each for each in narrowed] == [True] * (is_used and target == "*")
 

@@ -1,7 +1,9 @@
 """Values of the dump, and guesses, that would destroy data, end a VM or give something twice."""
 
+import gzip
 import json
 import os
+import re
 
 import pytest
 
@@ -87,8 +89,8 @@ def test_an_external_network_is_not_shared_with_a_project_that_has_no_router_the
     text = with_row(dump_text(), "networkrbacs", f"'own','{NETWORK}','owner','{GUEST}','access_as_external'")
     text = with_row(text, "networkrbacs", f"'public','{NETWORK}','owner','*','access_as_external'")
     script, report = repair(complete, with_row(text, "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'"))
-    assert ["'own'" in line for line in statements(script, "rbacs`")] == [True]
-    assert [line.split()[2] for line in section(report, "Kept as") if "RBAC" in line] == ["public,", "pooled,"]
+    assert [line.split()[-1] for line in statements(script, "rbacs`")] == ["'own';", "'public';"]
+    assert [line.split()[2] for line in section(report, "Kept as") if "RBAC" in line] == ["pooled,"]
 
 
 @pytest.mark.parametrize("name", ["complete", "dark"])
@@ -147,7 +149,69 @@ def test_neutrons_default_dns_server_does_not_become_a_subnets_own(tmp_path):
     assert not statements((tmp_path / "out/repair.sql").read_text(), "INTO `neutron`.`dnsnameservers`", "192.0.2.53")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-share-returns.md")
 def test_an_external_network_is_not_public_on_the_dumps_word(complete, repair):
     text = with_row(dump_text(), "networkrbacs", f"'public','{NETWORK}','owner','*','access_as_external'")
     assert statements(repair(complete, text)[0], "`networkrbacs` SET", "'public'")
+
+
+def test_each_project_with_a_router_there_keeps_its_access(tmp_path):
+    cloud = Tenants(tmp_path / "export")
+    text = gzip.decompress(tenants.DUMP.read_bytes()).decode()
+    text, count = re.subn(rf"\('\w+',('{IDS['inner']}')", rf"('{GUEST}',\1", text)
+    assert count and "'*','access_as_external'" in text
+    (dump := tmp_path / "dump.sql").write_text(text)
+    write_repair(cloud.folder, [dump], tmp_path / "out", northbound=cloud.copy)
+    (share,) = statements((tmp_path / "out/repair.sql").read_text(), "INTO `neutron`.`networkrbacs`")
+    assert GUEST in share and "access_as_external" in share
+    assert statements(undo(tmp_path), "`networkrbacs` SET `target_project` = '*'")
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_newer_stopped_vm_is_not_opened_to_outsiders_by_a_guess(complete, repair, is_open):
+    vm, text = complete.one("vms", name="pioneer"), dump_text()
+    complete.change("vms", {"vm": vm["vm"]}, power="stopped")
+    complete.change("ports", {"vm": vm["vm"]}, firewall="")
+    if is_open:
+        group = re.search(rf"`default_security_group` VALUES[^;]*'{vm['project']}','([^']+)'", text)[1]
+        rule = f"'{vm['project']}','ssh','{group}',NULL,'ingress','IPv4','tcp',22,22,NULL,901,NULL"
+        text = with_row(text, "securitygrouprules", rule)
+        for port in (each for each in complete.rows("ports", owner="") if each["firewall"]):
+            complete.change("ports", {"port": port["port"]}, firewall=f"{port['firewall']} ingress,4,6,22,22,")
+    assert (vm["vm"] in locked(repair(complete, text)[1])) == is_open
+
+
+@pytest.mark.parametrize("name", ["pioneer", "steady"], ids=["newer", "resized"])
+@pytest.mark.parametrize(
+    ("specs", "takes_more"),
+    [
+        ({"resources:CUSTOM_LICENCE": "1"}, True),
+        ({"resources_a:CUSTOM_LICENCE": "2"}, True),
+        ({"resources:DISK_GB": "0", "trait:CUSTOM_FAST": "required"}, False),
+    ],
+)
+def test_a_host_is_disabled_if_placement_would_give_its_custom_resource_again(
+    complete, repair, name, specs, takes_more
+):
+    complete.change("vms", {"name": name}, flavor="licensed", extra_specs=json.dumps(specs))
+    disabled = [line.split()[0] for line in section(repair(complete)[1], "Hosts disabled")]
+    assert disabled == [complete.one("vms", name=name)["host"]] * takes_more
+
+
+@pytest.mark.parametrize("has_dhcp", [False, True])
+@pytest.mark.parametrize("name", ["complete", "dark"])
+def test_a_network_that_only_an_unseen_vm_may_use_cannot_be_deleted_and_free_its_segment(
+    tmp_path, repair, name, has_dhcp
+):
+    """With DHCP, each such VM has a stand-in port of its own."""
+    text = dump_text()
+    network = re.search(rf"`networks` VALUES[^;]*?\(([^()]*'{NETWORK}'[^()]*)\)", text)[1].replace(NETWORK, "quiet")
+    subnet = f"'p','still','','quiet',4,'10.9.0.0/24','10.9.0.1',{has_dhcp:d},NULL,NULL,NULL,901,NULL,1"
+    script, _ = repair(Export(name, tmp_path / name), with_row(with_row(text, "networks", network), "subnets", subnet))
+    assert bool(statements(script, "INTO `neutron`.`ports`", "'quiet'")) == (name == "dark" and not has_dhcp)
+
+
+def test_a_newer_vm_that_names_an_image_and_runs_from_a_volume_is_locked(complete, repair):
+    vm = complete.vm("diskless")
+    assert vm not in locked(repair(complete)[1])
+    complete.change("vms", {"vm": vm}, image=complete.one("vms", name="pioneer")["image"])
+    assert vm in locked(repair(complete)[1])

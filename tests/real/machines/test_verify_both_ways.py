@@ -95,6 +95,12 @@ def repaired(shared_server, tmp_path_factory):
     return Evidence(export.folder), Databases([shared_server.dump()], TABLES)
 
 
+def corrupt(databases, service, table, **flaw):
+    for database in databases.all(service):
+        flawed = [msgspec.structs.replace(row, **flaw) for row in database.rows(KINDS[table])]
+        database.batches[table] = [zstandard.compress(msgspec.msgpack.encode(flawed))]
+
+
 def objections(evidence, databases):
     work = Work(evidence, databases, Gone(None))
     return [*steps._lock_what_differs(work)[1], *domains.beyond_a_lock(work)]
@@ -109,10 +115,14 @@ def test_a_wrong_value_in_a_shown_column_of_nova_or_cinder_is_found(repaired, ta
         for it, name, own, how in policy.entries()
         if name == table and column in own and isinstance(how, policy.Shown)
     )
-    for database in databases.all(service):
-        flaw = {column.lstrip("_"): FLAWS[table][column]}
-        flawed = [msgspec.structs.replace(row, **flaw) for row in database.rows(KINDS[table])]
-        database.batches[table] = [zstandard.compress(msgspec.msgpack.encode(flawed))]
+    corrupt(databases, service, table, **{column.lstrip("_"): FLAWS[table][column]})
+    assert objections(evidence, databases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/verifying-both-ways.md")
+def test_so_is_a_volumes_wrong_backend(repaired):
+    evidence, databases = repaired[0], copy.deepcopy(repaired[1])
+    corrupt(databases, "cinder", "volumes", host="other@lvm#lvm")
     assert objections(evidence, databases)
 
 

@@ -7,10 +7,11 @@ later repair finds what an earlier one withheld, however the database has been u
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import product
 from sys import intern
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.repair.evidence import Address
+from rollcall.backup.openstack.repair.evidence import Address, Fact
 from rollcall.backup.openstack.repair.networks import Networks, Subnet, unlinked
 from rollcall.backup.openstack.repair.sql import Columns, Raw, literal
 from rollcall.backup.openstack.repair.work import Topic, Work
@@ -48,6 +49,7 @@ class Addresses:
             self._floating[floating.fixed_port_id, floating.fixed_ip_address].append(floating)
             if floating.router_id:
                 self.routed.add((floating.router_id, floating.floating_ip_address))
+        self.admitted: dict[str, set[str]] = defaultdict(set)  # By project: what rules admit for a former member.
         self._listed = 0
 
     def lift(self) -> None:
@@ -157,6 +159,11 @@ class Addresses:
                 # A gateway is in no pool, and a router must be able to take it.
                 if address.ip not in self.holders[subnet.id] and address.ip != subnet.gateway and address.ip in subnet:
                     found[subnet.id].add(address.ip)
+        for port, held in self.of_port.items() if self.admitted else ():
+            server = self.work.servers.get(self.work.evidence.ports.get(port, Fact())["vm"])
+            for (subnet, _), ip in product(held, self.admitted.get(server.project, ()) if server else ()):
+                if ip not in self.holders[subnet.id] and ip != subnet.gateway and ip in subnet:
+                    found[subnet.id].add(ip)
         return found
 
     def _possible_subnets(self, address: Address) -> Iterable[Subnet]:

@@ -1,5 +1,6 @@
 """The JSON in which nova keeps a VM's flavor and its request to the scheduler."""
 
+import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -27,6 +28,12 @@ class Flavor:
         swap_gb = -(-self.swap // 1024)
         disk_gb = (0 if from_volume else self.root_gb) + self.ephemeral_gb + swap_gb
         return {"VCPU": self.vcpus, "MEMORY_MB": self.memory_mb} | ({"DISK_GB": disk_gb} if disk_gb else {})
+
+    def further_resources(self) -> list[str]:
+        """The extra specs that take more of a host than `resources` says."""
+        return sorted(
+            key for key, amount in self.extra_specs.items() if re.match(r"resources[\w-]*:", key) and amount != "0"
+        )
 
     def primitive(self) -> dict[str, object]:
         own = {name: getattr(self, name) for name in self.__slots__}

@@ -18,7 +18,7 @@ from rollcall.backup.openstack.repair.instances import GONE, NEW
 from rollcall.backup.openstack.repair.networks import Networks, delete_resource, insert_resource
 from rollcall.backup.openstack.repair.security import Security
 from rollcall.backup.openstack.repair.work import MARK, Doubt, Server, Topic, Work, derived_id, is_provisioned
-from rollcall.model.ids import UUID
+from rollcall.model.ids import UUID, mac_for
 
 PROVISIONED = "rollcall:vm"  # The owner of a port whose VM Rollcall made.
 
@@ -85,6 +85,7 @@ class Ports:
             self._guard(port, fact)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
         self.security.compare(sorted(self._stand_ins))
+        self._keep_networks()
         self._withhold_spare(reported)
 
     def _withhold_spare(self, reported: dict[str, Fact]) -> None:
@@ -363,11 +364,23 @@ class Ports:
             if self._by_mac.get((network, mac), row.id) != row.id or not self._is_vacant(row, address.ip):
                 continue
             if (network, mac) not in self._by_mac:
-                self.work.change(Topic.STAND_INS, f"port {row.id} for {mac}")
-                self.insert(row, "", "DOWN")
-                self.bindings.write(row.id, UNBOUND)
-                self._stand_ins.add(row.id)
+                self._add_stand_in(row, mac)
             self.addresses.give(row, address.ip, take=True)
+
+    def _keep_networks(self) -> None:
+        """Without DHCP nothing shows an unseen VM's port. Deleting its network would free the segment for another."""
+        if self.work.evidence.has_blind_spot and not self.work.northbound:
+            subnets = self.addresses.subnets.values()
+            for network in sorted({each.network for each in subnets if not self.networks.settings[each.id].has_dhcp}):
+                port = derived_id("stand-in", network)
+                about = f"any unseen VM on network {network}, so that it cannot be deleted"
+                self._add_stand_in(schema.Port(port, network, mac_for(port), "", MARK), about)
+
+    def _add_stand_in(self, row: schema.Port, about: str) -> None:
+        self.work.change(Topic.STAND_INS, f"port {row.id} for {about}")
+        self.insert(row, "", "DOWN")
+        self.bindings.write(row.id, UNBOUND)
+        self._stand_ins.add(row.id)
 
     def _is_vacant(self, stand_in: schema.Port, ip: str) -> bool:
         """DHCP's word is newer than the dump's, so it counts against a guest's port that no host reports."""

@@ -377,6 +377,8 @@ class Security:
         elif not fact["firewall"]:
             if project in self._default:
                 self._join(port, {self._default_for(fact["port"], project)})
+                if self._is_open(self._default[project]):  # Also a stopped VM, which would get its rules as it starts.
+                    self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
             return False
         elif fact["firewall"] != "off":
             self._join(port, self._groups_with(fact["port"], self._view(fact, server)))
@@ -422,6 +424,7 @@ class Security:
             self._portless = self._free_but_listed()
         else:
             self._drop_portless_members()
+            self._withhold_admitted()
         for port, fact, server in self._unread:
             if self._is_filtered(fact) and (self._groups[port] or not fact["security_groups"]):
                 why = "would get the firewall rules of the dump, which may be older: no agent has read those in force"
@@ -511,6 +514,20 @@ class Security:
                     self.work.change(Topic.LOST, f"Port {port} admits {ip} no more: that member has no port.")
                     self._leave(port, {group})
 
+    def _withhold_admitted(self) -> None:
+        """0.5.0 did not mark the rules that it made for members. One may be an owner's, so it stays."""
+        homes = defaultdict(set)
+        for group in filter(self._is_for_addresses, self._projects):
+            beside = set[str]().union(*(self._groups[port] for port in self._ports[group]))
+            for rule in (each for each in self._rules[group] if _network(each.remote).num_addresses == 1):
+                if self._named_for(rule, beside):
+                    homes[rule.remote.partition("/")[0]].add(group)
+        for ip in sorted(str(each.network_address) for each in self._free(set(homes))) if homes else ():
+            for group in sorted(homes[ip]):
+                self.addresses.admitted[self._projects[group]].add(ip)
+                why = "perhaps for a deleted member. So that is withheld until a repair finds the rule deleted"
+                self.work.note(Topic.LOST, f"Security group {group} admits {ip}, {why}.")
+
     def _free_but_listed(self) -> set[Range]:
         rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
         return self._free(self.listed().union(*(rule.members for rule in rules if "self" in rule.members)))
@@ -536,11 +553,13 @@ class Security:
             if self.work.evidence.is_in_use(fact):
                 continue
             for group in sorted(self._groups[port] - read):
-                is_open = any(rule.direction == "ingress" and rule.group != group for rule in self._rules[group])
                 is_unread = not fact["firewall"] or server.was_locked  # Its flows are then only the dump's word.
-                if is_open and (is_unread or self._wider(self._view(fact, server), frozenset([group]))):
+                if self._is_open(group) and (is_unread or self._wider(self._view(fact, server), frozenset([group]))):
                     why = f"would admit what security group {group} does in the dump, which no running port confirms"
                     self.work.doubt(fact["vm"], Doubt.LEFTOVER, f"port {port} {why}")
+
+    def _is_open(self, group: str) -> bool:
+        return any(rule.direction == "ingress" and rule.group != group for rule in self._rules[group])
 
     def _check_tracking(self, port: str, fact: Fact, server: Server, view: View) -> None:
         """Neutron goes by the rules of a port's groups, so an empty group says nothing."""

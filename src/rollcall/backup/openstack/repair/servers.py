@@ -210,7 +210,15 @@ class Servers:
         self._check_features(server)
         self._check_root(fact)
         instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
-        self.placement.put(server, hypervisor.provider, flavor.resources(from_volume=not fact["image"]), resized=True)
+        self._place(server, hypervisor, flavor, resized=True)
+
+    def _place(self, server: Server, hypervisor: Hypervisor, flavor: Flavor, *, resized: bool) -> None:
+        resources = flavor.resources(from_volume=not server.fact["image"])
+        self.placement.put(server, hypervisor.provider, resources, resized=resized)
+        if resized and (further := " ".join(flavor.further_resources())):
+            remedy = f"nova-manage placement heal_allocations --force --instance {server.fact['vm']}"
+            self.work.crowded.setdefault(server.host, f"placement lacks a VM's {further}")
+            self.work.note(Topic.LOST, f"{_describe(server.fact)} has no allocation for {further}. Run `{remedy}`.")
 
     def _is_resized(self, row: schema.Instance, fact: Fact) -> bool:
         resized = self.flavors.has_changed(row, fact, self.deleted_flavors.get(row.uuid, ""))
@@ -300,8 +308,7 @@ class Servers:
         if needs_mapping:
             instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
         if resized or not is_placed:
-            resources = flavor.resources(from_volume=not fact["image"])
-            self.placement.put(server, hypervisor.provider, resources, resized=resized)
+            self._place(server, hypervisor, flavor, resized=resized)
 
     def _check_properties(self, fact: Fact, ports: list[Fact], new_flavor: Flavor | None) -> None:
         """A VM on a volume names no image, and an image's properties can change. So a rebuild may show only here."""

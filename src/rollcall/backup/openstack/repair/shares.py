@@ -20,29 +20,27 @@ class Shares:
         self._find_routers()
 
     def may_have_ended(self, row: schema.NetworkShare) -> bool:
-        """One with everyone may have given way to one with each user. `note_unconfirmed` names a public network's."""
-        if row.target_project == EVERYONE:
-            return row.action == SHARED
+        """One with everyone may have given way to one with each user."""
         return row.target_project not in (f"withheld-{row.id}", *self._users[row.object_id, row.action])
 
     def narrow(self) -> None:
         """Each project that is seen to use what was shared with everyone gets a share of its own."""
         sql, undo = self.work.writer(self.neutron), Writer(self.work.undo, self.neutron.name)
         for kind in (schema.NetworkShare, schema.GroupShare):
-            rows = [row for row in self.neutron.rows(kind) if row.action == SHARED]
+            rows = list(self.neutron.rows(kind))
             ids = {row.id for row in rows}
-            known = {(row.object_id, row.target_project) for row in rows}
+            known = {(row.object_id, row.action, row.target_project) for row in rows}
             for row in (row for row in rows if row.target_project == EVERYONE):
-                for project in sorted(self._users[row.object_id, SHARED] - {self._owners.get(row.object_id), ""}):
-                    if (row.object_id, project) in known:
+                for project in sorted(self._users[row.object_id, row.action] - {self._owners.get(row.object_id), ""}):
+                    if (row.object_id, row.action, project) in known:
                         continue
                     key = derived_id(row.id, project)
                     while key in ids:  # An earlier repair has withheld it.
                         key = derived_id(key)
                     effect = f"{row.object_id} is shared with project {project}, which uses it"
                     self.work.change(Topic.SAFE, effect)
-                    share = {"id": key, "object_id": row.object_id, "project_id": row.project_id, "action": SHARED}
-                    sql.insert(kind.table, share | {"target_project": project})
+                    share = {"id": key, "object_id": row.object_id, "project_id": row.project_id}
+                    sql.insert(kind.table, share | {"action": row.action, "target_project": project})
                     self.work.undo.about(f"Undo: {effect}")
                     undo.delete(kind.table, {"id": key})
 

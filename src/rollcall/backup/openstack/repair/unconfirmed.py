@@ -2,7 +2,6 @@
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair.policy import Driver
-from rollcall.backup.openstack.repair.shares import EVERYONE, EXTERNAL
 from rollcall.backup.openstack.repair.work import Topic, Work
 from rollcall.model.tables import gathered
 
@@ -20,9 +19,6 @@ def note_unconfirmed(work: Work) -> None:
 def _of_shares(work: Work) -> None:
     """Any other gets a safe value."""
     neutron = work.databases.one("neutron")
-    for row in neutron.rows(schema.NetworkShare):
-        if (row.action, row.target_project) == (EXTERNAL, EVERYONE):
-            work.note(Topic.UNCONFIRMED, f"RBAC policy {row.id}, which shares an external network with every project")
     for kind in (schema.AddressGroupShare, schema.ScopeShare, schema.PoolShare, schema.QosShare):
         for row in neutron.rows(kind):
             shares = f"which shares {row.object_id} with project {row.target_project}"
