@@ -1,6 +1,6 @@
 # A deletion that a script lists one run early loses its cause
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A script with no `journal_s` lists a VM as `deleted` in a run whose tables still have it. The next runs list that again,
 and lack the VM. Its volume is then refused with `volume-taken`, "nobody saw that deleted", which asks for `volume release`.
@@ -10,7 +10,9 @@ and lack the VM. Its volume is then refused with `volume-taken`, "nobody saw tha
 
 **Cause.** `Repeats._tell` tells an early deletion once more only if `recalls_s` is above 0. So the row comes back, and leaves with no cause.
 
-**A fix to try.** Tell it again if the very next run still lists it, has lost exactly those rows, and has no `lost_events`.
-If that is unsafe, say in the manual that such a script must read its log first.
+**Fix.** It is told again if the very next run still lists it, has lost those rows with no other entry for them, and has no `lost_events`.
+A log that still has the deletion would have any later departure too, whether or not it states a `journal_s`.
 
-**Test.** tests/outsider/test_early_deletion_loses_its_cause.py
+**Cost.** None.
+
+**Tests.** tests/outsider/test_early_deletion_loses_its_cause.py, which failed before, and tests/machines/test_unwatched.py.

@@ -1,13 +1,29 @@
 # A deleted copy passes for a VM whose flight outlasts its hold
 
-**Found by** the developer (a model) of [holds](../holds.md), as what they give up. Open.
+**Found by** the developer (a model) of [holds](../holds.md), as what they give up. Fixed for migrations that have an id, and open for the others.
 
-**How it shows.** A VM is on no host for longer than its source's `gap_s`, which is 0 except for `exec`. Around that time a twin or a stopped copy is deleted. The VM then reads `absent`.
+**How it showed.** A VM was on no host for longer than its source's `gap_s`. Around that time a twin or a stopped copy was deleted,
+or the definition that it had left behind. The VM then read `absent`.
 
-**Cause.** Once no hold is left, `Travels._was_seen_after` takes any copy that is not surely earlier for the VM.
+**Cause.** Only the hold knew the migration's id. Once it ran out, `Travels._was_seen_after` took any copy that was not surely earlier for the VM.
+And a VM that left its definition behind had no row that ended, so nothing but the hold said that it had left.
 
-**No fix was built.** To ask for a surely later copy [failed before](../holds.md#what-failed): every migration and deletion between two roll calls then needs `abandon`.
-Untried: a hold with a migration id that expires with no landing could become one with no time limit. That needs a new field in reports, so that old logs keep their meaning.
-It must also allow for a destination that tells no ids, or has forgotten the landing.
+**Fix.** The row that left keeps the id (`Ending.migration`), with no time limit. Until a host tells of the arrival with that id, a copy that came and went
+is not the VM, and history keeps that row. A definition that was left behind, and has not run since, is never the VM, with or without an id.
+Entries of 0.5.0 mark no row, so they replay as they did.
 
-**Tests.** tests/ledger/test_long_flights.py, expected to fail.
+**What failed.**
+
+- Matching only the landings that a report still lists. Five seeds of the simulator then left a deleted VM `moving`: its destination was cut off for longer than `gap_s`,
+  or a live migration's source let go after the landing had expired. Agents now list a landing until a store has saved it, and for a minute more (`Holding.earlier`).
+- Asking for the id of a copy that a session's first report has. An agent that was down at the arrival cannot know it, so each such VM would need `abandon` when it is deleted.
+- Not counting a copy that went from `migrating-in` to `stopped`. A stopped VM migrates just so. It still ends no hold early.
+
+**What is left.** A migration with no id, a source whose `gap_s` is a false 0, and a twin that comes while its host's agent is away.
+There the reports of "it arrived and was deleted" and "a twin came and was deleted" are equal, so no rule can answer both rightly.
+To answer `unknown` to both [was tried](../holds.md#what-failed): every VM that is deleted after a migration then needs `abandon`.
+
+**Cost.** A deleted VM needs `abandon` if its script gave an id at the departure but not at the arrival, or if the only host that saw the arrival was retired before it told.
+
+**Tests.** tests/ledger/test_long_flights.py crosses five departures with five copies and four pauses. Nearly all of the 100 failed before the fix. It has the expected failure too.
+In tests/ledger/test_moves.py, four stories that ended `absent` after the hold now need `abandon`, and so does one with a retired host.

@@ -100,7 +100,8 @@ class Racks:
             host, what, rest = step[0], step[1], step[2:]
             now = self.machines[host].own_rows()["vms"]
             if what == "=":
-                return self.change(host, removed={"vms": now}, added={"vms": on(host, rest)["vms"]})
+                added = {"vms": on(host, rest)["vms"]}
+                return self.change(host, removed={"vms": now}, added=added, migration=migration)
             why = {">": "migrated", "!": "deleted", "?": ""}[what]
             self.change(host, removed=on(host) | {"vms": now}, why=why, migration=migration, destination=rest)
         return None

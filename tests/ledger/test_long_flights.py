@@ -1,20 +1,48 @@
-"""A copy that is deleted while the VM is still on its way passes for the VM, once no hold is left."""
+"""A migration that was seen to begin does not run out of time, whatever copies are deleted meanwhile."""
 
 import pytest
 
-from tests.ledger.racks import GAP_S, GONE, MOVING
+from tests.ledger.racks import GONE, LIVE, MOVING
 from tests.ledger.test_moves import after
+from tests.open_bugs import bug
+
+DEPARTURES = ["a>#m1", "a>b#m1", "a=migrating-out a?#m1", "a=migrating-out a=stopped#m1 a!", "kill:a a>#m1 start:a"]
+COPIES = ["+b#m0 b!", "+b call b!", "call +b=stopped b!", "+b=migrating-in#m1 call b!", "+b wait trim b!"]
 
 
 class ReadsGone(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=ReadsGone, reason="journal/bugs/flight-outlasts-its-hold.md")
+@pytest.mark.parametrize("pause", ["", "wait", "wait trim", "kill:a wait start:a"])
+@pytest.mark.parametrize("copy", COPIES)
+@pytest.mark.parametrize("departure", DEPARTURES)
+def test_only_its_own_arrival_ends_a_migration_that_has_an_id(departure, copy, pause):
+    racks = after(f"{departure} {pause} {copy} wait call trim")
+    assert racks.readings() == MOVING
+    assert racks.play("+c#m1 call").readings() == LIVE
+    assert racks.play("c! wait").readings() == GONE
+
+
 @pytest.mark.parametrize(
-    ("story", "gap_s"), [("a>#m1 +b#m0 b! wait", GAP_S), ("+b b! a>", 0), ("a> call +b=stopped b!", 0)]
+    "story",
+    [
+        "a>#m1 +b#m1 b!",
+        "slow:a a>#m1 +b#m1 b! tell:a",
+        "a>#m1 +b#m1 b>#m2 +a#m2 a>#m3 +c#m3 c!",
+        "+b=migrating-in#m1 a>#m1 b=running b!",
+        "a>#m1 +b#m1 wait trim kill:a start:a b!",
+        "a=migrating-out a=stopped#m1 +b#m1 call trim b! call trim a!",
+        "a=migrating-out a=stopped +b call trim b! call trim a!",
+        "a=migrating-out a=stopped a=running a=stopped call a!",
+    ],
 )
-def test_a_vm_that_has_yet_to_arrive_is_moving(story, gap_s):
-    if (readings := after(f"{story} call", gap_s=gap_s).readings()) == GONE:
+def test_one_that_arrived_and_was_deleted_needs_no_operator(story):
+    assert after(f"{story} wait call").readings() == GONE
+
+
+@pytest.mark.parametrize("story", ["a>", bug("a> +b b!", "flight-outlasts-its-hold", ReadsGone)])
+def test_one_with_no_id_that_has_yet_to_arrive_is_moving(story):
+    if (readings := after(f"{story} wait call").readings()) == GONE:
         raise ReadsGone
     assert readings == MOVING

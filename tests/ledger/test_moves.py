@@ -1,5 +1,7 @@
 """What is held and for how long, when only the operator can say, and that no read goes backwards. See `Racks.play`."""
 
+from itertools import product
+
 import pytest
 
 from rollcall.model import requests
@@ -45,6 +47,12 @@ UNSEEN = {  # It left by migration, and was never seen again.
     "a destination deletes its copy": ("a", "a=migrating-out +b=migrating-in a> b!"),
     "its own migration began, and never landed": ("a", "+b=migrating-in#m1 a>#m1 b!"),
 }
+UNLANDED = {  # The same, but only its hold told of that migration.
+    "the definition that it left behind is deleted": ("a", "a=migrating-out a=stopped call a!"),
+    "another migration arrived": ("a", "a>#m1 +b#m0 b!"),
+    "something came with no id": ("a", "a>#m1 +b b!"),
+    "its own migration outlasts a roll call, and never lands": ("a", "+b=migrating-in#m1 a>#m1 call b!"),
+}
 HELD = {  # Only its hold tells each from a VM that is gone.
     "it left with no cause": ("a", "a?"),
     "a twin starts and is deleted": ("a", "a> +b b!"),
@@ -52,7 +60,6 @@ HELD = {  # Only its hold tells each from a VM that is gone.
     "a copy changes its power": ("ab", "a> b=stopped b=running call trim b!"),
     "a definition that never ran is deleted": ("a", "a> +b=stopped call b!"),
     "so is one of a VM that left stopped": ("a", "a=stopped a> +b=stopped call b!"),
-    "so is the one that it left behind": ("a", "a=migrating-out a=stopped call a!"),
     "a stopped VM moves twice, and a copy runs": ("a", "a=stopped a> +b=stopped b> +d call d!"),
     "a twin that vanished may be what arrived": ("ad", "d? +b a> b!"),
     "a destination deletes its copy after a roll call": ("a", "a=migrating-out +b=migrating-in a> call b!"),
@@ -62,11 +69,8 @@ HELD = {  # Only its hold tells each from a VM that is gone.
     "its arrival is told twice": ("a", "slow:a a> +b b! +a a> reconnect:b kill:b start:b tell:a"),
     "only its own host saw a stay begin": ("a", "a> +a a!"),
     "and told of both at once": ("a", "slow:a a> +a a! tell:a"),
-    "another migration arrived": ("a", "a>#m1 +b#m0 b!"),
-    "something came with no id": ("a", "a>#m1 +b b!"),
     "something came to another host": ("a", "a>c +b b!"),
-    "its own migration outlasts a roll call, and never lands": ("a", "+b=migrating-in#m1 a>#m1 call b!"),
-    "or left a definition": ("a", "+b=migrating-in#m1 a>#m1 b=stopped b!"),
+    "its own migration left a definition": ("a", "+b=migrating-in#m1 a>#m1 b=stopped b!"),
     "its former host tells late": ("b", f"b? +a call slow:a a? +b {MIDWAY} call tell:a"),
     "an aborted copy is removed late": ("b", f"b=migrating-out +a=migrating-in b=running {MIDWAY} call a!"),
     "a twin that ran is told late": ("b", f"slow:a +a {MIDWAY} call tell:a call a!"),
@@ -77,9 +81,9 @@ HELD = {  # Only its hold tells each from a VM that is gone.
 }
 
 
-@pytest.mark.parametrize("name", HELD | UNSEEN)
+@pytest.mark.parametrize("name", HELD | UNSEEN | UNLANDED)
 def test_what_left_is_moving_whatever_else_is_told(name):
-    holders, story = (HELD | UNSEEN)[name]
+    holders, story = (HELD | UNSEEN | UNLANDED)[name]
     racks = after(f"{story} call", holders)
     assert racks.readings() == MOVING
     assert racks.play("trim").readings() == MOVING
@@ -96,10 +100,9 @@ def test_it_is_gone_once_a_roll_call_has_followed_the_last_hold(name):
     assert racks.play("call trim").readings() == GONE
 
 
-@pytest.mark.parametrize("gap_s", [0, GAP_S])
-@pytest.mark.parametrize("name", UNSEEN)
+@pytest.mark.parametrize(("name", "gap_s"), [*product(UNSEEN, [0, GAP_S]), *product(UNLANDED, [GAP_S])])
 def test_but_what_migrated_and_was_never_seen_again_needs_abandon(name, gap_s):
-    holders, story = UNSEEN[name]
+    holders, story = (UNSEEN | UNLANDED)[name]
     racks = after(f"{story} wait call trim", holders, gap_s=gap_s)
     assert racks.readings() == MOVING
     racks.desk.now += 400
@@ -216,9 +219,15 @@ def test_a_vm_that_arrived_and_was_deleted_is_absent_with_no_human(name, journal
     assert not racks.desk.state.moves.holds
 
 
-@pytest.mark.parametrize(
-    "story", ["a>b#m1 slow:b +b#m1 b>c#m2 +c#m2", "a> +c c=migrating-out +b=migrating-in c=running"]
-)
+def test_an_arrival_that_only_a_retired_host_saw_needs_abandon():
+    """What came to c could be a twin."""
+    retire(racks := after("a>b#m1 slow:b +b#m1 b>c#m2 +c#m2"), "b")
+    assert racks.play("c! wait").readings() == MOVING
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.readings() == GONE
+
+
+@pytest.mark.parametrize("story", ["a>b slow:b +b b>c +c", "a> +c c=migrating-out +b=migrating-in c=running"])
 def test_so_is_one_that_had_been_on_a_host_that_is_retired(story):
     retire(racks := after(story), "b")
     assert racks.play("c! wait").readings() == GONE

@@ -7,11 +7,14 @@ from rollcall.model.protocol.agent import MAX_HOLDS, Hold, Holding
 from rollcall.model.tables import Tables
 from rollcall.model.travellers import Traveller, travellers
 
+KEEP_LANDINGS_S = 60.0  # Beyond `gap_s`, since a live migration's source lets go after the landing.
+
 
 class Holds:
     def __init__(self) -> None:
         self.told = Holding()
         self.due_at = inf  # When that next changes by itself.
+        self.acknowledged = 0  # A store has saved the steps before this one.
         self._gap_s = 0.0
         self._holds: list[tuple[float, Hold]] = []  # Each with the time at which it ends.
         self._landings: list[tuple[float, Hold]] = []
@@ -48,32 +51,36 @@ class Holds:
 
     def follow(self, change: Change, known: Tables, step: int, now: float) -> None:
         """`known` are those of its removed rows that an earlier step or scan has shown."""
-        if change.age_s >= self._gap_s:
-            return
         removed, added, until = travellers(change.removed), travellers(change.added), now + self._gap_s - change.age_s
         for thing, power in removed.items():
-            if _may_live_on(change, power, added.get(thing)):
+            if until > now and _may_live_on(change, power, added.get(thing)):
                 self._holds.append((until, Hold(*thing, change.migration, step)))
                 if thing not in travellers(known) and not change.removed.get("ports"):
                     self.doubt(now)  # Nothing says which addresses went with it.
         arriving = {thing: self._arriving.pop(thing, "") for thing in removed}
         for thing, power in () if change.why else added.items():
-            if migration := change.migration or (arriving.get(thing, "") if power != "stopped" else ""):
+            if migration := change.migration or arriving.get(thing, ""):
                 if power == "migrating-in":  # It may yet be aborted.
                     self._arriving[thing] = migration
-                else:
-                    self._landings.append((until, Hold(*thing, migration, step)))
+                else:  # One that has stopped may be only the definition of one that was, so it ends no hold.
+                    has_landed = change.migration or power != "stopped"
+                    self._landings.append((until if has_landed else now, Hold(*thing, migration, step)))
 
     def expire(self, now: float) -> None:
         if sum(until > now for until, _ in self._holds) > MAX_HOLDS:
             self.doubt(now)
-        for held in (self._holds, self._landings):
-            held[:] = [each for each in held if each[0] > now][-MAX_HOLDS:]
+        self._holds = [each for each in self._holds if each[0] > now][-MAX_HOLDS:]
+        self._landings = [
+            (until, came)
+            for until, came in self._landings
+            if until + KEEP_LANDINGS_S > now or came.number >= self.acknowledged
+        ][-MAX_HOLDS:]
         is_unsure = now < self._sure_at
-        ends = [until for until, _ in self._holds + self._landings] + [self._sure_at] * is_unsure
+        ends = [until for until, _ in self._holds + self._landings if until > now] + [self._sure_at] * is_unsure
         self.due_at = min(ends, default=inf)
-        holds, landings = ([hold for _, hold in held] for held in (self._holds, self._landings))
-        self.told = Holding(self._gap_s, is_unsure, holds, landings)
+        landings = [came for until, came in self._landings if until > now]
+        earlier = [came for until, came in self._landings if until <= now]
+        self.told = Holding(self._gap_s, is_unsure, [hold for _, hold in self._holds], landings, earlier)
 
 
 def _may_live_on(change: Change, before: str, after: str | None) -> bool:

@@ -101,6 +101,7 @@ class Inventory:
 
     def forget(self, acknowledged: int, now: float) -> None:
         """Drop the holds that are over, the steps that nobody needs, and the oldest ones beyond the journal's bound."""
+        self.holds.acknowledged = acknowledged
         needed = min(acknowledged, self.holds.first_step)
         while self._steps and (
             self._journal_rows > MAX_JOURNAL_ROWS

@@ -46,13 +46,13 @@ def check_message(message: Hello | Blinded | Declined | Proof) -> None:
 
 
 def _check_holding(holding: Holding) -> None:
-    if max(len(holding.holds), len(holding.landings)) > MAX_HOLDS or not 0 <= holding.gap_s <= MAX_GAP_S:
+    if max(len(holding.holds), len(holding.arrivals)) > MAX_HOLDS or not 0 <= holding.gap_s <= MAX_GAP_S:
         raise BadInput(f"a report may hold {MAX_HOLDS} departures at most, for {MAX_GAP_S:g} s at most")
-    for hold in (*holding.holds, *holding.landings):
+    for hold in (*holding.holds, *holding.arrivals):
         check_text(hold.migration)
         if not (check_text(hold.id) and 0 <= hold.number <= MAX_NUMBER):
             raise BadInput("a hold must name what has left, and have a number")
-    if not all(landing.migration for landing in holding.landings):
+    if not all(landing.migration for landing in holding.arrivals):
         raise BadInput("an arrival must name its migration")
 
 

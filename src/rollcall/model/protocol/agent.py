@@ -89,6 +89,11 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     is_unsure: bool = False  # It has not watched the machine for that long, so anything may be.
     holds: list[Hold] = []
     landings: list[Hold] = []  # Arrivals that have an id, and can no longer be aborted.
+    earlier: list[Hold] = []  # Landings too old to end a hold, of which the store may yet need to hear.
+
+    @property
+    def arrivals(self) -> list[Hold]:
+        return self.earlier + self.landings
 
 
 class Report(Message, frozen=True):

@@ -56,6 +56,7 @@ class Facts:
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
+        self.entry_format = b""  # Of the entry that is being applied. An old one must have the effect that it had.
         self.effects = Effects()
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
         self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.

@@ -23,6 +23,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
         state.at, content = decoded
         if before_trimming and isinstance(content, entries.Trimmed):
             before_trimming(content)
+        facts.entry_format = bytes(entry.data[:1])
         _apply(facts, content)
         facts.claims.changed = True
     elif entry.kind != "member":

@@ -1,16 +1,19 @@
 """Keeps the holds that agents report. Each report has all of its agent's, so repeats and order do not matter."""
 
 from collections.abc import Iterator
+from math import inf
 
 from msgspec.structs import replace
 
 from rollcall.model import blocks
 from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import Key, row_key
-from rollcall.model.travellers import Traveller, travellers
+from rollcall.model.travellers import Traveller, Travels, travellers
+from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.moves.state import Held, Missing
+from rollcall.replica.facts.rows.claim import Claim
 
 
 def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
@@ -20,7 +23,7 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
         facts.topology.redoubt(source.host)
     if told.is_unsure > before.is_unsure or (restarted and told.holds):  # No row need show either.
         facts.topology.note_doubt(source)
-    if not (before.holds or told.holds or told.landings):
+    if not (before.holds or told.holds or told.landings or told.earlier):
         return
     going_on = set[Hold]() if restarted else set(before.holds).intersection(told.holds)
     for hold in before.holds:
@@ -29,6 +32,7 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
     for hold in told.holds:
         if hold in going_on:
             continue
+        _note_migration(facts, source.id, hold)
         if _has_landed(facts, source.id, hold):
             _note_landing(facts, source.id, hold)
         else:
@@ -40,6 +44,8 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
             if _has_landed(facts, each.source, each.hold):
                 _note_landing(facts, each.source, each.hold)
                 _end(facts, each.source, each.hold)
+    for landing in sorted(set(told.arrivals).difference(() if restarted else before.arrivals)):
+        _match_departures(facts, landing[:3])
 
 
 def drop(facts: Facts, source: Source) -> None:
@@ -57,11 +63,40 @@ def _has_landed(facts: Facts, source: int, hold: Hold) -> bool:
     return _destination(facts, source, hold) > 0
 
 
+def _left_by(facts: Facts, source: int, hold: Hold) -> list[Claim]:
+    """The source's rows of the thing, if this was its last departure."""
+    departures = [each for each in facts.state.fleet.sources[source].holding.holds if each[:2] == hold[:2]]
+    found = facts.claims.find(hold.table, (hold.id,)) if departures[-1:] == [hold] else []
+    return [claim for claim in found if claim.source.id == source]
+
+
+def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
+    """A hold runs out, so the row that left keeps its id. A later row is the definition that it left behind."""
+    ended = [(claim.number, claim.ending) for claim in _left_by(facts, source, hold) if claim.ending]
+    if ended and facts.entry_format == entries.FORMAT:
+        number, ending = ended[-1]
+        if ending.log_index == facts.state.index and ending.why != "deleted":
+            facts.claims.notes.endings[hold.table][number] = replace(ending, migration=hold.migration)
+            _match_departures(facts, hold[:3])
+
+
+def _match_departures(facts: Facts, flight: tuple[Travels, str, str]) -> None:
+    """With this migration's arrival, if a host tells of that. It may come long after the hold, or where it began."""
+    table, name, migration = flight
+    rows = facts.claims.find(table, (name,))
+    there = [claim for claim in rows if any(came[:3] == flight for came in claim.source.holding.arrivals)]
+    for claim in rows:
+        if (ending := claim.ending) and ending.migration == migration and not ending.landed:
+            back_from = inf if ending.why == "changed" else claim.number  # Not the definition that it left behind.
+            later = (each for each in there if each.source is not claim.source or each.number > back_from)
+            if arrival := next(later, None):
+                facts.claims.notes.endings[table][claim.number] = replace(ending, landed=arrival.source.id)
+                _touch(facts, (table, name))
+
+
 def _note_landing(facts: Facts, source: int, hold: Hold) -> None:
     """Agents soon forget it, so the row that left keeps it. An earlier departure's arrival says nothing of the last."""
-    own = [claim for claim in facts.claims.find(hold.table, (hold.id,)) if claim.source.id == source]
-    departures = [each for each in facts.state.fleet.sources[source].holding.holds if each[:2] == hold[:2]]
-    if departures[-1:] == [hold] and own and (ending := own[-1].ending):
+    if (own := _left_by(facts, source, hold)) and (ending := own[-1].ending):
         landed = replace(ending, landed=_destination(facts, source, hold))
         facts.claims.notes.endings[hold.table][own[-1].number] = landed
         _touch(facts, (hold.table, hold.id))

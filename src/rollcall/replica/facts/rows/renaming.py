@@ -56,7 +56,7 @@ def to_save(facts: Facts, source: Source, report: Report) -> Report:
         return report
     facts.state.backup.meets_made_up_ids, result = True, rows_renamed(facts, report)
     facts.renamed_reports.pop(id(report), None)
-    joined = {each.id: facts.joins.vm(each.id) for each in (*report.holding.holds, *report.holding.landings)}
+    joined = {each.id: facts.joins.vm(each.id) for each in (*report.holding.holds, *report.holding.arrivals)}
     if not (joined := {old: new for old, new in joined.items() if old != new}):
         return result
     told = [*report.added, *report.removed, *(block for each in report.departures for block in each.blocks)]
@@ -73,8 +73,8 @@ def _with_id(hold: Hold, ids: dict[str, str]) -> Hold:
 
 
 def _with_ids(told: Holding, ids: dict[str, str]) -> Holding:
-    holds, landings = ([_with_id(hold, ids) for hold in each] for each in (told.holds, told.landings))
-    return replace(told, holds=holds, landings=landings)
+    lists = {"holds": told.holds, "landings": told.landings, "earlier": told.earlier}
+    return replace(told, **{name: [_with_id(hold, ids) for hold in each] for name, each in lists.items()})
 
 
 def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
@@ -154,7 +154,7 @@ def _rename_vms(facts: Facts, ids: dict[str, str]) -> None:
     for vm, own in [(vm, holds.pop(("vms", vm))) for vm in ids if ("vms", vm) in holds]:
         holds.setdefault(("vms", ids[vm]), []).extend(replace(each, hold=_with_id(each.hold, ids)) for each in own)
     for source in state.fleet.sources.values() if ids else ():
-        if source.holding.holds or source.holding.landings:
+        if source.holding.holds or source.holding.arrivals:
             source.holding = _with_ids(source.holding, ids)
     for name in (*ids, *ids.values()):
         facts.claims.touch("vms", (name,))

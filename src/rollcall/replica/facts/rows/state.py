@@ -27,3 +27,4 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     proven: int = 0  # The last call by then that every hypervisor had answered.
     held: int = 0  # When its last hold ended, if no host claimed it then.
     landed: int = 0  # The source that told of the arrival of the very migration by which it left.
+    migration: str | None = None  # That migration's id, or empty, if its agent held it.

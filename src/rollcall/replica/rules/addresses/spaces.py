@@ -28,6 +28,7 @@ from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.addresses.crossings import Place
 from rollcall.replica.rules.addresses.held_astray import HeldAstray
+from rollcall.replica.rules.addresses.undescribed import Undescribed
 
 
 class Neighbour(NamedTuple):
@@ -78,6 +79,7 @@ class Spaces:
         self._rows: dict[str, SubnetRow] = {}  # Of the subnets that are not loose.
         self._on = defaultdict[str, set[str]](set)  # Those, by network.
         self._loose: set[str] = set()
+        self._unknowns = Undescribed(self._state, self._topology, self._claims, self._backup)
         self._pairs: dict[str, set[tuple[str, str]]] = {}  # By network.
         self._partners: dict[str, set[str]] = {}
         self._mates: dict[tuple[str, ...], tuple[str, ...]] = {}
@@ -344,7 +346,7 @@ class Spaces:
         """Also those that may be neighbours, since one of the two states no network. Thousands may have one range,
         so whoever asks for each subnet takes a `sample`."""
         found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
-        if not (self._loose and subnet.name and self._index_ranges()):
+        if not (self._loose and subnet.name):
             return found
         others: dict[str, Extent] = {}
         for group, extent, names in self._crowds(subnet):
@@ -359,6 +361,10 @@ class Spaces:
     def _crowds(self, subnet: Subnet) -> Iterator[tuple[Hashable, Extent, list[str]]]:
         """The groups of one range that may be on its network, each with a key."""
         version = ranges.version(subnet.row.cidr)
+        anywhere = self._unknowns.of(version, self._loose, self._shown_networks)
+        if not self._index_ranges() and not anywhere:
+            return
+        yield ("anywhere", version), (ranges.WHOLE[version],), anywhere
         ours = (subnet.row.network,) if subnet.row.network else self._shown_networks(subnet.name, version)
         for extent in self._meeting.get(tuple(ranges.extent(subnet.row)), ()):
             if ours:
@@ -395,7 +401,7 @@ class Spaces:
             for one, other in ranges.overlapping({name: list(extent) for name, extent in extents.items()}):
                 self._meeting[extents[one]].add(extents[other])
                 self._meeting[extents[other]].add(extents[one])
-        if self._ranged and self._sorted_at != self._state.index:
+        if self._sorted_at != self._state.index:
             self._sorted_at, self._sorted, self._undescribed, self._samples = self._state.index, {}, {}, {}
         return bool(self._ranged)
 

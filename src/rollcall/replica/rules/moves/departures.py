@@ -1,4 +1,4 @@
-"""What the rows of a VM, or of a port with no VM, say of how it left. Nothing is counted or matched.
+"""What the rows of a VM, or of a port with no VM, say of how it left. Nothing is counted.
 
 Reports of different hosts come in any order. So one end is *surely before* another only by one host's own order, or if
 a roll call lies between them.
@@ -30,6 +30,7 @@ class _Visit(NamedTuple):
     first: Claim
     last: Claim
     power: str
+    is_left_behind: bool = False  # It is only the definition of one that migrated.
 
     @property
     def why(self) -> str | None:
@@ -37,7 +38,14 @@ class _Visit(NamedTuple):
 
     @property
     def is_migration(self) -> bool:
-        return self.why == "migrated" or (self.power == "migrating-out" and self.why not in (None, "deleted"))
+        """A visit ends as `changed` only where it left its definition behind."""
+        was_leaving = self.power == "migrating-out" and self.why not in (None, "deleted")
+        return was_leaving or self.why in ("migrated", "changed")
+
+    @property
+    def awaits_landing(self) -> bool:
+        """Its migration has an id, which no arrival has had."""
+        return bool(self.last.ending and self.last.ending.migration and not self.last.ending.landed)
 
     @property
     def leaving(self) -> Leaving:
@@ -61,11 +69,18 @@ class Travels:
         self._abandoned = (state.operator.abandoned if table == "vms" else state.operator.abandoned_ports).get(name, 0)
         self._visits: list[_Visit] = []
         firsts: dict[int, Claim] = {}
+        left: dict[int, _Visit] = {}  # Each has left a definition, which has not run since.
         for claim in rows:
-            firsts.setdefault(claim.source.id, claim)
+            source, power = claim.source.id, claim.row[POWER] if table == "vms" else ""
+            first = firsts.setdefault(source, claim)
+            if power != "stopped":
+                left.pop(source, None)
             if not claim.ending or claim.ending.why != "changed":
-                power = claim.row[POWER] if table == "vms" else ""
-                self._visits.append(_Visit(firsts.pop(claim.source.id), claim, power))
+                flown = [left.pop(source)] if source in left else []
+                self._visits += [*flown, _Visit(firsts.pop(source), claim, power, bool(flown))]
+            elif claim.ending.migration is not None:
+                left[source] = _Visit(first, claim, power)
+        self._visits += left.values()  # History has dropped the definition.
 
     def in_the_air(self) -> list[Leaving]:
         """Why it may be on its way to a host: its holds, and the migrations after which it was never seen."""
@@ -96,11 +111,18 @@ class Travels:
             visit
             for visit in self._visits
             if visit.why == "deleted" or not (visit.is_migration or visit.power == "migrating-in")
+            if not visit.is_left_behind
         ]
 
     def _was_seen_after(self, left: _Visit) -> bool:
         later = (each for each in self._sightings() if not (each.is_surely_before(left) or self._is_copy(each, left)))
+        if left.awaits_landing:
+            later = (each for each in later if each.why is None or self._came_unwatched(each))
         return any(each.why != "retired" or self._last_heard(each) > left.leaving.after for each in later)
+
+    def _came_unwatched(self, visit: _Visit) -> bool:
+        """A session began with it there, so its agent may not know by which migration it came."""
+        return self._claims.provenance(self._table, visit.first).sequence == 1
 
     def _last_heard(self, visit: _Visit) -> int:
         return max(visit.leaving.after, self._claims.provenance(self._table, visit.last).log_index)
@@ -151,8 +173,10 @@ class Travels:
 
     def grounds(self, is_listed: bool) -> list[Claim]:
         """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the backup."""
-        is_kept = is_listed or any(visit.why is None for visit in self._visits)
-        if not (left := {*self.in_the_air(), *(self.vanished() if is_kept else ())}):
+        here = [visit for visit in self._visits if visit.why is None]
+        is_twin = bool(here) and not any(map(self._came_unwatched, here))
+        awaited = (visit.leaving for visit in self._migrations() if is_twin and visit.awaits_landing)
+        if not (left := {*self.in_the_air(), *awaited, *(self.vanished() if is_listed or here else ())}):
             return []
         ends = {(visit.last.source.id, visit.why): visit.last for visit in self._visits if visit.leaving in left}
         return [*ends.values(), *(visit.first for visit in self._visits if self._is_as_found(visit))]
