@@ -1,6 +1,7 @@
 """Filters, templates and targets that could pass for safer than they are."""
 
 import contextlib
+import json
 
 import pytest
 
@@ -8,7 +9,9 @@ from rollcall.agent.machines import settings
 from rollcall.agent.machines.hypervisor.filters import Filters
 from rollcall.agent.machines.hypervisor.template import read_template
 from rollcall.agent.machines.storage import tgt
-from rollcall.model.machine import ActionFailed
+from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.tables import make_row
+from rollcall.replica.facts.fleet.topology import unsure_of
 from tests.machines.test_reach import rule
 
 
@@ -101,3 +104,20 @@ def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, n
 
     (client,) = clients_of_the_first_device("ab")
     assert client in clients_of_the_first_device(names)
+
+
+@pytest.mark.parametrize("name", ["unsure", "omits", "unseen"])
+@pytest.mark.parametrize("table", ["hosts", "vms"])
+def test_a_doubt_that_nothing_would_heed_makes_its_agent_blind(machine, table, name):
+    def scan(word):
+        row = {"vm": "web"} if table == "vms" else {}
+        return machine({"type": "exec", "command": ["echo", json.dumps({table: [row | {name: word}]})]}).scan()
+
+    assert scan("volumes").whole and scan(False).whole
+    for word in (True, "volumes,ports"):
+        with pytest.raises(Blind, match=name):
+            scan(word)
+
+
+def test_from_an_older_agent_it_doubts_everything():
+    assert {"vms", "ips", "volumes"} <= set(unsure_of(make_row("hosts", {"host": "a", "unsure": "VMs"})))

@@ -2,13 +2,10 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, provision, rebuilt, roll_call, setting_up, state
 
-NAME = "misspelt-doubt-is-dropped"
 
-
-@pytest.mark.parametrize("word", ["vms ports", bug("vms,ports", NAME), bug(True, NAME)])
+@pytest.mark.parametrize("word", ["vms ports", "vms,ports", True])
 def test_its_doubt_counts_or_makes_it_blind(tmp_path, word):
     machines = {"a": ("hypervisor", {"hosts": [{"unsure": "vms"}], "vms": []}), "b": ("hypervisor", {"vms": []})}
     with rebuilt(tmp_path, machines, in_backup(guest("old", "a", "10.1.0.5")) | {"subnets": [SUBNET]}) as cloud:

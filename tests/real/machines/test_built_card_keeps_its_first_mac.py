@@ -4,14 +4,13 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 
 MAC = "52:54:00:00:00:99"
 
 
-@pytest.mark.parametrize("builder", ["site", bug("rollcall", "built-card-keeps-its-first-mac")])
+@pytest.mark.parametrize("builder", ["site", "rollcall"])
 def test_a_live_port_has_its_cards_mac(hv1, builder):
     plain.wire(hv1)
     with plain.sealed(hv1, {}) as site:

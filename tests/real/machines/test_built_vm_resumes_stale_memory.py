@@ -4,13 +4,12 @@ import contextlib
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 
 
-@pytest.mark.parametrize("builder", ["site", bug("rollcall", "built-vm-resumes-stale-memory")])
+@pytest.mark.parametrize("builder", ["site", "rollcall"])
 def test_a_suspended_vm_is_not_started(hv1, builder):
     plain.wire(hv1)
     with plain.sealed(hv1, {}) as site:

@@ -4,14 +4,13 @@ import csv
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 
 ENTRY = "<host mac='52:54:00:00:00:77' ip='10.1.0.77'/>"
 SERVED = f"<ip address='10.1.0.1' prefix='24'><dhcp><range start='10.1.0.250' end='10.1.0.251'/>{ENTRY}</dhcp></ip>"
 
 
-@pytest.mark.parametrize("subnet", ["front-v4", bug("public", "hosts-holds-miss-the-backups-subnet")])
+@pytest.mark.parametrize("subnet", ["front-v4", "public"])
 def test_each_held_address_is_in_its_subnet_and_only_there(hv1, subnet):
     with plain.network(hv1, "front", SERVED), plain.sealed(hv1, {"subnets": [plain.subnet(subnet)]}, "front") as site:
         plain.provision(site, subnet, ip="10.1.0.50")

@@ -2,12 +2,10 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 
-NAME = "link-down-rewires-its-card"
 NETWORKS = {
     "own-bridge": "<ip address='10.1.0.1' prefix='24'/>",
     "hosts-bridge": "<forward mode='bridge'/><bridge name='br-front'/>",
@@ -16,7 +14,7 @@ NETWORKS = {
 CARD = f"<interface type='network'><mac address='{plain.mac(1)}'/><source network='front'/></interface>"
 
 
-@pytest.mark.parametrize("kind", ["own-bridge", bug("hosts-bridge", NAME), bug("open-vswitch", NAME)])
+@pytest.mark.parametrize("kind", ["own-bridge", "hosts-bridge", "open-vswitch"])
 def test_the_link_goes_down_and_up_and_the_card_stays_on_its_network(hv1, kind):
     plain.wire(hv1)
     hv1.run("ovs-vsctl", "--may-exist", "add-br", "br-vlans", "--", "set", "bridge", "br-vlans", "datapath_type=netdev")

@@ -16,7 +16,7 @@ from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.repeats import Repeats
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
-from rollcall.model import builds
+from rollcall.model import builds, doubts
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed, Blind, Change, Why
 from rollcall.model.signed import Action
@@ -142,6 +142,7 @@ class Script(Source):
             for fields in map(_as_text, listed):
                 if fields.get("host", "") not in ("", self._host):
                     raise BadInput(f"a row of {table} names {fields['host']!r}, but this agent is {self._host!r}")
+                doubts.check(fields)
                 if table == "hosts":
                     reading.about_host |= fields
                 else:
@@ -175,5 +176,5 @@ def _as_text(record: Record) -> Fields:
     return {
         name: value if isinstance(value, str) else str(value).lower()
         for name, value in record.items()
-        if value is not None
+        if value is not None and not (value is False and name in ("unsure", "omits"))
     }

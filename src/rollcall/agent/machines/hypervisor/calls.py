@@ -15,7 +15,7 @@ from xml.etree.ElementTree import Element, SubElement, fromstring, tostring
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import deleted, dhcp, home, logbook, overlays
+from rollcall.agent.machines.hypervisor import deleted, dhcp, home, hot_plugged, logbook, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
@@ -178,6 +178,9 @@ def _reconnect(uri: str) -> libvirt.virConnect:
 
 
 def _start(handle: libvirt.virDomain) -> None:
+    with preparing():
+        if handle.hasManagedSaveImage():
+            raise ActionFailed("the VM is suspended, and its memory may be older than its disks")
     try:
         handle.create()
     except libvirt.libvirtError as error:
@@ -205,6 +208,9 @@ def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
         if xml:
             card = fromstring(xml)
             card[:] = [each for each in card if each.tag != "link"]
+            for source in card.iterfind("source[@network]"):  # Or libvirt would move it to the bare bridge.
+                card.set("type", "network")
+                source.attrib.pop("bridge", None)
             if down:
                 SubElement(card, "link", state="down")
             with _saving("link-down") if flags == libvirt.VIR_DOMAIN_AFFECT_CONFIG else contextlib.nullcontext():
@@ -212,6 +218,9 @@ def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
+    if handle.isActive() and handle.isPersistent():
+        with preparing():  # At worst it has saved what the guest has anyway.
+            hot_plugged.save(handle)
     if handle.autostart():  # Its host's next boot would start it, perhaps beside another copy.
         _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, "<suspended/>")
         handle.setAutostart(False)
@@ -227,7 +236,7 @@ def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
 
 def _make_persistent(handle: libvirt.virDomain) -> None:
     if not handle.isPersistent():
-        handle.connect().defineXML(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_SECURE))
+        handle.connect().defineXML(handle.XMLDesc(hot_plugged.AS_DEFINED))
 
 
 def find(connection: libvirt.virConnect, vm: str) -> libvirt.virDomain | None:
@@ -330,7 +339,20 @@ def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str
         if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
             handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     if not _wait_until(lambda: not device_in(handle.XMLDesc()), _UNPLUG_WITHIN_S):
+        _note_leaving(handle, device_in)
         raise TimeoutError(f"the guest was asked to release {what}; it goes when the guest agrees, or is stopped")
+
+
+def _note_leaving(handle: libvirt.virDomain, device_in: Callable[[str], str]) -> None:
+    """So that a stop does not save it again."""
+    if device := device_in(xml := handle.XMLDesc()):
+        note = Element("devices")
+        note.text = " ".join(sorted({*hot_plugged.leaving(fromstring(xml)), hot_plugged.name_of(fromstring(device))}))
+        text, live = tostring(note, encoding="unicode"), libvirt.VIR_DOMAIN_AFFECT_LIVE
+        with contextlib.suppress(libvirt.libvirtError):  # The outcome is open either way.
+            handle.setMetadata(
+                libvirt.VIR_DOMAIN_METADATA_ELEMENT, text, "leaving", hot_plugged.LEAVING_NAMESPACE, live
+            )
 
 
 def _is_volume(disk: Disk, volume: str) -> bool:

@@ -8,6 +8,7 @@ from rollcall.agent.machines.hypervisor.neighbours import Neighbour
 from rollcall.agent.machines.hypervisor.rows import Surroundings
 from rollcall.agent.machines.source import Reading, fields_of
 from rollcall.model.ids import subnet_id
+from rollcall.model.made_up import MADE_UP
 
 
 class Kept:
@@ -26,7 +27,7 @@ class Kept:
             device: {ip: "neighbour" if all(macs) else "gateway" for ip, macs in found.items()}
             for device, found in others.items()
         }
-        reported, held = {row[:2] for row in reading.tables.get("ips", ())}, set[tuple[str, str]]()
+        reported, held = _reported(reading), set[tuple[str, str]]()
         for name, network in (dict(self._named) | networks.with_their_places(self._named, around.layouts)).items():
             devices = vlans.devices_on(name, around.switch)
             roles = ChainMap(*(side.get(device, {}) for side in (own, strangers) for device in devices))
@@ -36,7 +37,7 @@ class Kept:
                     macs = {mac for device in devices for mac in others.get(device, {}).get(ip, ())}
                     # By its MAC, the store knows a guest of another host from a stranger.
                     card = {"mac": min(macs), "seen": "neighbours"} if role == "neighbour" and len(macs) == 1 else {}
-                    reading.hold(*key, role=role, device=name, **card)
+                    reading.hold(*key, role=role, device=name, **card, **{MADE_UP: "subnet"})
 
     def _others(self, reading: Reading, heard: set[Neighbour]) -> dict[str, dict[str, set[str]]]:
         """By device, each address with its MACs. That of a next hop is empty."""
@@ -46,3 +47,12 @@ class Kept:
         for each in heard - self._of_guests:
             found[each.device].setdefault(each.ip, set()).add(each.mac)
         return dict(found)
+
+
+def _reported(reading: Reading) -> set[tuple[str, ...]]:
+    """Also by its port's network, since a VM that Rollcall built has its address under the subnet's true id."""
+    rows, on = (
+        reading.tables.get("ips", ()),
+        {port["port"]: port["network"] for port in fields_of(reading.tables, "ports")},
+    )
+    return {row[:2] for row in rows} | {(subnet_id(on[port], ip), ip) for _, ip, port, *_ in rows if on.get(port)}

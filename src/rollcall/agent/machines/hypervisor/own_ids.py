@@ -89,7 +89,7 @@ def mark(reading: Reading, domain: Domain, cards: Mapping[str, str]) -> None:
             columns = {column for column in ID_COLUMNS[table] if fields[column] in made_up.get(column, ())}
             if "port" in columns and cards[fields["port"]] != fields["port"]:
                 fields[CARD] = cards[fields["port"]]
-            if table == "ips" and domain.manager == "none":
+            if table == "ips" and (domain.manager == "none" or "witness" in fields):
                 columns.add("subnet")
             columns.update(fields.get(MADE_UP, "").split())
             reading.tables[table][at] = make_row(table, fields | {MADE_UP: " ".join(sorted(columns))})

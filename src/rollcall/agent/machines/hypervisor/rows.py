@@ -13,7 +13,7 @@ from rollcall.agent.machines.network.ovs import DEAD_VLAN, TRUNK_BRIDGE, Plug, S
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.actions import LINK_DOWN
-from rollcall.model.ids import as_uuid, subnet_id
+from rollcall.model.ids import as_uuid, mac_for, subnet_id
 from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 from rollcall.model.unfiltered import only_ipv6
@@ -299,11 +299,11 @@ def _is_wired_alike(saved: Nic, live: Nic) -> bool:
 
 
 def _as_ordered(domain: Domain, nic: Nic, port: str, learned: _Learned) -> Fields | None:
-    """The port that Rollcall created, unless it is now seen with other addresses, or on another network."""
+    """The port that Rollcall created, unless it now has other addresses, another MAC or another network."""
     promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
     if any(seen and set(seen) != promised for seen in (nic.pinned, learned.bound)):
         return None
-    ports = domain.created.get("ports", ())
+    ports = (each for each in domain.created.get("ports", ()) if (each["mac"] or mac_for(port)).lower() == nic.mac)
     return next((each for each in ports if each["port"] == port and learned.network in ("", each["network"])), None)
 
 
@@ -335,7 +335,7 @@ def _as_attributes(doubts: Fields) -> Fields:
 def _add_created_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     """With no further attributes: the agent recognises a repeated order by finding exactly its rows.
     The name and project only stand in, since the cloud's database may have changed them."""
-    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover")}
+    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover", "saved")}
     reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power, "unseen": "name project"})
 
 

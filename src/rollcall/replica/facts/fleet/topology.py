@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain, filterfalse
 
+from rollcall.model.doubts import ANYTHING, HIDES
 from rollcall.model.machine import SERVER_ROLE
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import KINDS, Row, gathered, make_row, row_fields, unpack_attributes
@@ -26,16 +27,13 @@ from rollcall.replica.facts.state import State
 KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
 _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
 LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
-# With `port-ids` a VM reports every port and address, but perhaps under other ids than those on record.
-_HIDES = {"vms": ("vms", "ports", "ips", "attachments"), "ports": ("ports", "ips"), "port-ids": ("ports",)}
-_HIDES["cards"] = ("ports",)  # It may have a card that is not reported. Its host then says that it is `unfiltered`.
 _DOUBTS = "unsure", "needs_witness", "bases", "unfiltered", "omits"  # Attributes of a host.
 
 
 def unsure_of(row: Row) -> list[str]:
     """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
     named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
-    return list(dict.fromkeys(chain(*(_HIDES.get(word, (word,)) for word in named))))
+    return list(dict.fromkeys(chain(*(HIDES.get(word, ANYTHING) for word in named))))
 
 
 def _doubts(row: HostRow | None) -> set[tuple[str, str]]:
@@ -325,7 +323,7 @@ class Topology:
 
     def _note_attributes(self, name: str, host: Host, attributes: str) -> None:
         own = unsure_of(host.row) if attributes else []
-        own += _HIDES["vms"] if _has_just_started(host) else ()
+        own += HIDES["vms"] if _has_just_started(host) else ()
         if host.reported and (tables := list(dict.fromkeys([*own, *self.displaced_tables(name)]))):
             self.unsure[name] = tables
         else:
