@@ -8,7 +8,6 @@ from rollcall.agent.machines.hypervisor.neighbours import Neighbour
 from rollcall.agent.machines.hypervisor.rows import Surroundings
 from rollcall.agent.machines.source import Reading, fields_of
 from rollcall.model.ids import subnet_id
-from rollcall.model.made_up import MADE_UP
 
 
 class Kept:
@@ -37,7 +36,7 @@ class Kept:
                     macs = {mac for device in devices for mac in others.get(device, {}).get(ip, ())}
                     # By its MAC, the store knows a guest of another host from a stranger.
                     card = {"mac": min(macs), "seen": "neighbours"} if role == "neighbour" and len(macs) == 1 else {}
-                    reading.hold(*key, role=role, device=name, **card, **{MADE_UP: "subnet"})
+                    reading.hold(*key, role=role, device=name, made_up="subnet", **card)
 
     def _others(self, reading: Reading, heard: set[Neighbour]) -> dict[str, dict[str, set[str]]]:
         """By device, each address with its MACs. That of a next hop is empty."""
