@@ -70,7 +70,7 @@ restored replica started. It now begins that history at the start, and we checke
 
 - There are more sets of voters, and the operator does not choose them. The promise about `credentials/members` covers each.
 - A site's loss and a restart within 10 s still need an operator.
-- A voter whose log works but whose store does not keeps its vote.
+- A voter whose log worked but whose store did not [kept its vote](bugs/spare-is-passed-over.md), until 0.6.0.
 
 ## When a vote moves
 

@@ -89,10 +89,7 @@ def with_a_spare(size):
     return cluster
 
 
-SPARES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/spare-is-passed-over.md")
-
-
-@pytest.mark.parametrize("restarts", [pytest.param(True, marks=SPARES), False])
+@pytest.mark.parametrize("restarts", [True, False])
 def test_a_spare_gets_the_vote_of_a_removed_replica(restarts):
     cluster = with_a_spare(5)
     if restarts:
@@ -104,7 +101,6 @@ def test_a_spare_gets_the_vote_of_a_removed_replica(restarts):
     assert cluster.clock.run(20, lambda: 5 in cluster.in_force.voters)
 
 
-@SPARES
 def test_a_spare_gets_the_vote_of_a_replica_whose_store_hangs():
     cluster = with_a_spare(3)
     cluster.machines[0].store.receive = lambda _: None

@@ -12,10 +12,11 @@ import pytest
 
 from rollcall.agent import connection
 from rollcall.common import config
+from rollcall.gateway.core.effects import Knock
+from rollcall.gateway.stores import Stores
 from rollcall.replica.log import peers
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.messages import Lane
-from tests.open_bugs import bug
 
 
 class Hurried(selectors.DefaultSelector):
@@ -36,6 +37,13 @@ async def agent(address, *_):
         await asyncio.sleep(5)
 
 
+async def gateway(address, *_):
+    stores = Stores(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), MagicMock(), MagicMock())
+    while True:
+        stores.perform(Knock(address))
+        await asyncio.sleep(2)
+
+
 async def replica(address, folder, monkeypatch):
     monkeypatch.setattr(peers, "pki", MagicMock())  # No handshake is answered.
     monkeypatch.setattr(peers.tls, "undated_context", lambda *_, **__: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
@@ -45,8 +53,8 @@ async def replica(address, folder, monkeypatch):
     await links._keep_dialled(1, Lane.CONTROL)
 
 
-@pytest.mark.parametrize("dial", [agent, replica])
-@pytest.mark.parametrize("lookup_s", [0.1, bug(5.1, "slow-resolver")])
+@pytest.mark.parametrize("dial", [agent, gateway, replica])
+@pytest.mark.parametrize("lookup_s", [0.1, 5.1, 20.1])
 def test_it_connects_within_a_minute(tmp_path, monkeypatch, dial, lookup_s):
     async def look_up(*_, **__):
         await asyncio.sleep(lookup_s)

@@ -10,8 +10,7 @@ from contextlib import ExitStack, asynccontextmanager
 from functools import partial
 from typing import Any, Protocol
 
-from rollcall.common.config import split_address
-from rollcall.common.net import tcp, tls
+from rollcall.common.net import names, tcp, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import AGENTS
@@ -154,14 +153,8 @@ async def _patience(plain: socket.socket, timeout_s: float) -> AsyncIterator[Non
 
 async def _connect(address: str) -> socket.socket:
     """Plain TCP, apart from the handshake: a dead path and a busy gateway deserve different patience."""
-    loop = asyncio.get_running_loop()
-    host, port = split_address(address)
-    try:  # A literal address needs no resolver thread.
-        found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        found = await asyncio.wait_for(loop.getaddrinfo(host, port, type=socket.SOCK_STREAM), CONNECT_TIMEOUT_S)
-    failure = OSError(f"{host} has no address")
-    for family, kind, _, _, target in found:
+    failure = OSError()
+    for family, kind, _, _, target in await names.look_up(address):
         with ExitStack() as on_failure:
             try:
                 plain = on_failure.enter_context(socket.socket(family, kind))

@@ -8,8 +8,7 @@ from typing import Any
 
 import structlog
 
-from rollcall.common.config import split_address
-from rollcall.common.net import tls
+from rollcall.common.net import names, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.versions import GATEWAYS
@@ -83,7 +82,7 @@ class Stores:
             link.close()
 
     async def _connect(self, address: str, link: Link[ToGateway]) -> None:
-        await asyncio.get_running_loop().create_connection(lambda: link, *split_address(address), ssl=self._context)
+        await names.connect(lambda: link, address, self._context)
 
     async def _dial(self, address: str, link: Link[ToGateway]) -> None:
         try:
@@ -113,8 +112,7 @@ class Stores:
     async def _knock(self, address: str) -> None:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S):
-                loop = asyncio.get_running_loop()
-                transport, _ = await loop.create_connection(asyncio.Protocol, *split_address(address))
+                transport = await names.connect(asyncio.Protocol, address)
             transport.close()
         except ConnectionRefusedError:
             pass

@@ -18,8 +18,8 @@ from contextlib import suppress
 
 import structlog
 
-from rollcall.common.config import ServerConfig, split_address
-from rollcall.common.net import pki, tls
+from rollcall.common.config import ServerConfig
+from rollcall.common.net import names, pki, tls
 from rollcall.common.net.listener import Listener
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.log import MAX_ENTRY_BYTES
@@ -196,12 +196,12 @@ class Peers:
                 self.hours_ahead[number] = round((ping.unix_time - time.time()) / 3600)
 
         wire: Wire = Wire(Ping, _MAX_PING_BYTES, on_ping, on_close=lambda _: closed.set())
-        host, port = split_address(self._addresses[number])
+        address = self._addresses[number]
         async with asyncio.timeout(patience):
-            await asyncio.get_running_loop().create_connection(lambda: wire, host, port, ssl=self._client)
+            await names.connect(lambda: wire, address, self._client)
         if (found := tls.peer(wire.transport))[:2] != ("replica", str(number)):
             wire.close()
-            raise _Refused(f"{host}:{port} answers as {found.uri}")
+            raise _Refused(f"{address} answers as {found.uri}")
         if objection := self._objection(wire):
             wire.close()
             raise _Refused(objection)

@@ -48,6 +48,7 @@ class Configuration(msgspec.Struct, frozen=True):
     stamp: int = 0
     number: int = 0
     note: Note | None = None  # Of the last step, until the log is known to have it.
+    vacancies: int = 0  # Votes of removed replicas, for spares that were not ready then.
 
     @classmethod
     def first(cls, size: int) -> "Configuration":
@@ -160,7 +161,7 @@ class Configuration(msgspec.Struct, frozen=True):
     def _with_members(
         self, admissions: Collection[Signed], removals: Collection[Signed], ready: Collection[int]
     ) -> "Configuration":
-        """A voter that is removed with no successor leaves its vote to a spare that is ready."""
+        """A voter that is removed with no successor leaves its vote to a spare, once that is ready."""
         known = [each.admission.payload for each in (*self.replicas, *self.former) if each.admission]
         admitted = {signed: contents(signed, Admission) for signed in admissions if signed.payload not in known}
         replicas = [*self.replicas, *(Replica(a.replica, a.addresses, a.zone, s) for s, a in admitted.items())]
@@ -177,7 +178,8 @@ class Configuration(msgspec.Struct, frozen=True):
         if len(wanted) < min(LEAST_VOTERS, len(self.wanted)):
             raise Invalid(f"a cluster keeps at least {LEAST_VOTERS} voters, so replace the replica instead")
         self._check_successors(wanted, going)
-        return replace(wished, wanted=wanted)
+        vacancies = min(len(self.wanted) + self.vacancies - len(wanted), len(idle - wanted))
+        return replace(wished, wanted=wanted, vacancies=max(vacancies, 0))
 
     def _check_successors(self, wanted: frozenset[int], going: Collection[int]) -> None:
         """A removal cannot be taken back. So a voter whose removal waits for a newcomer loses that one only if the
@@ -212,6 +214,11 @@ class Configuration(msgspec.Struct, frozen=True):
         """Each of these voters gives way to its spare. One that was waiting for a successor only lends it the vote."""
         voters, wanted = (frozenset(heirs.get(n, n) for n in numbers) for numbers in (self.voters, self.wanted))
         return replace(self, wanted=wanted)._with_voters(voters, why)
+
+    def filled(self, spares: Collection[int]) -> "Configuration":
+        heirs = list(islice(self.best_placed(spares, self.voters), self.vacancies))
+        wished = replace(self, wanted=self.wanted.union(heirs), vacancies=self.vacancies - len(heirs))
+        return wished._with_voters(wished.wanted, "a removed replica had left its vote")
 
     def _with_voters(self, voters: frozenset[int], why: str) -> "Configuration":
         old, new = (", ".join(map(str, sorted(numbers))) for numbers in (self.voters, voters))

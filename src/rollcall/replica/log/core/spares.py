@@ -1,6 +1,6 @@
 """When a spare takes a voter's place. See journal/spares.md.
 
-A swap is a change of members like any other, so safety depends on nothing here. The number of voters never changes.
+A swap is a change of members like any other, so safety depends on nothing here.
 """
 
 from collections import Counter
@@ -18,8 +18,9 @@ _MOST_DOUBLINGS = 7
 
 @dataclass(slots=True)
 class _Health:
-    out_s: float = 0.0  # How long its log has not worked. 0 while it does.
+    out_s: float = 0.0  # How long it has not worked. 0 while it does.
     steady_s: float = 0.0  # How long it has worked, or had before that.
+    has_served: bool = False  # Its store has worked since its log began to. Until then it may be loading.
 
 
 class Spares:
@@ -37,8 +38,11 @@ class Spares:
         if not (member.configuration.spares and member.has_quorum):
             self.is_due = False
             return
-        working = roll.with_working_logs(member)
+        logs, stores = roll.with_working_logs(member), member.with_working_stores()
         self._health = {number: self._health.get(number) or _Health() for number in member.configuration.numbers}
+        for number, health in self._health.items():
+            health.has_served = number in logs and (health.has_served or number in stores)
+        working = self._working()
         for number, health in self._health.items():
             if number not in working:
                 health.out_s += passed_s
@@ -48,14 +52,20 @@ class Spares:
                 health.steady_s += passed_s
         self.is_due = self.swap(roll.ready(member)) is not None
 
+    def _working(self) -> set[int]:
+        served = {number for number, health in self._health.items() if health.has_served}
+        return roll.with_working_logs(self._member) - (served - self._member.with_working_stores())
+
     def swap(self, ready: Collection[int]) -> Configuration | None:
-        now, working = self._member.configuration, roll.with_working_logs(self._member)
+        now, working = self._member.configuration, self._working()
         if now.outgoing or not (spares := now.spares.intersection(ready, self._health)):
             return None
         dead_after = self._member.tuning.dead_after
         if dead := sorted(n for n in now.voters - working if self._health.get(n, _Health()).out_s >= dead_after):
             return self._replace(dead[: len(spares)], spares, now.voters & working)
-        return None if now.is_changing or not now.voters <= working else self._spread(spares)
+        if now.is_changing or not now.voters <= working:
+            return None
+        return now.filled(spares) if now.vacancies else self._spread(spares)
 
     def _replace(self, dead: list[int], spares: frozenset[int], working: frozenset[int]) -> Configuration:
         now, tuning = self._member.configuration, self._member.tuning
