@@ -13,7 +13,7 @@ Both were seen with an export that 0.3.0 itself wrote. In a plain backup, the fi
 **Test.** `tests/outsider/test_old_export_with_a_misspelt_pool.py`. It passes with `ROLLCALL_CONTROL=1`, which leaves out the export's columns.
 
 **Fix.** An export's pools are read by the rule of any backup. It may be the only backup, so it is never refused for one. `respell` in
-`backup/pools.py` reads neutron's JSON, a CIDR, a long dash and `10.1.0.20-99`. A cell that is still unreadable allows no more than it did,
+`model/pools.py` reads neutron's JSON, a CIDR, a long dash and `10.1.0.20-99`. A cell that is still unreadable allows no more than it did,
 and a note says how to correct it. `tests/backup/test_exported.py` has each form.
 
 **Cost.** An export whose cell is rewritten gets another id. A store that has such a cell already keeps it, as stored logs keep their meaning,

@@ -2,13 +2,10 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, roll_call, setting_up
 
-NAME = "scripts-kept-back-is-dropped"
 
-
-@pytest.mark.parametrize("kept", ["10.1.0.8-10.1.0.15", bug("10.1.0.8/29", NAME), bug("10.1.0.9,10.1.0.10", NAME)])
+@pytest.mark.parametrize("kept", ["10.1.0.8-10.1.0.15", "10.1.0.8/29", "10.1.0.9,10.1.0.10"])
 def test_it_is_not_given_out(tmp_path, kept):
     machines = {"a": ("hypervisor", {"vms": []}), "b": ("switch", {"subnets": [SUBNET]})}
     with rebuilt(tmp_path, machines, {}) as cloud:

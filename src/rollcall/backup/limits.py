@@ -12,13 +12,12 @@ import pyarrow as pa
 
 from rollcall.backup.exported import is_exported
 from rollcall.backup.header import plain
-from rollcall.backup.pools import read_pools, respell
 from rollcall.backup.sheet import ORIGIN, Piece
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
+from rollcall.model.pools import NO_POOL, read_kept_back, read_pools, respell
 
 _POOLS = "allocation_pools"
-_NO_POOL = ("none", "[]")  # As an export and as neutron say that nothing is to be given out.
 _EVERYTHING = ["0.0.0.0-255.255.255.255", "::-" + ":".join(["ffff"] * 8)]
 _UNREAD = (
     "of its pools cannot be read, and so allow few addresses or none. "
@@ -74,18 +73,17 @@ def _rewrite(piece: Piece, name: str, read: Callable[[str], list[str]]) -> None:
 
 
 def _allowed(piece: Piece, text: str) -> list[str]:
-    if text.strip() in _NO_POOL:
+    if text.strip() in NO_POOL:
         return [text]
-    if text.strip().lower() in _NO_POOL and not is_exported(piece.sheet):
+    if text.strip().lower() in NO_POOL and not is_exported(piece.sheet):
         raise BadInput("write `none` if no address may be given out, or nothing if any may")
     return _pools(piece, _ANY_NUMBER, text)
 
 
 def _kept_back(piece: Piece, text: str) -> list[str]:
     """An export is never refused, since earlier releases passed on any text. It then keeps everything back."""
-    found = [] if text.strip().lower() in _NO_POOL else [read_pools(word) for word in respell(text).split()]
-    if all(found):
-        return [word for words in found for word in words or ()]
+    if (found := read_kept_back(text)) is not None:
+        return found
     if is_exported(piece.sheet):
         piece.remarks[f"{piece.sheet.path.name}:", "of its kept_back cannot be read, and so allow no address"] += 1
         return _EVERYTHING
@@ -130,7 +128,7 @@ def _pools(piece: Piece, numbers: re.Pattern[str], text: str) -> list[str]:
         return pools
     if is_export:
         piece.remarks[f"{piece.sheet.path.name}:", _UNREAD] += 1
-        return [_NO_POOL[0]] if is_end else address_words(text)
+        return [NO_POOL[0]] if is_end else address_words(text)
     if numbers is _ANY_NUMBER:
         raise BadInput("write each pool as FIRST-LAST, with a space between two pools")
     raise BadInput(f"write each pool as FIRST-LAST in a column {_POOLS}, or rename this column if it is none")

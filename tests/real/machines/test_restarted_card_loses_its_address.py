@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.lab.nodes import wait_for
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 
-NAME, IP = "restarted-card-loses-its-address", "10.1.0.40"
+IP = "10.1.0.40"
 SWITCHED = "<virtualport type='openvswitch'/>"
 WIRINGS = {"bridge": f"<source bridge='br-vlans'/>{SWITCHED}", "network": "<source network='front'/>"}
 
@@ -19,7 +18,7 @@ def outcome_after_a_release(site):
     return plain.provision(site, ip=IP).outcome
 
 
-@pytest.mark.parametrize("kind", ["bridge", bug("network", NAME)])
+@pytest.mark.parametrize("kind", ["bridge", "network"])
 def test_an_address_that_was_heard_from_it_is_not_given_out(hv1, kind):
     hv1.run("ovs-vsctl", "--may-exist", "add-br", "br-vlans", "--", "set", "bridge", "br-vlans", "datapath_type=netdev")
     with plain.network(hv1, "front", f"<forward mode='bridge'/><bridge name='br-vlans'/>{SWITCHED}"):
@@ -34,7 +33,7 @@ def test_an_address_that_was_heard_from_it_is_not_given_out(hv1, kind):
             assert outcome_after_a_release(site) == "refused"
 
 
-@pytest.mark.parametrize("change", ["none", bug("model", NAME)])
+@pytest.mark.parametrize("change", ["none", "model"])
 def test_the_address_that_it_was_built_with_is_not_given_out(hv1, change):
     plain.wire(hv1)
     with plain.sealed(hv1, {}) as site:

@@ -19,8 +19,9 @@ from rollcall.common import disk
 from rollcall.model import builds, doubts
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed, Blind, Change, Why
+from rollcall.model.pools import read_kept_back
 from rollcall.model.signed import Action
-from rollcall.model.tables import COLUMNS, Row, Tables
+from rollcall.model.tables import COLUMNS, Row, Tables, first_part
 
 REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
 FILLED = "tables-1"  # In the agent's state folder: an empty file for each table of each script.
@@ -143,6 +144,8 @@ class Script(Source):
                 if fields.get("host", "") not in ("", self._host):
                     raise BadInput(f"a row of {table} names {fields['host']!r}, but this agent is {self._host!r}")
                 doubts.check(fields)
+                if table == "subnets":
+                    _respell_kept_back(fields)
                 if table == "hosts":
                     reading.about_host |= fields
                 else:
@@ -154,6 +157,14 @@ class Script(Source):
         if not volume.get("multiattach", "").strip():
             volume["unseen"] = " ".join(sorted({"multiattach", *volume.get("unseen", "").split()}))
         return volume if self._lists_exports else {"exports": "unlisted"} | volume
+
+
+def _respell_kept_back(subnet: Fields) -> None:
+    """The store keeps nothing back for a word that it cannot read, so this spells each as it can."""
+    for name in [name for name in subnet if first_part(name) == "kept_back"]:
+        if (words := read_kept_back(subnet[name])) is None:
+            raise BadInput(f"`kept_back` takes addresses, FIRST-LAST and prefixes, not {subnet[name][:100]!r}")
+        subnet[name] = " ".join(words)
 
 
 def _check_keys_once(output: bytes, document: dict[str, msgspec.Raw]) -> None:

@@ -43,6 +43,8 @@ def is_outlived(world: World, table: str, key: Key, rows: list[Claim]) -> bool:
         return False
     if table == "ips" and unseen.kept_until(world, rows, []) >= cut:
         return False
+    if table == "ports" and unseen.ties(world, rows):
+        return False
     if not any(claim.role == "claim" and claim.ending and traces.is_in_doubt(claim.ending) for claim in rows):
         return True
     others = world.cover.reach(world.topology.subnet(key[0])) if table == "ips" else absences.anywhere(world, table)

@@ -65,6 +65,7 @@ def port_of(domain: Domain, nic: Nic, plug: Plug | None) -> str:
     stem = nic.device[_PORT_IN_DEVICE]
     known = (
         *(port["port"] for port in domain.created.get("ports", ()) if as_uuid(port["port"])[:11] == stem),
+        *_built_with(domain, nic.mac),
         nic.site_port,
         plug.port if plug else "",
         nic.port,
@@ -73,6 +74,20 @@ def port_of(domain: Domain, nic: Nic, plug: Plug | None) -> str:
         _only_port(domain, nic) if not nic.device else "",
     )
     return next(filter(None, known), _made_up(domain, nic))
+
+
+def _built_with(domain: Domain, mac: str) -> list[str]:
+    """The port that Rollcall gave this MAC, unless several cards have that now."""
+    ports = domain.created.get("ports", ()) if sum(nic.mac == mac for nic in domain.nics) == 1 else ()
+    return [port["port"] for port in ports if _mac_of(port) == mac and not _is_named_by_tap(domain, port["port"])]
+
+
+def _is_named_by_tap(domain: Domain, port: str) -> bool:
+    return any(nic.device[_PORT_IN_DEVICE] == as_uuid(port)[:11] for nic in domain.nics)
+
+
+def _mac_of(ordered: Fields) -> str:
+    return (ordered["mac"] or mac_for(ordered["port"])).lower()
 
 
 def _only_port(domain: Domain, nic: Nic) -> str:
@@ -303,7 +318,7 @@ def _as_ordered(domain: Domain, nic: Nic, port: str, learned: _Learned) -> Field
     promised = {address["ip"] for address in domain.created.get("ips", ()) if address["port"] == port}
     if any(seen and set(seen) != promised for seen in (nic.pinned, learned.bound)):
         return None
-    ports = (each for each in domain.created.get("ports", ()) if (each["mac"] or mac_for(port)).lower() == nic.mac)
+    ports = (each for each in domain.created.get("ports", ()) if _mac_of(each) == nic.mac)
     return next((each for each in ports if each["port"] == port and learned.network in ("", each["network"])), None)
 
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from rollcall.model.made_up import attribute, has_true_port
 from rollcall.model.request_ids import OUR_PORT
-from rollcall.model.rows import TYPED, IpRow
+from rollcall.model.rows import TYPED, IpRow, PortRow
 from rollcall.model.tables import COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.facts.backup import blanks
@@ -32,8 +32,31 @@ def kept_until(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> i
     """When such a port that had this address last left a host: STILL if it is there, and 0 if there is none."""
     owners = {row.port for row in backup} | {claim.row.port for claim in rows if claim.ending}
     ports = (claim for port in owners if port for claim in facts.claims.find("ports", (port,)))
-    ends = (claim.ending.log_index if claim.ending else STILL for claim in ports if hides_addresses(claim.row))
-    return max(ends, default=0)
+    return max((_until(facts, claim) for claim in ports if hides_addresses(claim.row)), default=0)
+
+
+def _until(facts: Facts, port: Claim[PortRow]) -> int:
+    return max(each.ending.log_index if each.ending else STILL for each in (port, *under_other_ids(facts, port)))
+
+
+def under_other_ids(facts: Facts, port: Claim[PortRow]) -> list[Claim[PortRow]]:
+    """The card of a port that has left, by its VM and MAC. libvirt may make up another id for it at each start."""
+    name, _, vm, _, mac, *_ = port.row
+    others = facts.claims.children_of("ports", vm) if port.ending and vm and mac else ()
+    return [each for each in others if each.row.port != name and each.row.mac == mac and hides_addresses(each.row)]
+
+
+def ties(facts: Facts, rows: list[Claim[PortRow]]) -> list[Claim[PortRow]]:
+    """Of one port's rows, those by which its addresses belong to a card that is still there."""
+    last = {(claim.row.vm, claim.row.mac): claim for claim in rows if hides_addresses(claim.row)}
+    found = [claim for claim in last.values() if claim.ending and _until(facts, claim) == STILL]
+    return found if found and _had_addresses(facts, found[0].row.port) else []
+
+
+def _had_addresses(facts: Facts, port: str) -> bool:
+    return bool(
+        facts.claims.children_of("ips", port) or facts.claims.held_for(port) or facts.backup.children("ips", port)
+    )
 
 
 def is_still_kept(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
@@ -58,7 +81,7 @@ def each_kept_until(facts: Facts, ports: Hashes) -> Numbers:
         return np.zeros(len(ports), np.int64)
     at, rows, ended = at[wanted], rows[wanted], status[wanted] == ENDED
     ends, until = np.full(len(rows), STILL), np.zeros(len(named), np.int64)
-    ends[ended] = [claims.notes.endings["ports"][row].log_index for row in rows[ended].tolist()]
+    ends[ended] = [_until(facts, port) for port in claims.at("ports", rows[ended].tolist())]
     np.maximum.at(until, at, ends)
     return until[named.searchsorted(ports)]
 

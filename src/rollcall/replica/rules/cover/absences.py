@@ -227,7 +227,7 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
     if table in ("vms", "ports"):
         kept += Travels(world.state, world.claims, table, key[0], rows).grounds(is_listed)
     if table != "ips":
-        return kept
+        return kept + unseen.ties(world, rows) if table == "ports" else kept
     release = world.state.operator.releases.get(key[0], _NO_RELEASE).proof
     freed = world.state.operator.released.get((key[0], key[1]), 0)
     loose = [row for row in _loose_rows(world, rows, [])[0] if _end(row) > freed]

@@ -7,6 +7,7 @@ from ipaddress import ip_network
 from rollcall.model.addresses import address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
 
+NO_POOL = ("none", "[]")  # As an export and as neutron say that nothing is to be given out.
 _NEUTRON = re.compile(r"""\{((?:\s*["']?(?:start|end)["']?\s*:\s*["'][\w.:]+["']\s*,?){2})\s*\}""")
 
 
@@ -18,6 +19,12 @@ def read_pools(text: str) -> list[str] | None:
         if all(map(pool_ends, pools)) and (len(pools) % 2 or "-" in text):
             return pools
     return None
+
+
+def read_kept_back(text: str) -> list[str] | None:
+    """Addresses, ranges and prefixes, each by itself. None if any is misspelt."""
+    found = [] if text.strip().lower() in NO_POOL else [read_pools(word) for word in respell(text).split()]
+    return [word for words in found for word in words or ()] if all(found) else None
 
 
 def respell(text: str) -> str:
