@@ -15,7 +15,7 @@ A hold is not sticky: a daemon that is started anew makes the host unfenced agai
 **Which processes are this machine's.** Several hosts can share a process table, in a lab or in containers. The mount
 namespace cannot tell, since libvirt and systemd give their children their own. A process counts if it shares the agent's
 network namespace or its UTS namespace, which covers both a service in a container on the host's network and one in a
-network namespace.
+network namespace. It also counts if it has [the host's sockets](bugs/gaps-around-old-daemons.md).
 
 **Migrations.** Nova activates the destination's port binding after the guest has moved. Held at that moment, it would leave the
 guest without a network. This was reasoned, not tried; `hold` is refused while one of nova's VMs migrates.

@@ -1,6 +1,6 @@
 # `plan start` resumes the saved memory of a VM that Rollcall built
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** After `virsh managedsave`, `plan start` of a provisioned VM read done, and the guest resumed. For any other guest it is refused.
 [start-resumes-stale-memory](start-resumes-stale-memory.md) shows what that does to a volume which another copy has written meanwhile. This test does not repeat that part.
@@ -9,6 +9,8 @@
 
 **Cause.** `_add_created_vm` in agent/machines/hypervisor/rows.py copies only `vcpus`, `ram_mb` and `leftover` from the domain. So the row lacks `saved`, by which `starts._to_the_vm` refuses.
 
-**A fix to try.** Copy `saved` too, and let `calls._start` refuse a domain that has a managed save.
+**Fix.** The row has `saved`, and `calls._start` itself refuses a domain with a managed save.
+
+**Cost.** None.
 
 **Test.** tests/real/machines/test_built_vm_resumes_stale_memory.py, with its control.

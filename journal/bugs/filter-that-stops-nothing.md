@@ -12,10 +12,11 @@ a seal. No packet was sent.
 rule's action, direction or mask, nor whether anything drops other sources.
 
 **Fix.** `_drops_others` reads each filter's rules by priority, for IPv4 and for IPv6. Other sources must meet a drop before any rule that may pass them.
-Two older tests took a lone `return` of `$IP` for a filter. They now have the drop too. An earlier `accept` in another included filter is still not weighed.
+Two older tests took a lone `return` of `$IP` for a filter. They now have the drop too.
 
 **Cost.** A network whose filter has another shape needs a seal.
 
 **Test.** tests/real/machines/test_filter_that_stops_nothing.py, with its control. tests/machines/test_names_that_mislead.py has further shapes.
 
-**Still open.** The earlier `accept` has an expected failure in tests/machines/test_still_misread.py.
+**Included filters.** Each was judged alone, so an earlier `accept` in another was missed. Now all their rules are put in libvirt's order: by priority within a chain, with a jump from the
+root at each chain's priority. Rules for iptables are left out. tests/machines/test_easily_misread.py has the shapes. No packet was sent.

@@ -6,8 +6,12 @@
 
 **Cause.** Monitors went by a list of names.
 
-**Fix.** Any process that has a virtual CPU of KVM open is a guest, whose cards and disks are in doubt. One that shares neither the host's network nor its name still
-counts as another machine's.
+**Fix.** Any process that has a virtual CPU of KVM open is a guest, whose cards and disks are in doubt.
+
+**In a container** that shares nothing with the host, such a guest makes the host unsure until the container has an agent. It is not reported, since it would read as a second copy whenever that agent restarts.
+
+**Still open.** A guest there that runs without KVM. It looks just like one of another host in the same process table, as in the labs, whose hosts often have no agent yet.
+tests/machines/test_known_gaps.py has both cases, the second as an expected failure.
 
 **Cost.** On a host with KVM, each scan lists every process's open files. That was not measured.
 

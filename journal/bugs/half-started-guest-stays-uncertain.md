@@ -15,4 +15,5 @@ undefines it and fails.
 **Test.** `test_a_create_leaves_no_domain_if_a_new_libvirtd_has_yet_to_end_its_half_started_qemu`, in
 `tests/real/machines/test_outcomes.py`, holds QEMU at a socket during the restart. It failed without the fix.
 
-**Still so,** by reading: if libvirtd stays away for over 20 s, the create has given up, and the request stays `uncertain`.
+**A longer absence.** The create gave up if libvirtd stayed away for 20 s. It now waits for 50 minutes, which is nearly all that a call may take. The host is blind meanwhile anyway,
+but its other actions wait too. `test_a_create_leaves_no_domain_if_libvirtd_restarts_before_it_has_started` keeps libvirtd away for 22 s.

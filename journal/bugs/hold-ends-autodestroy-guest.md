@@ -1,6 +1,6 @@
 # A hold ends a guest that was started with AUTODESTROY
 
-**Found by** an independent tester (a model). Fixed, but for one case.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** The held daemon answered no keepalive. After 30 s libvirt dropped its connection, and destroyed the guest.
 
@@ -15,9 +15,10 @@ that can never work, and refuses the hold on that answer.
 | A made-up driver as the destination | Tried. libvirt refuses that as the same host, before it looks at the flag |
 | Refuse whenever the answer is not clear | No host with a snapshot or a passed-through device could be fenced |
 
-**Still open.** libvirt gives only its first reason. If the guest could not migrate anyway, or libvirtd answers in another language than English, the flag stays hidden and the hold ends the guest.
-`test_nor_if_that_guest_could_not_migrate_anyway` is expected to fail.
+**A hidden flag.** libvirt gives only its first reason, in its own language. A snapshot, a device that cannot migrate or a hung QEMU hid the flag, and the hold ended the guest.
+Now only the codes of the checks that follow the flag's count as clear. Any other answer refuses the hold if the guest may be tied: a daemon or its child has a connection to libvirt,
+and both ends' processes are older than the guest. `no_autodestroy` is the operator's word that ends this. Another language was not tested, since the labs have no translations.
 
-**Cost.** Two errors in libvirt's log for each such guest.
+**Cost.** Two errors in libvirt's log for each such guest. A site whose daemon stays connected, and whose guests have snapshots, needs that setting.
 
 **Tests.** tests/real/machines/test_only_what_was_asked.py. The tester's script `hold_ends_autodestroy_guest` and its control pass.

@@ -16,7 +16,7 @@ A VM that has one and that nobody reports reads `unknown`, with its ports, addre
 | The agent decides, by libvirt's log of each domain that ran here | A cold migration or an evacuation ends the log just like a hard reboot, and logs are rotated |
 | One agent lists the folders for all | Nothing tells which hosts share a mount, and that one may be silent |
 
-**Cost.** Nine bytes for each folder in the row of each host that shares it: the first eight digits of the UUID. With 20,000 folders, one deleted VM in 200,000 matches one by chance.
-Beyond that many, or if the folders cannot be listed, the host is unsure. The cloud can be `complete` beside such a VM, which does not run.
+**Cost.** Fourteen bytes for each folder in the row of each host that shares it: the first twelve digits of the UUID. With 20,000 folders, one deleted VM in 14 billion matches one by chance.
+Beyond that many, or if the folders cannot be listed, the host is unsure. The cloud is not `complete` beside such a VM.
 
 **Tests.** The last in tests/machines/test_unseen.py, and with a real agent tests/real/machines/test_shared_folders.py. The first test expected the agent alone to find the folder, which it cannot.

@@ -16,6 +16,10 @@ remote member and an OVSDB relay are refused. The southbound readers use the sam
 | Commit a write in each scan | A source only reads |
 
 **Cost.** One more query in each scan. With a lone socket and a timer above 9 s, the leader logs the probing connections, and a leader that hangs but still accepts them
-is believed until its heartbeat is 3 s overdue. Listing the members avoids both. The backup of an active-backup pair is not yet told from the active server.
+is believed until its heartbeat is 3 s overdue. Listing the members avoids both.
+
+**A backup server.** The backup of an active-backup pair calls itself standalone, and was believed after it had stopped replicating. Each scan now sends a standalone server a deletion of no row,
+with an abort. A backup refuses that, and the agent is then blind. `sync-status` lost: only a local server has it, and it says `replicating` until a probe has failed.
+The cost is that a backup that is current is refused too, and so is a read-only connection to a standalone server, since both give the same answer.
 
 **Tests.** tests/real/machines/test_odd_layouts.py, for a leader and a follower. The tester's script `ovn_cut_off_follower_is_believed` and its control pass.

@@ -11,7 +11,7 @@ beside its `live` attachment. The cloud is `complete` and the queue is empty, so
 not list the trash. The store sees no contradiction in a live attachment of an absent volume.
 
 **Fix.** The probe lists the trash too. An image there, or one that ends in `.deleted` or `.backup.base`, is a volume while another machine watches it.
-Any other name is a volume's. Nothing yet warns that the image is in the trash.
+Any other name is a volume's. One in the trash has `in_trash`.
 
 **Cost.** Those images take their turns to be opened.
 

@@ -13,10 +13,14 @@ cannot place is a doubt.
 each volume's present path, and drops in silence one with a login whose path leads nowhere. The hypervisor still calls the disk `a`.
 
 **Fix.** A volume whose device tgtd has open, though no target has its path, is exported to its own node with `cannot=unexport`, and an export
-of it is refused. Doubting all the node's volumes lost: it would miss a new volume under the old name. Two served volumes that swap names are still mistaken for each other.
+of it is refused. Doubting all the node's volumes lost: it would miss a new volume under the old name.
 
 **Cost.** Each scan lists tgtd's open files. A renamed volume is in use until its old target is deleted.
 
 **Test.** tests/real/machines/test_renamed_volume_loses_its_export.py, with its control.
 
-**Still open.** The swap of names has an expected failure in tests/machines/test_still_misread.py.
+**A swap of names.** The agent remembers the inode to which each target's path first led. If the path leads elsewhere while tgtd has that open, both volumes have the target's clients,
+and neither is exported or unexported. If both targets are made again between two scans, that lasts until the agent restarts.
+
+**Still open.** A swap before the agent's start. tgtadm shows only the old path, and /proc only the new one, and nothing joins a unit to its descriptor. Sizes do not tell, since tgt
+also shows the old size after `lvextend`. tests/machines/test_easily_misread.py has an expected failure.

@@ -1,6 +1,6 @@
 # A running guest's address is released and given out once its card has got another port id
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** On plain libvirt, a running guest's unfiltered card keeps its MAC, and the operator runs the runbook's `release --all`. A new VM then gets its address, in two cases.
 
@@ -14,7 +14,9 @@
 On such a network libvirt makes up an `interfaceid` at each start, and a stopped guest has none. A built port is known only by its tap's name.
 So the old port reads `absent`, and the new one has no address.
 
-**A fix to try.** Use an `interfaceid` only if the saved definition has it, or OVN binds it. Know a built port by its MAC too.
-Or keep an address for as long as a port with the same VM and MAC exists.
+**Fix.** The store keeps an address while any port with the same VM and MAC is there, and history keeps the old port's last row for as long. A built port is also known by its MAC.
+Using only an `interfaceid` of the saved definition lost: a migration's destination has no saved definition, so one card would have two ids at once.
 
-**Test.** tests/real/machines/test_restarted_card_loses_its_address.py, with its control.
+**Cost.** Such a guest's port still gets a new id at each start. Each former id that had an address keeps two rows of history.
+
+**Test.** tests/real/machines/test_restarted_card_loses_its_address.py, with its control. tests/ledger/test_card_under_another_id.py also trims history.

@@ -14,7 +14,7 @@ a guess, but only lets a backup's path correct it.
 
 **Fix.** The host lists such a serial in `bases`, after a `?`. While no node or backup has a volume of that id, and no path joins the disk,
 `unproven_serial` refuses every volume and names the disk. Holding only the id in the disk's path lost: `/dev/sdb` has none.
-The cloud still reads `complete`, so only the refusal tells of the disk.
+Meanwhile the cloud is not `complete`, and the queue names the disk.
 
 **Cost.** No volume is given out until such a disk is named. Each grant of a volume looks up every such serial.
 

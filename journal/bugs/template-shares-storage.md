@@ -12,10 +12,10 @@ device as an attachment.
 file, a writable `<loader>` and a drive in `<qemu:commandline>` pass too.
 
 **Fix.** Another fix had ended it by the time that it was reported: `read_template` refuses a writable SCSI host device, folder, flash or NVDIMM.
-A drive in `<qemu:commandline>` is not checked.
 
 **Cost.** None.
 
 **Test.** tests/real/machines/test_template_shares_storage.py, with its control.
 
-**Still open.** The drive in `<qemu:commandline>` has an expected failure in tests/machines/test_still_misread.py.
+**QEMU's arguments.** `options.may_write` refuses a template whose `<qemu:commandline>` has a writable drive, flash, folder or shared file of memory, or an option that it does not know.
+Of a key that is repeated, the last now counts, as it does to QEMU. tests/machines/test_easily_misread.py has the shapes.

@@ -13,6 +13,7 @@ from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.tables import make_row
 from rollcall.replica.facts.fleet.topology import unsure_of
 from tests.machines.test_reach import rule
+from tests.open_bugs import bug
 
 
 @pytest.mark.parametrize("accepted", ["arp", "ip"])
@@ -84,26 +85,29 @@ def test_a_template_with_a_writable_drive_among_qemus_arguments_is_refused(tmp_p
         read_template(str(tmp_path), "site")
 
 
-@pytest.mark.parametrize("names", ["ab", "ba"])
-def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, names):
+@pytest.mark.parametrize(
+    "when", ["never", "while the agent runs", bug("before it starts", "renamed-volume-loses-its-export")]
+)
+def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, when):
     """tgtd keeps each device open, and shows the path under which it opened it."""
     devices = [str(tmp_path / f"dm-{n}") for n in range(2)]
     targets = [
         tgt.Target(n, v, logins=[(f"10.0.0.{n + 1}", "")], paths=[str(tmp_path / v)]) for n, v in enumerate("ab")
     ]
-    source = tgt.Targets("st", settings.Tgt(devices=str(tmp_path), prefix=""))
-    monkeypatch.setattr(source, "_sizes", lambda: dict.fromkeys("ab", 1 << 30))
-    monkeypatch.setattr(source, "_targets", lambda: targets)
+    old, new = (tgt.Targets("st", settings.Tgt(devices=str(tmp_path), prefix="")) for _ in range(2))
+    monkeypatch.setattr(tgt.Targets, "_sizes", lambda _: dict.fromkeys("ab", 1 << 30))
+    monkeypatch.setattr(tgt.Targets, "_targets", lambda _: targets)
     monkeypatch.setattr(tgt, "_opened_by_tgtd", lambda: set(devices))
 
-    def clients_of_the_first_device(names):
+    def clients_of_the_first_device(source, names):
         for name, device in zip(names, devices, strict=True):
             (tmp_path / name).unlink(missing_ok=True)
             (tmp_path / name).symlink_to(device)
         return [client for volume, _, client, *_ in source.read().tables["exports"] if volume == names[0]]
 
-    (client,) = clients_of_the_first_device("ab")
-    assert client in clients_of_the_first_device(names)
+    (client,) = clients_of_the_first_device(old, "ab")
+    source = new if when == "before it starts" else old
+    assert client in clients_of_the_first_device(source, "ab" if when == "never" else "ba")
 
 
 @pytest.mark.parametrize("name", ["unsure", "omits", "unseen"])

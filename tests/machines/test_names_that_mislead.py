@@ -6,6 +6,7 @@ from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.agent.machines.hypervisor.filters import Filters
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
+from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, rows
 from tests.machines.samples import Guest, one, some_uuid
 from tests.machines.test_kept_back import server
@@ -29,6 +30,8 @@ def is_given(disk, *more_volumes, plain=(), **about):
     desk.settle()
     desk.run(3)
     is_complete = desk.read("scope", "cloud") == "complete"
+    is_listed = "unknown-serial" in [item.cause for item in queue(desk.world)]
+    assert is_listed == (SERIAL in disk and not is_complete)
     answer = desk.provision("new", subnet="s", volume="data")
     assert answer.outcome == "created" or (answer.problem.code == "volume-unknown" and not is_complete)
     return answer.outcome == "created"

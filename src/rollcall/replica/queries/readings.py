@@ -47,6 +47,7 @@ _MARKS = frozenset(
         "renumbered",
         "folders",
         "dhcp_ranges",
+        "in_trash",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", LINK_DOWN}

@@ -12,7 +12,7 @@ from rollcall.model.views import HostView, QueueItem, ScopeView
 from rollcall.replica.queries import census, explain, status
 from rollcall.replica.queries.queue import affected, sites
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
-from rollcall.replica.queries.scopes import UNSURE_GUEST
+from rollcall.replica.queries.scopes import ONLY_A_FOLDER, UNPROVEN_SERIAL, UNSURE_GUEST
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.cover.cover import unknown_rack
 from rollcall.replica.rules.grants import proofs
@@ -189,7 +189,13 @@ def _other_items(world: World, scopes: dict[str, ScopeView], waiting: _Waiting) 
     if world.state.map.unsure_vms:
         yield affected.owning(world, _unsure_vms_item(world, scopes), world.state.map.unsure_vms)
     if vms := unsure.vms_with_folder(world) if world.cover.anywhere("hypervisor", table="vms").whole() else []:
-        yield affected.owning(world, _folders_item(vms), vms)
+        item = blocking(_folders_item(vms), [scope for scope in scopes.values() if scope.because == ONLY_A_FOLDER])
+        yield affected.owning(world, item, vms)
+    if disk := world.state.epoch.has_settled and unsure.unproven_serial(world):
+        title = f"A disk of VM {disk.vm} could be any volume: its serial {disk.volume} is no known volume's id"
+        mend = f"Name it in `volumes.source` or `plain_disks` on {disk.host}, or give its `path` in the backup."
+        item = make_item("unknown-serial", "", title, [mend], [command("explain", "vm", disk.vm)])
+        yield blocking(item, [scope for scope in scopes.values() if scope.because == UNPROVEN_SERIAL])
 
 
 def _dispute_items(world: World) -> list[QueueItem]:
