@@ -9,7 +9,7 @@ from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import left
 from tests.openstack.test_kept_from_the_dump import add_rule, tcp_rule, with_rows
 from tests.openstack.test_routers import with_row
-from tests.openstack.test_understood import port_of
+from tests.openstack.test_understood import port_of, statements
 
 
 def after_a_repair(export, revision):
@@ -47,3 +47,9 @@ def test_a_rule_for_an_unseen_member_ends_once_its_group_admits_it(complete, rep
         securitygrouprules=f"('p','{derived_id('rule')}','{group}',NULL,'ingress','IPv4',NULL,NULL,NULL,'{ip}/32',9,NULL)",
     )
     assert left(repair(complete, text)[0]) == [[port, group]] * is_member
+
+
+def test_a_lifted_lock_leaves_no_row_since_nova_reads_those_marked_deleted_too(complete, repair):
+    script, _ = repair(complete, after_a_repair(complete, LEAP))
+    notes = statements(script, "`instance_system_metadata`", complete.vm("steady"))
+    assert {line.split()[0] for line in notes} == {"DELETE"} and "'locked_reason'" in "".join(notes)

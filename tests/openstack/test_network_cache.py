@@ -3,10 +3,13 @@
 import json
 import re
 
+import pytest
+
 from tests.openstack import samples
 from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
 from tests.openstack.test_dhcp_switched_off import V4_ID, server_ip
+from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import BLUE
 from tests.openstack.test_understood import statements
 
@@ -46,3 +49,15 @@ def test_a_copy_that_lagged_behind_neutron_in_the_dump_loses_its_floating_ip(com
     stale = r"floating_ips\": [{\"address\": \"203.0.113.80\", \"type\": \"floating\"}]"
     script, _ = repair(complete, samples.dump_text().replace(r"floating_ips\": []", stale))
     assert cached(script, complete.vm("steady"))[4]["ips"][0]["floating_ips"] == []
+
+
+@pytest.mark.parametrize("lagged", [False, True])
+@pytest.mark.parametrize("is_in_doubt", [False, True])
+def test_and_gets_its_ports_address(complete, repair, lagged, is_in_doubt):
+    vm, ip = complete.vm("steady"), ipv4(complete, "steady")["ip"]
+    if is_in_doubt:
+        complete.forget_roster()
+        complete.change("vms", {"vm": vm}, power="stopped")
+    text = samples.dump_text().replace(rf"\"{ip}\"", r"\"198.51.100.30\"", -1 if lagged else 0)
+    updates = statements(repair(complete, text)[0], "`instance_info_caches` SET `network_info`", vm)
+    assert [f'"{ip}"' in each for each in updates] == [True] * lagged

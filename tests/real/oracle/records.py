@@ -53,6 +53,8 @@ def listing(cloud):
             }
         elif kind == "volume":
             row["attachments"] = [[each[name] for name in ("server_id", "host_name")] for each in row["attachments"]]
+        elif kind == "network":
+            row |= {flag: bool(row.get(flag)) for flag in ("qinq", "vlan_transparent")}  # Unset is off.
         elif kind == "floatingip" and row["port_details"]:
             del row["port_details"]["status"]  # It is compared on the port.
         elif kind == "security-group":
@@ -168,6 +170,10 @@ def differences(lost, now, dumped):
                 names.add(row["network_id"])  # These take their owner from their network.
             elif (kind, field) == ("server", "security_groups") and _is_only_behind(old, new, backed_up):
                 names.add(_GROUPS)  # Only their names. What they pass is compared on the VM's ports.
+            elif (kind, field) == ("server", "host_status"):
+                names = {f"  {new['OS-EXT-SRV-ATTR:host']}"}
+            elif field == "attachments" and new[field] == backed_up.get(field, []):
+                names |= {vm for vm, _ in old[field] + new[field]}
             elif kind == "server" and old["locked"] and not backed_up.get("locked"):
                 names.add("Owners' locks")
             yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", kind, names, fields

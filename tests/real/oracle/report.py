@@ -10,6 +10,9 @@ _COVERED = (
     ("VMs locked", "", {"server": f"{_STATE} dumped"}),
     ("VMs locked", "not restored: devices/watchdog", {"server": "flavor"}),
     ("VMs locked", "would admit what security group", {"port": "security_groups", "security-group": "dumped"}),
+    ("VMs locked", "unconfirmed", {"server": "extra"}),
+    ("VMs locked", "", {"volume": "attachments"}),
+    ("Hosts disabled", "", {"server": "host_status"}),
     ("Seemingly gone", "", {"server": "extra", "volume": "extra dumped", "port": "extra"}),
     ("Addresses withheld", "", {"port": "lost"}),
     ("Spare ports", "", {"port": "device_id"}),
@@ -19,6 +22,7 @@ _COVERED = (
     ("Detached volumes", "", {"snapshot": "os-extended-snapshot-attributes:project_id"}),
     ("Given a safe value", "has no source NAT", {"router": "external_gateway_info external_gateways"}),
     ("Kept as in the dump", "", dict.fromkeys(("port", "network", "subnet", "floatingip", "snapshot"), "extra dumped")),
+    ("Kept as in the dump", "of the locked VM", {"server": "addresses"}),  # nova's copy of that port.
     ("Kept as in the dump", "the rules of", {"security-group": "dumped"}),
     (
         "Ports whose host",
@@ -33,6 +37,9 @@ _COVERED = (
         "Network .* (has no owner|and its owner)",
         dict.fromkeys(("network", "subnet", "port"), "project_id tenant_id"),
     ),
+    ("Not recovered", "Network .* its tunnel's number", {"network": "provider:segmentation_id"}),
+    ("Not recovered", "Security group .* has no owner", {"security-group": "project_id tenant_id"}),
+    ("Not recovered", "Router .* has no owner", {"router": "project_id tenant_id"}),
     ("Not recovered", "has lost its name and pools", {"subnet": "allocation_pools"}),
     ("Not recovered", "IPv6 mode", {"subnet": "ipv6_address_mode ipv6_ra_mode"}),
     ("Not recovered", "It has no gateway", {"subnet": "gateway_ip"}),

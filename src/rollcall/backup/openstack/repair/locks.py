@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
-from rollcall.backup.openstack.repair.instances import GONE, NEW
+from rollcall.backup.openstack.repair.instances import NEW
 from rollcall.backup.openstack.repair.sql import Columns, label
 from rollcall.backup.openstack.repair.work import MARK, REASON, Doubt, Topic, Work
 
@@ -84,7 +84,7 @@ class Locks:
         sql, locked_by = self.work.writer(cell), self._before[uuid].locked_by
         sql.update("instances", {"uuid": uuid}, {"locked": bool(locked_by), "locked_by": locked_by or None})
         for ours in ({"key": [MARK, INEXACT]}, {"key": "locked_reason", "value": REASON}):
-            sql.update("instance_system_metadata", {"instance_uuid": uuid, **ours, "deleted": 0}, GONE)
+            sql.delete("instance_system_metadata", {"instance_uuid": uuid, **ours})  # nova ignores `deleted` here.
 
 
 def _before(row: schema.Instance) -> Before:

@@ -33,7 +33,7 @@ class _Card(msgspec.Struct):
 
 
 def repair_caches(work: Work, ports: Ports) -> None:
-    _follow_floating_ips(work, ports)
+    _follow_addresses(work, ports)
     changed = ports.changed_vms & work.servers.keys()
     caches = (row for cell in work.databases.all("nova") for row in cell.rows(schema.InfoCache))
     before = {row.instance_uuid: row.network_info for row in caches if row.instance_uuid in changed}
@@ -47,7 +47,7 @@ def repair_caches(work: Work, ports: Ports) -> None:
     _repair_unreported(work, ports)
 
 
-def _follow_floating_ips(work: Work, ports: Ports) -> None:
+def _follow_addresses(work: Work, ports: Ports) -> None:
     """Since 2025.1, nova refreshes its copy only when neutron tells it of a change."""
     if work.northbound:
         now = {(each.port, each.inside, each.address) for each in work.northbound.floating_ips.values() if each.port}
@@ -59,18 +59,21 @@ def _follow_floating_ips(work: Work, ports: Ports) -> None:
         }
     for port, inside, outside in sorted(now):
         ports.floating.setdefault((port, inside), []).append(outside)
-    for port in {port for port, _, _ in now ^ set(_cached_floating_ips(work))} & ports.rows.keys():
+    cached, behind = set[tuple[str, str, str]](), set[str]()
+    for port, ips in _cached_addresses(work):
+        cached.update((port, fixed.address, each.address) for fixed in ips for each in fixed.floating_ips)
+        if {fixed.address for fixed in ips} != {ip for _, ip in ports.addresses.of_port.get(port, ())}:
+            behind.add(port)
+    for port in behind.union(port for port, _, _ in now ^ cached) & ports.rows.keys():
         ports.renumbered.add(port)
         ports.changed_vms.add(ports.rows[port].device_id)
 
 
-def _cached_floating_ips(work: Work) -> Iterator[tuple[str, str, str]]:
+def _cached_addresses(work: Work) -> Iterator[tuple[str, list[_Address]]]:
     caches = (row.network_info for cell in work.databases.all("nova") for row in cell.current(schema.InfoCache))
-    for card in (
-        card for text in caches if '"floating"' in text for card in msgspec.json.decode(text, type=list[_Card])
-    ):
-        for fixed in (ip for subnet in card.network.subnets for ip in subnet.ips) if card.network else ():
-            yield from ((card.id, fixed.address, each.address) for each in fixed.floating_ips)
+    for card in (card for text in caches for card in msgspec.json.decode(text or "[]", type=list[_Card])):
+        if card.network:
+            yield card.id, [ip for subnet in card.network.subnets for ip in subnet.ips]
 
 
 def _repair_unreported(work: Work, ports: Ports) -> None:

@@ -88,6 +88,7 @@ class OvnNetworks(Networks):
         if not own.segments and network not in self.recorded.networks:
             place = next(each for number in self._numbers if (each := ("geneve", "", str(number))) not in self._users)
             self._give_segment(schema.Segment(derived_id("segment", network), network, *place))
+            self.work.note(Topic.LOST, f"Network {network} has lost its tunnel's number, which OVN does not use.")
 
     def _insert_network(self, network: str, wired: wiring.Network) -> None:
         project, name, mtu = self._owners.get(network, ""), label(self.running.about[network].name), wired.mtu or 1500
