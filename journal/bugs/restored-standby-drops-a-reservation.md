@@ -1,0 +1,17 @@
+# A restored standby drops a reservation, and its address is given out again
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A standby had taken two nightly backups, and a snapshot was saved. In the incident that followed, an address was
+`reserved`. The store was restored from that snapshot, and `rollcall rebuild` was run again. No agent had lost anything, and nothing had been
+handed back. Another request for that address was `created`. With only one nightly backup before the snapshot, it is refused.
+
+**The promise.** No reserved address is given out twice. A reservation is lost only if its host also loses its state and credentials, or is attested or retired.
+
+**Cause.** The restored standby recovers the reservation from its host. At its next reading of readiness, `_is_taken_over` in
+`decide/incidents.py` takes `standby.cut > 0` to mean that two backups have left the reservation out. Both are older than the reservation.
+It is handed over, and the agent is told to drop the only other copy.
+
+**A fix to try.** Compare `standby.cut` with the reservation's `index`, which a recovery sets anew.
+
+**Test.** tests/outsider/test_restored_standby_drops_a_reservation.py
