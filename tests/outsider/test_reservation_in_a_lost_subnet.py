@@ -8,11 +8,10 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, decide, provision, rebuilt, request_id, roll_call, setting_up
 from tests.outsider.test_restored_standby_drops_a_reservation import restore
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reservation-in-a-lost-subnet.md")
 RANGE, IP = {"network": "n", "cidr": "10.9.0.0/24"}, "10.9.0.9"
 
 
-@pytest.mark.parametrize("outcome", ["created", pytest.param("reserved", marks=BUG)])
+@pytest.mark.parametrize("outcome", ["created", "reserved"])
 def test_its_address_is_not_given_out_again(tmp_path, outcome):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
         with setting_up():

@@ -8,8 +8,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, provision, request_id, roll_call, setting_up
 
-REASON = "journal/bugs/restored-standby-drops-a-reservation.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 IP = "10.1.0.9"
 
 
@@ -23,7 +21,7 @@ def restore(cloud, file):
     cloud.ready()
 
 
-@pytest.mark.parametrize("nights", [1, pytest.param(2, marks=BUG)])
+@pytest.mark.parametrize("nights", [1, 2])
 def test_its_address_is_not_given_out_again(tmp_path, nights):
     with Cloud(tmp_path) as cloud:
         with setting_up():

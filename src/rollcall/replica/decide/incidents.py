@@ -38,11 +38,13 @@ def _retirements(world: World, before: int) -> list[Effect]:
 def _is_taken_over(world: World, held: Reservation) -> bool:
     """A backup has all that it holds. Or the database has left that out of two, and no guest can have it unseen."""
     backup = world.backup
+    if world.state.backup.index < held.index:  # A restored standby has learnt of it since.
+        return False
     listed = {ip for subnet, ip in held.addresses if backup.find("ips", (subnet, ip))}
     attached = (backup.find("attachments", (volume, held.request.vm)) for volume in held.volume_ids)
     if listed.issuperset(ip for _, ip in held.addresses) and all(attached):
         return True
-    return world.state.standby.cut > 0 and listed.issuperset(reservations.used_unseen(world, held))
+    return world.state.standby.cut > held.index and listed.issuperset(reservations.used_unseen(world, held))
 
 
 def _mended(world: World) -> list[Effect]:

@@ -51,7 +51,7 @@ class Facts:
         self.macs = Macs(self.claims)
         self.marks = Marks(self.claims)
         self.backup = Backup(self.topology)
-        self.joins = Joins(self.backup.columns, state.backup.matches, state.requests.given)
+        self.joins = self.new_joins()
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)
@@ -64,6 +64,10 @@ class Facts:
             for connection in gateway.connections.values():
                 if not connection.source:
                     self.newcomers.setdefault(connection.hello.host, []).append(connection)
+
+    def new_joins(self) -> Joins:
+        state = self.state
+        return Joins(self.backup.columns, state.backup.matches, state.requests.given, state.map.added_subnets.values())
 
     def notify(self, gateway: str, connection: int) -> None:
         if (changes := self.effects.gateways.get(gateway)) is not None:

@@ -19,10 +19,10 @@ from rollcall.model.tables import Key
 from rollcall.replica import native
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
-from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.missing import Missing
 from rollcall.replica.facts.proofs import Proofs
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.origins import Origins
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.state import Provenance
@@ -124,11 +124,13 @@ def _load(file: BinaryIO) -> World:
     world.proofs, world.missing = header.proofs, header.missing
     world.backup.restore(*backup.finish(), header.parts)
     world.claims.restore(*claims.finish())
-    world.joins = Joins(world.backup.columns, world.state.backup.matches, world.state.requests.given)
+    world.joins = world.new_joins()
     world.backup_changed()
     for table, keys in header.troubled.items():
         world.claims.touched[table].update(keys)
     for table, numbers in header.troubled_rows.items():
         world.claims.note_rows(table, np.frombuffer(numbers, "<u4"))
     pending.take_from_plans(world)
+    if data[: len(MAGIC)] != MAGIC:
+        renaming.rejoin_old_snapshot(world)
     return world

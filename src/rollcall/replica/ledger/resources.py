@@ -4,6 +4,7 @@ from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.moves import holds
 from rollcall.replica.facts.requests import terms
+from rollcall.replica.facts.rows import renaming
 
 
 def record(facts: Facts, effect: effects.OfResources) -> None:
@@ -15,6 +16,7 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
             state.map.added_subnets[row.subnet] = row
             facts.topology.forget_subnet(row.subnet)
             facts.claims.redescribed.add(row.subnet)
+            renaming.rejoin_subnets(facts)
         case effects.AddressesReleased(subnet, ips, index):
             operator.released |= {(subnet, ip): index for ip in ips}
             operator.spared.get(subnet, set()).difference_update(ips)

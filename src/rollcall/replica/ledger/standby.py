@@ -5,6 +5,7 @@ from itertools import pairwise
 from rollcall.model.views import Sample
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.standby import Aside
 from rollcall.replica.ledger import backup, hosts, resources
 
@@ -32,6 +33,8 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
             hosts.expect_again(facts, retirements)
             facts.topology.drop_former(subnets, gateways)
             facts.claims.redescribed.update(subnets, gateways)
+            if subnets:
+                renaming.rejoin_subnets(facts)
 
 
 def add_sample(facts: Facts, entry: entries.Sampled) -> None:

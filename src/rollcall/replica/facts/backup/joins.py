@@ -71,10 +71,13 @@ def _unique(pairs: Iterable[tuple[str, str]]) -> dict[str, str]:
 
 
 class Joins:
-    """For one backup and one set of the operator's matches. Each index is built when a row first needs it."""
+    """For one backup, and the operator's matches and subnets. Each index is built when a row first needs it."""
 
-    def __init__(self, backup: Columns, matches: Matches, given: dict[str, list[Given]]) -> None:
+    def __init__(
+        self, backup: Columns, matches: Matches, given: dict[str, list[Given]], added: Iterable[SubnetRow] = ()
+    ) -> None:
         self.backup, self._matches, self._given = backup, matches, given
+        self._added = {row.subnet: row for row in added}
         self._ids: dict[str, set[str]] = {}
         own = weakref.proxy(self)  # The store freezes its objects, so a cycle would keep a replaced backup for good.
         self.vm, self.port = lru_cache(_RECENT)(partial(Joins._vm, own)), lru_cache(_RECENT)(partial(Joins._port, own))
@@ -135,7 +138,14 @@ class Joins:
             return id
         if not (found := {name for spans, name in self._ranges.get(id, ()) if ranges.holds(spans, ip)}):
             return ANY_SUBNET if ranges.holds(self._all_ranges, ip) else id
-        return found.pop() if len(found) == 1 and not self.has("subnet", id) else id
+        return found.pop() if len(found) == 1 else id
+
+    def shared_ids(self) -> set[str]:
+        """The subnets under which an address may be kept, if its network has several or an added one."""
+        members = ({name for _, name in network} for network in self._ranges.values())
+        shared = zip(self._ranges, members, strict=True)
+        found = ({ANY_SUBNET, id, *names} for id, names in shared if len(names) > 1 or names & self._added.keys())
+        return set[str]().union(*found)
 
     def _joined(self, column: str, id: str, key: str) -> str:
         """By the operator's word, or because the id was right after all. Empty if neither."""
@@ -200,11 +210,13 @@ class Joins:
     def _ranges(self) -> dict[str, list[tuple[list[range], str]]]:
         """By the id that a hypervisor gives all of a network's addresses of one IP version."""
         found = defaultdict(list)
-        for row in map(SubnetRow._make, self.backup.rows("subnets", _ALL)):
+        listed = {row[0]: SubnetRow._make(row) for row in self.backup.rows("subnets", _ALL)}
+        for row in (listed | self._added).values():
             if row.network and row.cidr:
                 found[subnet_id(row.network, row.cidr)].append((ranges.extent(row), row.subnet))
         return dict(found)
 
     @cached_property
     def _all_ranges(self) -> list[range]:
-        return ranges.united(span for network in self._ranges.values() for spans, _ in network for span in spans)
+        listed = (spans for network in self._ranges.values() for spans, name in network if name not in self._added)
+        return ranges.united(span for spans in listed for span in spans)

@@ -18,7 +18,6 @@ from rollcall.model.made_up import ID_COLUMNS, MADE_UP, all_as_reported, as_repo
 from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import COLUMNS, Tables
 from rollcall.replica.columns.column import Numbers, view
-from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.claim import Claim
@@ -31,7 +30,8 @@ K = TypeVar("K")
 
 def rows_renamed(facts: Facts, report: Report) -> Report:
     """The same object if it is asked again under the same joins, so that threads can start on its blocks early."""
-    if not report.made_up or not (facts.backup.columns.layout or facts.state.requests.given):
+    state = facts.state
+    if not report.made_up or not (facts.backup.columns.layout or state.requests.given or state.map.added_subnets):
         return report
     if (known := facts.renamed_reports.get(id(report))) and known[1] is facts.joins:
         return known[2]
@@ -80,7 +80,7 @@ def _with_ids(told: Holding, ids: dict[str, str]) -> Holding:
 def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
     """Call when the backup or the operator's matches have changed. Returns the items of a chore for `rename_some`."""
     backup = facts.state.backup
-    facts.joins = Joins(facts.backup.columns, backup.matches, facts.state.requests.given)
+    facts.joins = facts.new_joins()
     due = sorted(set(sources) - backup.unrenamed) if backup.meets_made_up_ids else []
     backup.unrenamed.update(due)
     return list(map(str, due))
@@ -95,6 +95,27 @@ def rejoin_vms(facts: Facts, vms: list[str]) -> None:
         return
     found: list[tuple[str, Claim]] = [("vms", each) for vm in vms for each in claims.find("vms", (vm,))]
     found += [("ports", each) for vm in vms for each in claims.children_of("ports", joins.vm(vm))]
+    _rename_stale(facts, found)
+
+
+def rejoin_subnets(facts: Facts) -> None:
+    """Call when the added subnets have changed."""
+    claims, before, facts.joins = facts.claims, facts.joins, facts.new_joins()
+    if facts.state.backup.meets_made_up_ids:
+        rows = marked(claims, "ips", claims.addresses_in(before.shared_ids() | facts.joins.shared_ids()))
+        _rename_stale(facts, [("ips", each) for each in claims.at("ips", rows.tolist())])
+
+
+def rejoin_old_snapshot(facts: Facts) -> None:
+    """0.5.0 kept addresses under their network's first subnet. This is no news, or its next rulings would be void."""
+    state = facts.state
+    news, renamed = state.news, state.backup.renamed
+    rejoin_subnets(facts)
+    state.news, state.backup.renamed = news, renamed
+
+
+def _rename_stale(facts: Facts, found: list[tuple[str, Claim]]) -> None:
+    joins = facts.joins
     stale = {each.source.id for table, each in found if joins.row(table, as_reported(table, each.row)) != each.row}
     facts.state.backup.unrenamed.update(stale)
     rename_some(facts, list(map(str, stale)))

@@ -12,6 +12,7 @@ from rollcall.model.made_up import attribute
 from rollcall.model.rows import IpRow, PortRow
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.facts.fleet import pending
+from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.facts.rows import cards
 from rollcall.replica.facts.rows.claim import Claim
@@ -99,6 +100,13 @@ def may_yet_be_made(vm: str) -> str:
     return f"an earlier request may yet create VM {vm}, unless you `abandon` that"
 
 
+def may_be_kin(world: World, subnet: Subnet, name: str) -> bool:
+    """Whether what is promised in the subnet of this name is promised here too. A lost history may have added that."""
+    if name == subnet.name or not world.topology.subnet(name) or name in world.spaces.mates(subnet):
+        return True
+    return any(each.name == name for each in world.spaces.neighbours(subnet))
+
+
 def of_address(world: World, address: IpRow, vm: str) -> Iterator[Holder]:
     """`address` is the row that gives it to this VM."""
     ip, listed, subnet = address.ip, _listed(world, address), unbinding.subnet_of(world, address)
@@ -114,9 +122,10 @@ def of_address(world: World, address: IpRow, vm: str) -> Iterator[Holder]:
             yield from _through(world, port, ip, vm)
     if (holder := left_out.holder(world, listed)) and not is_shared(address, listed):
         yield Holder(f"the backup holds {ip} for {holder}, which may have no agent")
-    near = {subnet.name, *world.spaces.mates(subnet), *(each.name for each in world.spaces.neighbours(subnet))}
-    for name in near & world.reserved.subnets.get(ip, set()):
-        if any(each.request.vm != vm for each in world.reserved.addresses[name, ip]):
+    for name in world.reserved.subnets.get(ip, ()):
+        if may_be_kin(world, subnet, name) and any(
+            each.request.vm != vm for each in world.reserved.addresses[name, ip]
+        ):
             yield Holder(f"its address {ip} is being given to another VM")
     for each in pending.creates(world, "ips"):
         if each.vm != vm and each.row[1] == ip:

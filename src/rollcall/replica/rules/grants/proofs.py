@@ -274,11 +274,6 @@ def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     return "attested" if reach.attested else "roll-call"
 
 
-def _kin(world: World, subnet: Subnet) -> set[str]:
-    """Every subnet on its network, and every one in which a job of its own would reserve the address as well."""
-    return {subnet.name, *world.spaces.mates(subnet), *(each.name for each in world.spaces.neighbours(subnet))}
-
-
 def _is_held(world: World, key: Key, rows: list[Claim[IpRow]], listed: list[IpRow], job: Job) -> bool:
     """The job's own export looks like a trace of a VM that the grant found gone, so from then on only news counts."""
     if not (job.exported and (job.orders or job.phase is Phase.ORDERED) and key[1] in job.ips):
@@ -295,10 +290,8 @@ def _may_yet_be_made(code: str, what: str, vm: str) -> Obstacle:
 
 def _may_yet_take(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle | None:
     for each in pending.creates(world, "ips"):
-        if each.row[1] == ip and each.vm != job.request.vm:
-            is_unknown = not world.topology.subnet(each.row[0])  # The lost history may have added it.
-            if is_unknown or each.row[0] in _kin(world, subnet):
-                return _may_yet_be_made("ip-taken", ip, each.vm)
+        if each.row[1] == ip and each.vm != job.request.vm and holders.may_be_kin(world, subnet, each.row[0]):
+            return _may_yet_be_made("ip-taken", ip, each.vm)
     return None
 
 
@@ -306,7 +299,8 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
     """The subnet under whose id a claim, reservation or backup row names the address on this network, if any does."""
     spaces, vm, port = world.spaces, job.request.vm, job.ports[place]
     for name in sorted(world.reserved.subnets.get(ip, ())):
-        if any(each.request.vm != vm for each in world.reserved.addresses[name, ip]) and name in _kin(world, subnet):
+        is_promised = any(each.request.vm != vm for each in world.reserved.addresses[name, ip])
+        if is_promised and holders.may_be_kin(world, subnet, name):
             return name
     astray = [claim.row.subnet for claim in world.held_astray.find(spaces.networks(subnet), ip)]
     for name in (subnet.name, *spaces.namers(subnet, ip), *astray):
