@@ -10,6 +10,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.queries import feed
 from rollcall.replica.rules import missing
 from rollcall.replica.rules.world import World
+from tests.ledger import plain
 from tests.ledger import test_renumbered as dhcp
 from tests.ledger.billing import Billing, listing
 from tests.ledger.desk import Desk, rows, vm
@@ -158,3 +159,13 @@ def test_only_a_short_page_is_made_on_the_stores_own_thread():
     assert feed.is_brief(desk.world, FeedQuery(cursor=reader.cursor)) and not feed.is_brief(desk.world, FeedQuery())
     desk.report("a", merged(*(vm(f"v{n}", "a") for n in range(50))))
     assert not feed.is_brief(desk.world, FeedQuery(cursor=reader.cursor))
+
+
+def test_the_backups_address_leaves_a_vm_once_another_has_it_live():
+    desk = plain.cloud(plain.listed(1), a=plain.guest(1, "a"))
+    reader, old, new = following(desk), plain.uuid(1), plain.uuid(2)
+    heir = plain.guest(2, "b", plain.card(2, pinned=True).replace("10.0.0.2", "10.0.0.1"))
+    desk.report("b", heir, made_up=True)
+    assert sorted(news(reader, desk)) == sorted([f"{old} present a", f"{new} present b 10.0.0.1"])
+    desk.report("a", removed=plain.guest(1, "a"), why="deleted", made_up=True)
+    assert news(reader, desk) == [f"{old} unknown", f"{old} deleted"]

@@ -241,7 +241,8 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
             return _decide(client, what, why, json)
         client.decide(what, why)
     if not status.generation:
-        raise Refused("this store has no generation yet", code="no-generation", next_step="Run `rollcall rebuild`.")
+        next_step = "A standby needs none. If the database is lost, run `rollcall rebuild`."
+        raise Refused("this store has no generation yet", code="no-generation", next_step=next_step)
     renewed = Generation(status.generation, status.store, time.time())
     generation = new_generation(status, key) if advance else sign(renewed, key)
     return _decide(client, requests.Epoch(generation=generation), why, json)

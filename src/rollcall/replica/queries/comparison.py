@@ -23,7 +23,7 @@ from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import census, diff, readings, reservations, shorthand
+from rollcall.replica.queries import census, diff, readings, reservations, set_apart, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
 from rollcall.replica.rules.grants.reservations import port_with
 from rollcall.replica.rules.world import World
@@ -91,9 +91,9 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
 def _reserved(world: World) -> set[tuple[str, Key]]:
     """Nothing runs with these, but the store holds them too, so a database that does is right."""
     found = (census.take(world, table, census.RESERVED) for table in ("ips", "attachments"))
-    return {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))} | _held(
-        world
-    ).keys()
+    listed = {(each.table, each.key(world, entry)) for each in found for entry in range(len(each.label))}
+    apart = ((table, key) for table in reservations.HELD for key in set_apart.unshown(world, table))
+    return listed.union(apart, _held(world))
 
 
 def _unproven(world: World, table: str) -> set[tuple[str, Key]]:

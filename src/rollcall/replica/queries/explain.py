@@ -98,7 +98,9 @@ def explain(world: World, ref: Ref) -> Explanation:
             f". Request {result.reservations[0]} has a reservation on it, for VM {held[0].request.vm}{more}"
         )
     elif holder := set_apart.holder(world, f"{ref.kind}s", readings.key_of(ref)):
-        result.because += f". Request {holder.partition(':')[2]} holds it, and has no outcome yet"
+        result.because += (
+            f". It is held for a VM that may yet be made, by request {holder.partition(':')[2] or '(lost)'}"
+        )
     return result
 
 

@@ -7,6 +7,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.request_ids import port_for
 from rollcall.model.tables import Key
 from rollcall.model.views import Cancellation, Problem, Provisioned, ReservationView
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.rules.grants import reservations
@@ -17,10 +18,11 @@ HELD = "ips", "attachments"  # One of these that a reservation holds reads `rese
 
 def promised(world: World, table: str) -> list[Key]:
     """The addresses or attachments that reservations hold, and open provisions."""
+    told = {each.row[:2] for each in pending.creates(world, table)}  # A restore may have lost their requests.
     if table == "attachments":
         held = ((volume, each.request.vm) for volume, holders in world.reserved.volumes.items() for each in holders)
-        return sorted({world.claims.names.own(table, key) for key in held})
-    return sorted(world.reserved.addresses) if table == "ips" else []
+        return sorted({world.claims.names.own(table, key) for key in (*held, *told)})
+    return sorted(told.union(world.reserved.addresses)) if table == "ips" else []
 
 
 def holding(world: World, table: str, key: Key) -> list[Reservation]:

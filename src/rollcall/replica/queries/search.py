@@ -50,7 +50,7 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
     with suppress(BadInput):
         ip, sides = canonical_ip(text.strip()), (world.claims.columns, world.backup.columns)
         keys = {key for columns in sides for key in columns.rows("ips", columns.scan("ips", 1, ip), 2)}
-        keys.update((subnet, ip) for subnet in world.reserved.subnets.get(ip, ()))
+        keys.update(key for key in reservations.promised(world, "ips") if key[1] == ip)
         yield from (("ips", key) for key in sorted(keys))
     for table, column in [("ports", "mac")] * bool(_MAC.fullmatch(text)) + [("vms", "name"), ("vms", "project")]:
         for columns in (world.claims.columns, world.backup.columns):

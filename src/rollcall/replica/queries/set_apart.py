@@ -2,8 +2,10 @@
 
 import numpy as np
 
+from rollcall.model.pending import Pending
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
 from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import census, reservations
 from rollcall.replica.rules.grants.reservations import mates, port_with
@@ -24,7 +26,15 @@ def holder(world: World, table: str, key: Key) -> str:
     else:
         users = (job for name in world.claims.names.all(key[0]) for job in index.volumes.get(name, ()))
         jobs = [job for job in users if job.request.vm == key[1]]
-    return min((f"provision:{job.request.request}" for job in jobs), default="")
+    if jobs:
+        return f"provision:{min(job.request.request for job in jobs)}"
+    return "provision:" * any(_names(world, each, key) for each in pending.creates(world, table))
+
+
+def _names(world: World, create: Pending, key: Key) -> bool:
+    if create.row[1] != key[1]:
+        return False
+    return create.row[0] in (mates(world, key[0]) if create.table == "ips" else world.claims.names.all(key[0]))
 
 
 def unshown(world: World, table: str) -> dict[Key, dict[str, str]]:

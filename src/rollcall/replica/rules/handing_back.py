@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from rollcall.model.machine import NEUTRON_SERVERS, SCRIPT_HOLDS
 from rollcall.model.signed import Permit, contents
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.facts.requests.state import Job, Phase
@@ -20,7 +21,7 @@ def _is_stuck(world: World, job: Job) -> bool:
 def unsettled(world: World) -> list[str]:
     known = world.state.requests
     unbuilt = [held.request.vm for held in known.reservations.values() if not held.built]
-    return [vm for vm, job in known.jobs.items() if _is_stuck(world, job)] + unbuilt
+    return [vm for vm, job in known.jobs.items() if _is_stuck(world, job)] + unbuilt + pending.lost_vms(world)
 
 
 def draining(world: World) -> list[str]:

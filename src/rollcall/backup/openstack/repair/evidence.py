@@ -126,6 +126,8 @@ class Evidence:
         # An agent reports a migrated volume a second time, under its image's id, so that nobody is given that.
         self.attachments = [fact for fact in _read(folder, "attachments") if not fact["alias_of"]]
         for fact in self.attachments:
+            if fact["source"].startswith("provision:"):  # Its VM may yet be made.
+                fact["state"], fact["reason"] = "unknown", "unconfirmed"
             if fact["state"] == "reserved":  # Its VM is on no host. The repair has its own approval for deleting that.
                 fact["state"] = "absent"
         self.attachments_by_volume = _group(self.attachments, "volume")

@@ -76,6 +76,11 @@ def creates(facts: Facts, table: str = "") -> list[Pending]:
     return [each for each in found if not terms.is_spent_vm_id(state, each.vm)]
 
 
+def lost_vms(facts: Facts) -> list[str]:
+    """Those that may yet be made, although the store has no job for them."""
+    return sorted({each.vm for each in creates(facts, "vms")} - facts.state.requests.jobs.keys())
+
+
 def of(facts: Facts, source: Source) -> list[Pending]:
     """Under the ids that its rows have in the store. With those that a guest may have brought from another host."""
     own = [_renamed(facts, each) for each in source.pending]

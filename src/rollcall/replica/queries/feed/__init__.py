@@ -18,6 +18,7 @@ from rollcall.replica.queries.feed.cursors import ALL, Cursor
 from rollcall.replica.queries.feed.past import Past
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules import missing
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.world import World
 
 _TABLES = "vms", "ports", "ips"
@@ -103,7 +104,10 @@ def _vms_of(rows: Lookups, table: str, claim: Claim) -> list[str]:
     if table != "ips":
         return [claim.row.vm]
     if claim.row.port:
-        return [port.row.vm for port in rows.find("ports", (claim.row.port,)) if port.source is claim.source]
+        own = [port.row.vm for port in rows.find("ports", (claim.row.port,)) if port.source is claim.source]
+        listed = {row.port for row in world.backup.find("ips", claim.row[:2])} - {claim.row.port}
+        former = (port.row for name in listed if claim.role != "binding" for port in rows.find("ports", (name,)))
+        return own + [port.vm for port in former if unseen.hides_addresses(port)]
     if not (second_hand.servers(world) and (mac := leased_to(claim.row.attributes))):
         return []
     return [

@@ -36,7 +36,7 @@ class Past:
         if copies := [claim for claim in self._rows.find("vms", (vm,)) if stood("vms", claim)]:
             first = min(copies, key=lambda copy: (_LIVELIEST_FIRST.index(power_of(copy)), copy.row))
             change.hosts, change.power = sorted({copy.source.host for copy in copies}), power_of(first)
-            return self._fill(change, first.row, of_a_vm.addresses(self._world, vm, stood))
+            return self._fill(change, first.row, of_a_vm.addresses(self._world, vm, index, stood))
         gap, ended = self._gap(vm, index)
         if not gap:
             return None

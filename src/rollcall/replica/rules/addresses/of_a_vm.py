@@ -1,6 +1,7 @@
 """The addresses that the feed gives a VM."""
 
 from collections.abc import Callable, Iterator
+from math import inf
 
 from rollcall.model.rows import IpRow, PortRow
 from rollcall.replica.columns.hashing import hash_keys
@@ -8,10 +9,12 @@ from rollcall.replica.facts.missing import Address, Gap
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.conflicts.troubles import is_shared
 from rollcall.replica.rules.world import World
 
 
-def addresses(world: World, vm: str, counts: Callable[[str, Claim], bool]) -> Iterator[Address]:
+def addresses(world: World, vm: str, index: int, counts: Callable[[str, Claim], bool]) -> Iterator[Address]:
+    """At that log position."""
     claims = world.claims
     for port in claims.children_of("ports", vm):
         if not counts("ports", port):
@@ -23,7 +26,20 @@ def addresses(world: World, vm: str, counts: Callable[[str, Claim], bool]) -> It
             if counts("ips", address):
                 yield address.row.subnet, address.row.ip, port.row.port, False
         if unseen.hides_addresses(port.row):
-            yield from _listed(world, port.row.port) or _reserved(world, port.row)
+            listed = _listed(world, port.row.port)
+            yield from (each for each in listed if not _is_anothers(world, each, index))
+            yield from () if listed else _reserved(world, port.row)
+
+
+def _is_anothers(world: World, address: Address, index: int) -> bool:
+    """A report outranks the backup."""
+    claims, key = world.claims, address[:2]
+    return any(
+        claims.provenance("ips", claim).log_index <= index < (claim.ending.log_index if claim.ending else inf)
+        and not is_shared(claim.row, world.backup.find("ips", key))
+        for claim in claims.find("ips", key)
+        if claim.role == "claim" and claim.row.port not in ("", address[2])
+    )
 
 
 def left_with(world: World, gap: Gap) -> list[Address]:
@@ -32,7 +48,7 @@ def left_with(world: World, gap: Gap) -> list[Address]:
 
     if not gap.since:
         return [each for port in world.backup.children("ports", gap.row.vm) for each in _listed(world, port.port)]
-    return list(addresses(world, gap.row.vm, left)) if gap.addresses is None else gap.addresses
+    return list(addresses(world, gap.row.vm, gap.since, left)) if gap.addresses is None else gap.addresses
 
 
 def _reserved(world: World, port: PortRow) -> list[Address]:

@@ -49,12 +49,14 @@ class Promised:
 
     @cached_property
     def _ports(self) -> set[str]:
-        return {port for job in self._jobs for port in job.ports}
+        told = {each.row[2] for each in pending.creates(self._world, "ips")}
+        return told.union(port for job in self._jobs for port in job.ports)
 
     @cached_property
     def _volumes(self) -> set[str]:
-        names = self._world.claims.names
-        return {name for job in self._jobs for volume in job.request.all_volumes for name in names.all(volume)}
+        volumes = [volume for job in self._jobs for volume in job.request.all_volumes]
+        volumes += (each.row[0] for each in pending.creates(self._world, "attachments"))
+        return {name for volume in volumes for name in self._world.claims.names.all(volume)}
 
     def binding(self, row: IpRow) -> bool:
         return row.port in self._ports or any(map(self._is_wanted, self._world.reserved.addresses.get(row[:2], ())))
