@@ -123,3 +123,25 @@ def test_a_rule_that_a_repair_made_for_an_unseen_member_ends_once_no_port_has_th
     assert [line.startswith("DELETE") and group in line for line in changes] == [True] * is_member
     if is_member:  # `verify` repairs the result again, while the host still has the rule.
         assert not groups_of(repair(complete, text)[0], port["port"])
+
+
+@pytest.mark.parametrize("pair", [PAIR, "10.8.0.1"])
+def test_the_rule_for_an_unseen_members_pair_is_kept_apart_from_those_that_must_stay(complete, repair, pair):
+    """A later repair can take a port out of a group, and edits none."""
+    port = complete.one("ports", vm=complete.vm("steady"))
+    complete.forget_roster()
+    rules = port["firewall"].replace("4,,,,@self", f"4,,,,@self+{pair}") + " ingress,4,17,53,53,"
+    complete.change("ports", {"port": port["port"]}, firewall=rules)
+    script, _ = repair(complete)
+    made = [
+        statements(script, "INTO `neutron`.`securitygrouprules`", group) for group in groups_of(script, port["port"])
+    ]
+    assert sorted([pair in rule for rule in rules] for rules in made) == [[False], [True]]
+
+
+def test_a_newer_ports_pair_is_not_taken_for_a_deleted_member(complete, repair):
+    port, pair = complete.one("ports", vm=complete.vm("diskless")), "198.51.100.29"
+    rules = port["firewall"].replace("4,,,,@self", f"4,,,,@self+{pair}")
+    complete.change("ports", {"owner": ""}, firewall=rules)
+    complete.change("ports", {"port": port["port"]}, unclaimed=f"{pair},{port['mac']},flows")
+    assert f"A host lists {pair}" not in repair(complete)[1]

@@ -175,6 +175,7 @@ class Security:
         self._members_of: dict[tuple[str, bool], Members] = {}
         self._vacated: set[Range] = set()  # A host may go on listing a renumbered member's old address.
         self._portless: set[Range] = set()  # Listed members that no port has, but an unseen one may.
+        self._unheld: set[Range] = set()  # Those, and the ones that can only be pairs.
         self._outlived: dict[tuple[str, Range], set[Rule]] = defaultdict(set)  # Former rules for those, by project.
         self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
         self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
@@ -421,7 +422,8 @@ class Security:
         self._enlist(stand_ins)
         self._vacated = self._former_addresses()
         if self.work.evidence.has_blind_spot or any(self.work.evidence.is_in_use(fact) for _, fact, _ in self._unread):
-            self._portless = self._free_but_listed()
+            self._unheld = self._held_by_none(self._listed_members())
+            self._portless = self._assignable(self._unheld)
         else:
             self._drop_portless_members()
             self._withhold_admitted()
@@ -491,13 +493,14 @@ class Security:
         """The rules for each member that no port has get a group of their own, whose id tells a later repair so."""
         parts = defaultdict(list)
         for rule in rules:
-            is_portless = bool(rule.remote) and not rule.group and _network(rule.remote) in self._portless
-            parts[rule.remote * is_portless].append(rule)
-        return [(_FOR_A_MEMBER if member else _FOR_RULES, part) for member, part in sorted(parts.items())]
+            member = _network(rule.remote) if rule.remote and not rule.group else None
+            kind = _FOR_A_MEMBER if member in self._portless else _FOR_RULES
+            parts[rule.remote * (member in self._unheld), kind].append(rule)
+        return [(kind, part) for (_, kind), part in sorted(parts.items())]
 
     def _drop_portless_members(self) -> None:
         """A host may go on listing a deleted member. A rule for its address would admit whoever gets that next."""
-        self._vacated |= (listed := self._free_but_listed())
+        self._vacated |= (listed := self._free(self._listed_members()))
         for text in sorted(str(ip.network_address) for ip in listed):
             self.work.note(Topic.LOST, f"A host lists {text} in a security group, but no port has it. It gets no rule.")
         members = {
@@ -528,18 +531,24 @@ class Security:
                 why = "perhaps for a deleted member. So that is withheld until a repair finds the rule deleted"
                 self.work.note(Topic.LOST, f"Security group {group} admits {ip}, {why}.")
 
-    def _free_but_listed(self) -> set[Range]:
+    def _listed_members(self) -> set[str]:
         rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
-        return self._free(self.listed().union(*(rule.members for rule in rules if "self" in rule.members)))
+        return self.listed().union(*(rule.members for rule in rules if "self" in rule.members))
 
     def _free(self, listed: set[str]) -> set[Range]:
+        return self._assignable(self._held_by_none(listed))
+
+    def _held_by_none(self, listed: set[str]) -> set[Range]:
         free = listed.difference(("self", "more"), *self.addresses.holders.values(), *self._pairs.values())
         if free:
-            free.difference_update(self._taken, *map(self._usable, self._shown))
+            free.difference_update(self._taken, *map(self._usable, self.work.evidence.ports))
+        return set(map(_network, free))
+
+    def _assignable(self, members: set[Range]) -> set[Range]:
         ranges = {subnet.range for subnet in self.addresses.subnets.values()}
         return {
             ip
-            for ip in map(_network, free)
+            for ip in members
             if ip.num_addresses == 1 and any(ip.supernet(new_prefix=bits) in ranges for bits in range(ip.prefixlen))
         }
 
