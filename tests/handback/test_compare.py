@@ -137,3 +137,20 @@ def test_an_address_is_not_gone_while_its_port_in_the_stores_backup_may_be_on_a_
     desk.roll_call()
     assert desk.read("ip", "10.0.0.7", "s").startswith("unknown")
     assert findings(desk, site, {"ips": heir["ips"]})["ip 10.0.0.7"] == "unknown"
+
+
+@pytest.mark.parametrize(("project", "expected"), [("", {}), ("acme", {}), ("other", {"volume data": "unknown"})])
+def test_a_volume_stays_with_the_project_of_its_last_vm(project, expected):
+    guest = rows(vms=[{"vm": "web", "host": "a", "project": "acme", "power": "running"}])
+    volume, used = {"volume": "data", "host": "a"}, rows(attachments=[{"volume": "data", "vm": "web", "host": "a"}])
+    desk = running(guest, merged(guest, used, rows(volumes=[volume])))
+    desk.report("a", removed=used, why="detached")
+    desk.roll_call()
+    assert findings(desk, SITE, guest, rows(volumes=[volume | {"project": project}])) == expected
+
+
+def test_a_silent_registrar_must_be_the_one_on_record():
+    subnet = SUBNET | {"subnet": "unseen", "network": "m", "registrar": "sw"}
+    desk = running(rows(subnets=[subnet]), {})
+    right, wrong = (findings(desk, SITE, rows(subnets=[subnet | {"registrar": name}])) for name in ("sw", "a"))
+    assert "subnet unseen" in wrong.keys() - right.keys()

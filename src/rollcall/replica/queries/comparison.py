@@ -25,10 +25,12 @@ from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, readings, reservations, set_apart, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
+from rollcall.replica.rules.grants import owners
 from rollcall.replica.rules.grants.reservations import port_with
 from rollcall.replica.rules.world import World
 
 _ANY_PORT = "\0"  # No id has this.
+_VOLUME_PROJECT = COLUMNS["volumes"].index("project")
 _Record = tuple[str, Key, dict[str, str]]
 
 
@@ -55,6 +57,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     shared = {key for key in holders if any(row.shared == "true" for row in _rows_of_address(copy, key))}
     subnets, baseline = _subnets_on_record(copy), copy.backup.columns
     kept_back = {name: ranges.kept_back(row) for name, row in copy.state.map.backup_subnets.items()}
+    last_owners = _last_owners(copy)
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     _replace_backup(copy, parts)
     excused = _excused(copy, unproven) | (renumbered & unproven)
@@ -75,13 +78,16 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         if (table, key) not in {"gone": reserved, "unknown": excused}.get(each.change, ()):
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
-    doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy)
+    doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy), *_given_away(copy, last_owners)
     doubts += (
         *_reassigned(copy, holders, attached, shared),
         *_unvouched_subnets(copy, subnets, kept_back),
         *_rival_subnets(copy, subnets),
     )
-    found += (each for each in doubts if (each.kind, each.id, each.within) not in listed)
+    for each in doubts:
+        if (name := (each.kind, each.id, each.within)) not in listed:
+            listed.add(name)
+            found.append(each)
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
         totals.setdefault(kind, {})[change] = count
@@ -175,6 +181,19 @@ def _on_record(world: World) -> Iterator[_Record]:
             yield "volumes", (volume,), {"multiattach": declared}
 
 
+def _last_owners(world: World) -> dict[str, list[str]]:
+    """Of the volumes that name no project."""
+    sides = world.claims.columns, world.backup.columns
+    unnamed = {key for side in sides for key in side.rows("volumes", side.scan("volumes", _VOLUME_PROJECT, ""), 1)}
+    return {volume: owners.of_volume(world, volume) for (volume,) in unnamed}
+
+
+def _given_away(copy: World, last_owners: dict[str, list[str]]) -> Iterator[Difference]:
+    for volume, projects in sorted(last_owners.items()):
+        if projects and any(row.project not in ("", *projects) for row in copy.backup.find("volumes", (volume,))):
+            yield _doubt("volumes", (volume,), f"the store has project {projects[0]}, which no machine shows")
+
+
 def _doubt(table: str, key: Key, why: str) -> Difference:
     ref = readings.ref_of(table, key)
     return Difference(kind=ref.kind, id=ref.id, within=ref.within, project="", change="unknown", after={"why": why})
@@ -250,6 +269,8 @@ def _unvouched_subnets(
             why = f"the store has it as {old.cidr} on network {old.network}, which no machine shows"
         elif old.racks and new.racks and not reported and sorted(new.racks.split()) != sorted(old.racks.split()):
             why = f"the store has it in the racks {old.racks}, which no machine shows"
+        elif old.registrar and not reported and new.registrar not in ("", old.registrar):
+            why = f"the store has {old.registrar} for its registrar, which no machine shows"
         elif lacking := gateways.difference(ranges.gateways(new)):
             why = f"the database lacks its gateway, {min(lacking)}"
         elif any(ranges.without(_on_offer(new), pools) for pools in stated):
