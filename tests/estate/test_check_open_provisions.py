@@ -42,3 +42,11 @@ def uncertain(racks, host="", volume="", storage="complete", shown=True):
 def test_scopes(sample, wrongly_open, tmp_path):
     blamed = [each.split()[2] for each in sample.broken(tmp_path).get(Promise.OPENED.value, [])]
     assert [scope for scope in blamed if scope.startswith(("rack:", "storage:"))] == wrongly_open
+
+
+def test_its_parts_may_read_reserved_beside_complete_scopes(tmp_path_factory):
+    without, held = (uncertain([], host="a1", volume="spare", shown=False) for _ in range(2))
+    without.timings["queue_items"] = held.timings["queue_items"] = 1
+    held.export["ips"].append("wide,fd00::21,,,,reserved,,provision:r")
+    held.export["attachments"].append("spare,x,,reserved,,provision:r")
+    assert held.broken(tmp_path_factory.mktemp("held")) == without.broken(tmp_path_factory.mktemp("without"))
