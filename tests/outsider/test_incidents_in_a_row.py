@@ -1,8 +1,10 @@
 """One store goes through three incidents, under load and faults, and sends no order of one that has ended."""
 
 import json
+import re
 import signal
 import uuid
+from pathlib import Path
 
 from tests import live
 from tests.outsider.cloud import Load, own_name, until
@@ -18,10 +20,14 @@ def ordered(cloud, hosts):
     return sorted(json.loads(line)["resource"] for line in lines)
 
 
+def awaits_a_lock(process):
+    return re.search(rf"-> FLOCK .* WRITE {process.pid} ", Path("/proc/locks").read_text())
+
+
 def lose_power_in_a_create(cloud, host):
     wish = {"request": request_id(cloud), "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s", "host": host}
     with cloud.editing(host):  # The script waits for this.
-        acting = until(lambda: cloud.give_up_on(wish, 0.5) or cloud.acting(host))
+        acting = until(lambda: cloud.give_up_on(wish, 0.5) or [*filter(awaits_a_lock, cloud.acting(host))])
         cloud.signal(host, signal.SIGSTOP)
         live.send(acting)
         cloud.silence(host)
