@@ -1,0 +1,16 @@
+# An upgrade from 0.5.0 forgets the hosts that a hand-back left
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** Under 0.5.0, a hand-back said "Left for later: b". Every replica took a snapshot, and all were upgraded. Then b answered.
+`GET handback` named no host as left, and the queue had no item for it. `rollcall handback --no-compare` exited with 0, and did nothing.
+With no change of release, b is named in both places.
+
+**The promise.** A hand-back "names each host that it leaves". docs/handback.md: "The queue says when they answer: then run the command again".
+
+**Cause.** `left_behind` in `rules/handing_back.py` gives nothing unless `epoch.last_generation` is set, and a snapshot of 0.5.0 lacks that field.
+The same lack [sets replicas apart](upgraded-standby-splits.md), but this needs no difference between them.
+
+**A fix to try.** Go by `evidence.given_up`, which 0.5.0 has. Or fill `last_generation` when such a snapshot is loaded.
+
+**Test.** tests/outsider/test_upgrade_forgets_hosts_left_held.py
