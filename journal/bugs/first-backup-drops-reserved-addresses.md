@@ -1,6 +1,6 @@
 # After a hand-back, a backup that lacks most addresses replaces the good one
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A cloud had 5 addresses in use and 60 `reserved`, which nobody released. It was handed back with all 65, and the standby got
 that backup, as the manual says. The next night's backup had only the 5. The standby took it. After the next rebuild a reserved address read `absent`,
@@ -11,6 +11,8 @@ and a new VM was `created` with it. With one good backup in between that differs
 **Cause.** It is a regression of [the fix for a needless refusal](standby-refuses-what-was-handed-back.md). `_was_searched` in `decide/operator/standby.py`
 excuses every row that no agent reported, also those that the rebuild left `reserved`. At Larkspur's size, that is most of the 2 million addresses.
 
-**A fix to try.** At the hand-back, record how many rows of each table were not `absent`, and measure the first backup against that.
+**Fix.** The return to standby records how many of the backup's addresses and attachments had been released. Only that many are excused.
 
-**Test.** tests/outsider/test_first_backup_drops_reserved_addresses.py
+**Cost.** None known.
+
+**Test.** tests/outsider/test_first_backup_drops_reserved_addresses.py, which failed before.

@@ -1,6 +1,6 @@
 # After an upgrade from 0.5.0, a replica lacks a confirmed decision
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A store of 0.5.0 had handed its cloud back, and stood by. Replica 0 had taken a snapshot since, and the others had not.
 All were upgraded. Revocations were being sent as the first agent came back. One that was confirmed is in the audit log and in `data/revoked`
@@ -15,7 +15,11 @@ history's, and `note_loss` raises the barrier. That voids the ruling on its way,
 Replays of 144 simulated logs show more fields that depend on the snapshot's position: `handback.acted`, `Ending.landed`, `Source.pending`,
 `standby.interrupted` and `gaps.inquiry`. By the code, `landed` decides between `moving` and `absent`, and `interrupted` what `StandbyResumed` does.
 
-**A fix to try.** Start every replica from the leader's state, as after [earlier releases](upgraded-replicas-disagree.md).
-Give a snapshot of 0.5.0 that has given up a generation a `last_generation`.
+**A wrong guess.** We took 0.5.0's files for today's, since the formats only add fields, and tested only that the answers were the same from each snapshot.
 
-**Test.** tests/outsider/test_upgraded_standby_splits.py
+**Fix.** The log of 0.5.0 goes through the same upgrade as [earlier ones](upgraded-replicas-disagree.md): each replica replays its own, and all start from the leader's result.
+So no field, present or future, can depend on where a snapshot was. A log may still have 0.5.0's own upgrade, whose result is then replayed further.
+
+**Cost.** The upgrade sends one snapshot through the log. Not measured.
+
+**Tests.** tests/outsider/test_upgraded_standby_splits.py, which failed before, and tests/formats/test_upgrade.py.

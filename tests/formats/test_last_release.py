@@ -1,4 +1,4 @@
-"""The log of 0.5.0 needs no conversion. So each entry must mean what it did, from whichever snapshot a replica has."""
+"""Each entry of 0.5.0 must mean what it did, from whichever snapshot a replica has."""
 
 import io
 from pathlib import Path
@@ -6,9 +6,8 @@ from pathlib import Path
 import pytest
 
 from rollcall.model.protocol import log
-from rollcall.replica.control.follow import follow
 from rollcall.replica.formats import snapshot
-from rollcall.replica.rules.world import World
+from rollcall.replica.formats.conversion import Conversion
 from tests.formats import histories
 
 HISTORIES = histories.load(Path(__file__).parent / "0.5.0")
@@ -17,10 +16,10 @@ HISTORIES = histories.load(Path(__file__).parent / "0.5.0")
 @pytest.mark.parametrize("history", HISTORIES, ids=lambda history: history.name.rpartition("::")[2][:60])
 def test_the_answers_after_the_upgrade_are_those_of_the_release(history):
     for start in [*history.snapshots, *([0] if history.entries else [])]:
-        world = snapshot.read(io.BytesIO(history.snapshots[start])) if start else World()
+        conversion = Conversion()
+        assert not start or conversion.begins_with(io.BytesIO(history.snapshots[start]), "saved")
         for entry in history.entries[start:]:
-            follow(world, log.Entry(*entry))
-        follow(world, history.cold)
-        snapshot.write(world, todays := io.BytesIO())
-        for each in (snapshot.read(io.BytesIO(todays.getvalue())), world):
-            assert histories.answers(each, history) == history.answers, f"from the snapshot at {start}"
+            conversion.takes_entry(log.Entry(*entry))
+        assert conversion.takes_entry(history.cold)
+        world = snapshot.read(io.BytesIO(conversion.finish()))
+        assert histories.answers(world, history) == history.answers, f"from the snapshot at {start}"

@@ -1,13 +1,17 @@
 """Replicas that would convert an old log differently all start from the leader's result."""
 
+import io
 from pathlib import Path
 
 import pytest
 
 from rollcall.model.protocol import log
+from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
-from rollcall.replica.formats import upgrade
+from rollcall.replica.formats import snapshot, upgrade
+from rollcall.replica.formats.snapshot import MAGIC
 from rollcall.replica.formats.upgrade import PROPOSE_AGAIN_S, Handover, Upgrade
+from tests.formats.test_last_release import HISTORIES
 
 (SNAPSHOT,) = Path(__file__).parent.glob("0.4.0/store-snapshot/log/*.snapshot")
 COLD = 97  # The next entry.
@@ -58,3 +62,50 @@ def test_only_a_part_that_was_lost_is_proposed_again(ended):
     assert leader.proposals(1) == []
     assert leader.proposals(PROPOSE_AGAIN_S) == [lost]
     assert ended.commit(lost).snapshot
+
+
+def agreed(replicas, index):
+    """The snapshot from which they all start, when the first of them leads."""
+    rest = [b"nonce", entries.encode(entries.Migrated(), 0)]
+    for index, data in enumerate(rest, index + 1):  # noqa: B020
+        entry = log.Entry(index, 99, "cold" if data == b"nonce" else "data", data)
+        (handover,) = {(found := each.take(entry)) and found.snapshot for each in replicas}
+        rest += replicas[0].proposals(0)
+    return handover
+
+
+@pytest.mark.parametrize("leader", [0, -1])
+def test_replicas_of_0_5_0_agree_wherever_their_snapshots_are(tmp_path, leader):
+    history, replicas = max(HISTORIES, key=lambda each: len(each.snapshots)), []
+    for start in (0, *history.snapshots):
+        replicas.append(replica := Upgrade())
+        if start:
+            (tmp_path / str(start)).write_bytes(history.snapshots[start])
+            assert replica.takes_snapshot(tmp_path / str(start))
+        for entry in history.entries[start:]:
+            replica.take(log.Entry(*entry))
+    assert agreed([replicas.pop(leader), *replicas], len(history.entries)).startswith(MAGIC)
+
+
+def test_a_log_may_still_have_the_upgrade_to_0_5_0(tmp_path):
+    """One replica has a snapshot from after that. A part of it was logged twice."""
+    first, second = Upgrade(), Upgrade()
+    for each in (first, second):
+        assert each.takes_snapshot(SNAPSHOT) and each.take(log.Entry(COLD, 2, "cold", b"one"))
+        each.take(log.Entry(COLD + 1, 2, "data", b"\x03" + entries.encode(entries.Migrated(), 0)[1:]))
+    (part,) = second.proposals(0)
+    whole = second.take(log.Entry(COLD + 2, 2, "data", part))
+    world = snapshot.read(io.BytesIO(whole.snapshot))
+    for entry in whole.entries:
+        follow(world, entry)
+    snapshot.write(world, saved := io.BytesIO())
+
+    def as_released(data):
+        return data.replace(b"converted 2", b"converted 1").replace(MAGIC, b"rollcall ledger 5\n")
+
+    (tmp_path / "later").write_bytes(as_released(saved.getvalue()))
+    assert second.takes_snapshot(tmp_path / "later")
+    assert first.take(log.Entry(COLD + 2, 2, "data", as_released(part))) == Handover()
+    for each in (first, second):
+        assert each.take(log.Entry(COLD + 3, 2, "data", as_released(part))) == Handover() and each.replays
+    assert snapshot.read(io.BytesIO(agreed([first, second], COLD + 3))).state.index == COLD + 4

@@ -7,12 +7,10 @@ from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import SUBNET, in_backup, provision, rebuilt, roll_call, setting_up, state
 from tests.outsider.test_standby_refuses_what_was_handed_back import guests
 
-REASON = "journal/bugs/first-backup-drops-reserved-addresses.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 IDLE = [row("ips", "s", f"10.1.0.{number}", f"idle-{number}", "", "false") for number in range(10, 70)]
 
 
-@pytest.mark.parametrize("good_nights", [1, pytest.param(0, marks=BUG)])
+@pytest.mark.parametrize("good_nights", [1, 0])
 def test_a_backup_without_most_addresses_does_not_replace_the_last(tmp_path, good_nights):
     short = {"subnets": [SUBNET]} | in_backup(guests(5))
     whole = short | {"ips": short["ips"] + IDLE}

@@ -24,7 +24,7 @@ SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
-VERDICT = ("state", "reason", "proof")  # These follow today's rules.
+VERDICT = ("disputed", "state", "reason", "proof")  # These follow today's rules.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
 last_two = pytest.mark.parametrize("old", ["0.3.0", "0.4.0"], indirect=True)
 
@@ -120,7 +120,7 @@ def is_migrated(cloud, *replicas):
 
 
 @pytest.mark.parametrize("snapshot", [False, True])
-def test_a_released_folder_opens_whole(request, tmp_path, old, snapshot):
+def test_a_released_folder_opens_whole(tmp_path, old, snapshot):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot)
         with Load(cloud, RANGES) as load:
@@ -132,7 +132,7 @@ def test_a_released_folder_opens_whole(request, tmp_path, old, snapshot):
         cloud.start(*cloud.replicas)
         cloud.ready()
         assert [stored(cloud, number) for number in cloud.replicas] == [before] * 3
-        until(lambda: request.node.callspec.params["old"] == "0.5.0" or is_migrated(cloud))  # That needs no conversion.
+        until(lambda: is_migrated(cloud))
         upgrade(cloud)  # Now from its own snapshot.
         assert stored(cloud, 1) == before
         with Load(cloud, RANGES) as later:

@@ -12,7 +12,6 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 from tests.outsider.test_upgrade import upgrade
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgrade-forgets-a-create.md")
 IP = "10.1.0.9"
 QUEUES = "cat > order; mv order order.json; for _ in $(seq 600); do test -e go || sleep 0.1; done; touch ended; exit 1"
 
@@ -33,7 +32,7 @@ def wish_for(cloud, host):
     return {"request": request_id(cloud), "vm": str(uuid.uuid4())} | terms
 
 
-@pytest.mark.parametrize("upgraded", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("upgraded", [False, True])
 def test_a_create_that_is_under_way_keeps_its_address(tmp_path, tmp_path_factory, upgraded):
     build = released.build(tmp_path_factory.mktemp("build")) if upgraded else None
     with ThreadPoolExecutor() as pool, Queueing(tmp_path, build) as cloud:

@@ -10,11 +10,8 @@ from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, setting_up
 from tests.outsider.test_upgrade import padded, snapshots, stop
 
-REASON = "journal/bugs/upgrade-forgets-hosts-left-held.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 
-
-@pytest.mark.parametrize("upgraded", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("upgraded", [False, True])
 def test_a_host_that_was_left_is_still_named(tmp_path, tmp_path_factory, upgraded):
     build = released.build(tmp_path_factory.mktemp("build")) if upgraded else None
     with released.Installed(tmp_path, build) as cloud:

@@ -16,7 +16,6 @@ from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, setting_up
 from tests.outsider.test_upgrade import padded, snapshots, stop
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/upgraded-standby-splits.md")
 GUEST = guest("g", "a", "10.1.0.5")
 CALLERS = 16  # The leader takes one decision at a time, so with these it always has a ruling on its way.
 
@@ -68,7 +67,7 @@ def start_under_load(cloud):
     return {serial: times for serial in confirmed if (times := [each[serial] for each in counts]) != [1, 1, 1]}
 
 
-@pytest.mark.parametrize(("upgraded", "tries"), [(False, 2), pytest.param(True, 15, marks=BUG)])
+@pytest.mark.parametrize(("upgraded", "tries"), [(False, 2), (True, 15)])
 def test_every_replica_has_each_confirmed_decision_once(tmp_path, tmp_path_factory, upgraded, tries):
     """The agent's hello overtakes a ruling in about three starts of four, so each try begins with the same disks."""
     build = released.build(tmp_path_factory.mktemp("build")) if upgraded else None

@@ -32,5 +32,6 @@ class Standby(msgspec.Struct):
     aside: dict[Name, Aside] = {}
     samples: list[Sample] = []  # Oldest first.
     trial: Trial | None = None
+    released: dict[str, int] = {}  # By table: how many rows of its backup the last incident had released.
     # The last spell's `since`, `cut`, `arrivals` and `trial`. A late hand-back returns to them.
     interrupted: tuple[int, int, list[Arrival], Trial | None] | None = None

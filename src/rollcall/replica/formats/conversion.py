@@ -1,7 +1,7 @@
-"""Turns the log of 0.4.0 or an earlier release into a snapshot of today's format, when a replica starts on it.
+"""Turns the log of an earlier release into a snapshot of today's format, when a replica starts on it.
 
 Replicas cannot each convert their own folder beforehand, because none knows how much of its log is committed. So the
-log delivers its old snapshot and entries as usual, and they go to `rollcall_v04` instead of the store. The first entry
+log delivers its old snapshot and entries as usual, and they go to a replay instead of the store. The first entry
 of today's format ends that, at the same index on every replica. The old files stay until the store's next
 snapshot, so a crash at any moment only means doing it again.
 
@@ -16,7 +16,7 @@ from rollcall.model.protocol import log
 from rollcall.model.travellers import POWER, Travels
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.moves.state import Missing, Moves
-from rollcall.replica.formats import from_4, snapshot
+from rollcall.replica.formats import from_4, from_5, snapshot
 
 if TYPE_CHECKING:
     from rollcall_v04.replay import Replay
@@ -68,7 +68,7 @@ class Conversion:
     """Raises `UnknownFormat` for what neither it nor the store reads."""
 
     def __init__(self) -> None:
-        self._replay: Replay | None = None
+        self._replay: Replay | from_5.Replay | None = None
         self._opening: list[log.Entry] | None = []  # The log's own entries, until the first data shows whose it is.
 
     @property
@@ -77,33 +77,49 @@ class Conversion:
         return self._replay.index if self._replay else 0
 
     def takes_snapshot(self, path: str) -> bool:
-        self._replay = self._opening = None
         with open(path, "rb") as file:
-            if (magic := file.readline(100)) in _OLD_SNAPSHOTS:
-                file.seek(0)
-                self._replay = _replay(file)
-            elif magic not in snapshot.READABLE:
-                raise _unknown(f"the snapshot {path} has the format {magic.strip()!r}")
+            return self.begins_with(file, path)
+
+    def begins_with(self, file: BinaryIO, name: str) -> bool:
+        self._replay = self._opening = None
+        magic = file.readline(100)
+        file.seek(0)
+        if magic in _OLD_SNAPSHOTS:
+            self._replay = _replay(file)
+        elif magic not in snapshot.READABLE:
+            raise _unknown(f"the snapshot {name} has the format {magic.strip()!r}")
+        elif magic != snapshot.MAGIC:
+            self._replay = from_5.Replay(file)
         return self._replay is not None
+
+    @property
+    def is_of_5(self) -> bool:
+        """Whether it replays the log of 0.5.0."""
+        return isinstance(self._replay, from_5.Replay)
 
     def takes_entry(self, entry: log.Entry) -> bool:
         if self._opening is not None and entry.kind != "data":
             self._opening.append(entry)
             return False
         opening, self._opening = self._opening or [], None
-        if not (is_old(entry) if entry.kind == "data" else self._replay):
+        is_first = len(opening) + 1 == entry.index
+        if is_old(entry):
+            if self.is_of_5 or not (self._replay or is_first):
+                raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
+            self._replay = self._replay or _replay()
+        elif entry.kind == "data":
+            if entry.data[:1] == entries.FORMAT or not (self.is_of_5 or is_first):
+                return False
+            self._replay = self._replay or from_5.Replay()
+        if not self._replay:
             return False
-        if not self._replay and len(opening) + 1 != entry.index:
-            raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
-        self._replay = self._replay or _replay()
         for each in (*opening, entry):
             self._replay.apply(each.index, each.term, each.kind, each.data)
         return True
 
-    def drop(self) -> None:
-        self._replay = None
-
     def finish(self) -> bytes | None:
         """Call once an entry was not taken. Gives the converted snapshot, if there was an old log."""
         replay, self._replay = self._replay, None
-        return from_4.migrate(old := replay.result(), _moves(old)) if replay else None
+        if replay and not isinstance(replay, from_5.Replay):
+            replay = from_5.Replay(BytesIO(from_4.migrate(old := replay.result(), _moves(old))))
+        return replay.result() if replay else None

@@ -3,8 +3,10 @@
 Replicas can hold different snapshots of an old log, and old rules did not always make the same of them. So each replays
 its own, but only the leader's result counts: it proposes that snapshot in parts, and the first whole one in the log
 wins. The entries between the end of the old log and that last part wait, and are then applied on top of it.
+A log may have two such upgrades: that of 0.5.0, and then this one.
 """
 
+from io import BytesIO
 from math import inf
 from typing import NamedTuple
 
@@ -17,7 +19,8 @@ from rollcall.replica.formats.conversion import Conversion, is_old
 PART_BYTES = 4 << 20
 PARTS_AT_ONCE = 8
 PROPOSE_AGAIN_S = 5.0
-_PREFIX = b"converted 1\n"  # Then MessagePack of `_Part`.
+_PREFIX = b"converted 2\n"  # Then MessagePack of `_Part`.
+_PREFIX_OF_5 = b"converted 1\n"  # Of what 0.5.0 made of a yet earlier log.
 
 
 class _Part(msgspec.Struct, array_like=True):
@@ -45,6 +48,7 @@ class Upgrade:
         self._held: list[log.Entry] = []
         self._parts: dict[bytes, dict[int, bytes]] = {}  # In the log, by digest.
         self._own: list[_Part] = []
+        self._had_5 = False  # Those were converted from the log of 0.5.0.
         self._proposed_at: dict[int, float] = {}
 
     @property
@@ -63,8 +67,8 @@ class Upgrade:
 
     def take(self, entry: log.Entry) -> Handover | None:
         """None if the store is to apply it as usual."""
-        if entry.kind == "data" and entry.data[: len(_PREFIX)] == _PREFIX:
-            return self._take_part(entry)
+        if entry.kind == "data" and (prefix := entry.data[: len(_PREFIX)]) in (_PREFIX, _PREFIX_OF_5):
+            return self._take_part(entry, is_late=prefix == _PREFIX_OF_5 and self._is_past_5)
         if self._held:
             if is_old(entry):
                 raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
@@ -75,24 +79,34 @@ class Upgrade:
         self._held.append(msgspec.structs.replace(entry, data=bytes(entry.data)))
         return Handover()
 
-    def _take_part(self, entry: log.Entry) -> Handover:
+    @property
+    def _is_past_5(self) -> bool:
+        return self._conversion.is_of_5 or self._had_5
+
+    def _take_part(self, entry: log.Entry, *, is_late: bool) -> Handover | None:
         empty = log.Entry(entry.index, entry.term, "member", b"")  # The ledger only counts it.
         if not self.index:  # It came late, or twice.
             return Handover(entries=(empty,))
+        if is_late:
+            return self.take(empty)
         self._held.append(empty)
         part = msgspec.msgpack.decode(entry.data[len(_PREFIX) :], type=_Part)
         (parts := self._parts.setdefault(part.digest, {}))[part.number] = part.data
         if len(parts) < part.count:
             return Handover()
-        handover = Handover(b"".join(parts[number] for number in range(part.count)), tuple(self._held))
-        self._conversion.drop()
+        whole, held = b"".join(parts[number] for number in range(part.count)), tuple(self._held)
         self._clear()
-        return handover
+        if not self._conversion.begins_with(BytesIO(whole), "in the log"):
+            return Handover(whole, held)
+        for each in held:
+            self.take(each)
+        return Handover()
 
     def proposals(self, now: float) -> list[bytes]:
         """For the leader to call now and then. The first call converts, which takes long."""
         if not self._held:
             return []
+        self._had_5 = self._is_past_5
         if converted := self._conversion.finish():
             digest, starts = xxh3_128_digest(converted), range(0, len(converted), PART_BYTES)
             self._own = [_Part(digest, n, len(starts), converted[at : at + PART_BYTES]) for n, at in enumerate(starts)]

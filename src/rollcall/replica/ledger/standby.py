@@ -2,6 +2,8 @@
 
 from itertools import pairwise
 
+import numpy as np
+
 from rollcall.model.views import Sample
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
@@ -17,7 +19,7 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
     state, standby = facts.state, facts.state.standby
     match effect:
         case effects.StoodBy():
-            standby.since = state.index
+            standby.since, standby.released = state.index, _released(facts)
             hosts.forget_words(facts)
             resources.forget_words(facts)
         case effects.StandbyResumed() if standby.interrupted:
@@ -35,6 +37,16 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
             facts.claims.redescribed.update(subnets, gateways)
             if subnets:
                 renaming.rejoin_subnets(facts)
+
+
+def _released(facts: Facts) -> dict[str, int]:
+    operator, ips = facts.state.operator, 0
+    if operator.releases and len(facts.backup.columns.keys["ips"]):
+        subnets, places = facts.backup.columns.values("ips", 0)
+        ips = int(np.array([name in operator.releases for name in subnets])[places].sum())
+        ips -= sum(map(len, operator.spared.values()))
+    ips += sum(subnet not in operator.releases for subnet, _ in operator.released)
+    return {"ips": max(ips, 0), "attachments": len(operator.released_attachments)}
 
 
 def add_sample(facts: Facts, entry: entries.Sampled) -> None:

@@ -95,14 +95,15 @@ def _was_searched(world: World, table: str) -> bool:
 
 
 def _shrinkage(world: World, table: str, count: int) -> str:
-    """Only an agent that saw a row end, or a rebuild that found it nowhere, excuses its loss."""
+    """Only an agent that saw a row end, or a rebuild that found it nowhere and kept it no longer, excuses its loss."""
     keys, told = view(world.backup.columns.keys[table]), view(world.claims.columns.keys[table])
     listed, running = len(keys), world.claims.count(table)
     if 2 * count >= listed:
         return ""
     unreported = listed - int(within(keys, told).sum())
     standing = int(within(keys, told[view(world.claims.status[table]) == CURRENT]).sum())
-    standing += 0 if _was_searched(world, table) else unreported
+    gone = world.state.standby.released.get(table, 0) if table in ("ips", "attachments") else unreported
+    standing += max(unreported - gone, 0) if _was_searched(world, table) else unreported
     is_emptied = unreported and not count and world.state.stands_by
     if is_emptied or 2 * count < max(standing, min(listed, running)) >= FEWEST_ROWS:
         return f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}."
