@@ -99,7 +99,7 @@ class Soak:
 
     async def provision(self):
         vm, subnet = self.stage.new_id(), self.stage.random.choice(self.subnets)
-        made = await self.client.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=512, subnet=subnet))
+        made = await self.client.provision(Provision(vm=vm, vcpus=1, ram_mb=512, subnet=subnet))
         self.counts[f"provision {made.outcome} {made.problem.code if made.problem else ''}".strip()] += 1
         if made.outcome != "created":
             return

@@ -1,5 +1,7 @@
 # A request belongs to one era
 
+Its rules for chosen ids and random UUIDs have since given way to [witnesses](witnesses.md).
+
 ## Problem
 
 A restored store cannot tell a new request from one that its lost history served, nor a restore from a power cut. It guessed by signs:

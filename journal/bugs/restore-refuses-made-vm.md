@@ -1,6 +1,6 @@
 # After a restore, a request that made a VM is `refused`
 
-**Ended by [eras](../eras.md).** An id of an ended era is never granted. A chosen id may still be, and the promise now says so.
+**Ended by [eras](../eras.md).** An id of an ended era is never granted. [Witnesses](../witnesses.md) ended it for chosen ids, in a new store too.
 The tests are in `tests/ledger/test_eras.py`. What follows describes the earlier rules.
 
 **Found by** an independent tester (a model), part: the operator's tools.
@@ -45,8 +45,8 @@ The cost is the one above, now also with a rack that has been dark since the reb
 stood in its way. After a loss that an agent has proved, a host that has never been heard now counts, [whenever it is named](host-named-late-after-a-restore.md).
 The cost is again the one above. The test is `test_a_host_that_the_copy_lacks_is_awaited_whenever_it_is_named` in `tests/ledger/test_lost_request.py`.
 
-**Open under those rules.** Eras ended what follows, since a chosen id now waits after any such cold start. The test in `tests/ledger/test_beyond_evidence.py`
-that is still expected to fail has no cold start: it is [a new store, whose forerunner no agent remembers](../eras.md#what-agents-remember). Compare two runs, with a host H silent in both.
+**Open under those rules.** Eras ended what follows, since a chosen id now waits after any such cold start. It now waits in a new store too, which passes the test in `tests/ledger/test_beyond_evidence.py`.
+We had thought that impossible, by reading promise 4 as requiring `refused`. Compare two runs, with a host H silent in both.
 
 1. A power cut. Then a new request comes that the evidence rules out, say for an address behind H. Promise 4 requires `refused`.
 2. The store is copied just before that cut. It goes on, and the same request makes its VM on H, which then falls silent. The copy is restored, and the request repeated.

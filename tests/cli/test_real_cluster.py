@@ -122,12 +122,12 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     cluster.run("roster confirm backup/hosts.csv")
     assert cluster.json("provision --subnet near --vcpus 1 --ram-mb 512")["ip"].startswith("10.0.0.")
     assert cluster.json("provision --subnet wide --vcpus 1 --ram-mb 512", code=3)["outcome"] == "refused"
-    order = "provision --subnet near --vcpus 1 --request order-77 --ram-mb"
+    order = f"provision --subnet near --vcpus 1 --request {cluster.json('status')['era']}-order-77 --ram-mb"
     made = cluster.json(f"{order} 512")
     assert cluster.json(f"{order} 1024", code=2)["code"] == "request-reused"
     assert cluster.json(f"{order} 512") == made
     assert [record["kind"] for record in cluster.json("audit") if "order-77" in record["why"]] == ["provision"]
-    assert [record["kind"] for record in cluster.json("audit --limit 1")] == ["decision"]
+    assert [record["kind"] for record in cluster.json("audit --limit 1")] == ["provision"]
 
     cluster.run("attest --rack r2 --why 'breakers are off'")
     cluster.run("provision --subnet wide --vcpus 1 --ram-mb 512")
@@ -230,9 +230,9 @@ def test_a_client_carries_on_when_its_replica_the_leader_stops(cluster, number):
     with cluster.client() as client:
         leader = client.status(allow_stale=False).replica.leader
         client.preferred = client.config.servers[leader]
-        client.status()
+        id = client.new_request_id()
         os.killpg(cluster.servers[leader].pid, number)
-        wanted = requests.Provision(request="r", vm="new", vcpus=1, ram_mb=512, subnet="near")
+        wanted = requests.Provision(request=id, vm="new", vcpus=1, ram_mb=512, subnet="near")
         assert client.read(requests.Ref(kind="vm", id="new")).state != "live"
         first = client.provision(wanted)  # The agents may have lost their gateway, so a refusal is a right answer.
         assert first.outcome in ("created", "refused") and client.provision(wanted).outcome == first.outcome

@@ -8,7 +8,7 @@ from tests.faults.rig import until
 
 
 def provision(client, vm, **terms):
-    return client.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=512, **{"subnet": "front", **terms}))
+    return client.provision(Provision(vm=vm, vcpus=1, ram_mb=512, **{"request": vm, "subnet": "front", **terms}))
 
 
 def create(rig, vm, **terms):
@@ -109,6 +109,6 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
     assert rig.command("epoch", "advance")[0] == 0
     reads_live(rig, "vm", "after-the-copy")
     assert rig.client.read(Ref(kind="ip", id=made.ip, within="tiny")).fields["port"] == made.port
-    create(rig, "recovered")
-    assert provision(rig.client, "second", subnet="tiny").problem.code == "subnet-full"
+    create(rig, "recovered", request="")
+    assert provision(rig.client, "second", request="", subnet="tiny").problem.code == "subnet-full"
     assert rig.client.read(Ref(kind="vm", id=early.vm)).state != "live"

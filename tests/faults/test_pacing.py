@@ -79,7 +79,7 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
     desk.commit(Renew("g", 1, Position()))
     desk.connections.clear()
     desk.join("hv")
-    request = desk.ask("vm")
+    request = desk.ask("vm", vm="")
     desk.run(planner.VOUCH_S - 1)
     assert outcomes.outcome(desk.world.state, request) is None
     desk.run(2)

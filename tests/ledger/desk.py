@@ -7,9 +7,11 @@ from itertools import count
 from random import Random
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway, leases, log
+from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from rollcall.replica.control.follow import follow
@@ -153,9 +155,10 @@ class Desk:
 
     def connect(self, host, boot="", name="", remembers=1):
         number = self.connections[name or host] = next(self._numbers)
-        self.send(
-            gateway.Opened(number, agent.Hello(host, boot or f"boot-{host}", number, 0, remembers), f"serial-{host}")
-        )
+        reports = (each.last_report for each in self.world.topology.sources.get(host, ()))
+        generation = max((last.generation for last in reports if last and remembers), default=0)
+        hello = agent.Hello(host, boot or f"boot-{host}", number, generation, remembers)
+        self.send(gateway.Opened(number, hello, f"serial-{host}"))
 
     def source(self, name):
         state = self.state
@@ -222,7 +225,7 @@ class Desk:
 
     def ask(self, name, **terms):
         request = wanted(name, **{"request": f"{self.state.gaps.era}-{next(self._numbers)}"} | terms)
-        self.commit(entries.Ask(request))
+        self.commit(entries.Ask(request := replace(request, vm=vm_for(request))))
         return request
 
     def provision(self, name, **terms):

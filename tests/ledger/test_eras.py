@@ -121,7 +121,8 @@ def test_a_lost_request_is_neither_made_again_nor_refused_and_is_told_of_its_vm(
 @pytest.mark.parametrize("until", ["it reports", "it is retired"])
 @pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "created")])
 def test_with_no_vm_only_a_chosen_id_goes_on(events, until, id, at_last):
-    """The lost history may have refused it, or made a VM and deleted it."""
+    """Unless a history is lost, which may have refused it, or made a VM and deleted it."""
+    at_last = "uncertain" if id == "chosen" and "objection" in events else at_last
     request = wish(desk := cloud(), id)
     through(desk, events)
     if until == "it reports":
@@ -170,7 +171,7 @@ def test_a_chosen_id_waits_although(story):
 
 @pytest.mark.parametrize("peers", ["b", "bx"])
 def test_also_if_the_answer_to_its_own_call_names_that_host(peers):
-    returns(desk := through(cloud(), "cold objection advance"))
+    returns(desk := through(cloud(), "cold advance"))
     desk.commit(entry_for(desk, request := wish(desk, "chosen", host="b")))
     desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in peers]))
     desk.roll_call()
@@ -218,11 +219,12 @@ def test_an_open_request_never_goes_on_and_keeps_what_it_reserved_until_the_repo
     assert not (desk.state.requests.jobs or desk.world.reserved.addresses or desk.source("a").tasks)
     assert ending(desk, request) == at_last and desk.world.claims.count("vms") == (at_last == "created")
     assert not [item for item in queue(desk.world) if item.cause == "uncertain-provisions"]
-    assert ending(desk, rival) == ("refused vm-exists" if at_last == "created" else "created")
+    if_it_is_new = "refused vm-exists" if at_last == "created" else "created"
+    assert ending(desk, rival) == ("uncertain" if "objection" in events else if_it_is_new)
 
 
-@pytest.mark.parametrize(("steps", "at_last"), [("", "created"), ("bind", "created"), ("bind leave", "lapsed")])
-def test_an_open_chosen_id_starts_afresh_unless_its_create_may_have_run(steps, at_last):
+@pytest.mark.parametrize(("steps", "at_last"), [("", "created"), ("bind", "lapsed"), ("bind leave", "lapsed")])
+def test_an_open_chosen_id_starts_afresh_unless_it_was_granted(steps, at_last):
     request = ordered(desk := cloud(), steps, "chosen")
     returns(through(desk, "cold"))
     assert not desk.world.claims.count("vms") and ending(desk, request) == at_last
@@ -292,7 +294,7 @@ def test_a_chosen_id_is_not_refused_for_a_vm_that_a_release_may_have_made_for_it
 
 
 @pytest.mark.parametrize("binding", ["none", "early", "late", "gone"])
-def test_a_new_store_takes_the_registrars_word_that_a_chosen_id_is_new(binding):
+def test_a_new_store_does_not_take_the_registrars_word_that_a_chosen_id_is_new(binding):
     request = wish(desk := cloud(HOSTS[1:]), "chosen")
     if binding != "early":
         desk.commit(entry_for(desk, request))
@@ -301,7 +303,7 @@ def test_a_new_store_takes_the_registrars_word_that_a_chosen_id_is_new(binding):
     if binding == "gone":
         desk.report("sw", removed=bound)
     desk.roll_call()
-    assert ending(desk, request) == ("created" if binding == "none" else "uncertain")
+    assert ending(desk, request) == "uncertain"
 
 
 def test_but_not_an_attestation():

@@ -431,13 +431,13 @@ def test_an_election_does_not_end_the_wait_for_agents_to_vouch_nor_begin_it_agai
     new_term(desk, "cold")
     come_back(desk, "a", "sw", "st")
     new_term(desk, "lead")
-    request = desk.ask("web", host="a", ip=IP)
+    request = desk.ask("web", vm="", host="a", ip=IP)
     desk.run(VOUCH_S - 1)
     assert said(desk, request) is None
     desk.run(2)
     assert said(desk, request) == f"created {IP}"
     new_term(desk, "lead")
-    request = desk.ask("other", host="a")
+    request = desk.ask("other", vm="", host="a")
     desk.run(1)
     assert said(desk, request).startswith("created")
 
@@ -452,8 +452,8 @@ def test_after_a_cold_start_a_seal_counts_only_once_its_hosts_have_vouched_or_ar
     come_back(desk, "a", "sw", "st")
     desk.run(30)
     assert desk.read("ip", IP, "s").startswith("unknown")
-    assert desk.provision("web", host="a", ip=IP).problem.evidence == ["no answer from b"]
+    assert desk.provision("web", vm="", host="a", ip=IP).problem.evidence == ["no answer from b"]
     desk.decide(requests.AddSubnet(subnet="new", network="m", cidr="10.9.0.0/24"))
-    assert desk.provision("early", host="a", subnet="new").outcome == "created"
+    assert desk.provision("early", vm="", host="a", subnet="new").outcome == "created"
     desk.decide(requests.Attest(hosts=["b"]))
-    assert desk.provision("web", host="a", ip=IP).proof == "sealed"
+    assert desk.provision("web", vm="", host="a", ip=IP).proof == "sealed"

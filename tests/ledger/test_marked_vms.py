@@ -68,10 +68,10 @@ def test_nor_if_only_the_old_ones_export_shows_that_vm(exported):
         desk.join(host["host"], rows(subnets=SUBNETS), rack=host["rack"])
     desk.settle()
     assert ending(desk, request) == "uncertain"
-    assert ending(desk, wish(desk, "a rival")) == "refused vm-exists"
+    assert ending(desk, wish(desk, "ERA-rival")) == "refused vm-exists"
 
 
-@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "refused vm-exists")])
+@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "uncertain")])
 def test_a_rival_learns_that_the_vm_is_anothers(id, at_last):
     rival, maker = wish(desk := starts_vms_last(cloud()), id), wish(desk, "ERA-2")
     returns(through(desk, RESTORE), marked(maker, port="plugged-in-since"))
@@ -96,4 +96,6 @@ def test_after_a_known_loss_a_random_uuid_may_be_on_a_silent_host(later):
 @pytest.mark.parametrize("later", ["", "cold"])
 def test_until_every_hypervisor_has_answered_once(later):
     returns(desk := through(cloud(), RESTORE))
+    desk.cut("a")
+    desk.run(2)
     assert ending(through(desk, later), wish(desk)) == "created"

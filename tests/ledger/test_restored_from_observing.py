@@ -125,7 +125,8 @@ def test_once_the_loss_is_known_nothing_that_it_may_have_made_passes_for_new(sto
     assert outcome(desk, request="order-74", host="a") == "uncertain"
     assert desk.provision("named", host="a").problem.code == "vm-id-unproven"
     greet(desk, "b", obeyed(desk, 100))
-    assert outcome(desk, request="order-74", host="a") == outcome(desk, "named", host="a") == "created"
+    assert outcome(desk, request="order-74", host="a") == "uncertain"
+    assert outcome(desk, "named", host="a") == "created"
 
 
 def test_a_host_that_the_copy_has_as_off_may_have_come_back():
@@ -137,20 +138,21 @@ def test_a_host_that_the_copy_has_as_off_may_have_come_back():
 
 
 @pytest.mark.parametrize("memory", [None, OLD_CONTROLLER])
-def test_a_mere_power_cut_holds_up_nothing_beside_a_dark_host(memory):
+def test_a_mere_power_cut_holds_up_nothing_more_beside_a_dark_host(memory):
     power_cut(desk := with_a_registrar("abc"), memory)
     greet(desk, "c", obeyed(desk, 200))
-    assert outcome(desk, request="order-74", host="a") == "created"
-    assert outcome(desk, "other", request="order-75", host="b") == "refused"
+    assert outcome(desk, host="a") == "created"
+    greet(desk, "b", memory)
+    assert outcome(desk, "other", request="order-74", host="a") == "created"
 
 
 def test_too_few_agents_cannot_show_that_it_was_a_mere_power_cut():
     new_term(desk := with_a_registrar("abc"), "cold")
     greet(desk, "a", None)
     rebuild(desk, 200)
-    assert outcome(desk, request="order-74", host="b") == "uncertain"
+    assert desk.provision("web", host="a").problem.code == "vm-id-unproven"
     greet(desk, "c", None)
-    assert outcome(desk, request="order-74", host="b") == "refused"
+    assert outcome(desk, host="a") == "created"
 
 
 def test_a_generation_that_was_handed_back_is_no_sign_of_a_loss():
@@ -166,6 +168,6 @@ def test_a_store_that_an_agent_has_obeyed_before_may_have_served_a_chosen_id(hos
     greet(desk, "a", obeyed(desk, 100, "replaced"))
     rebuild(desk, 200)
     assert outcome(desk, request="order-74", host=host) == "uncertain"
-    assert outcome(desk, "with an era", host="a") == "created"
+    assert outcome(desk, "with an era", vm="", host="a") == "created"
     greet(desk, "b", obeyed(desk, 100, "replaced"))
-    assert outcome(desk, request="order-74", host=host) == "created"
+    assert outcome(desk, request="order-74", host=host) == "uncertain"

@@ -19,10 +19,9 @@ def told(desk, request):
 
 
 @each_difference
-@pytest.mark.parametrize("steps", ["", "bind"])
 @pytest.mark.parametrize("was_served", [False, True], ids=["a power cut", "a history that served them"])
-def test_other_terms_wait_while_the_first_may_still_be_dropped(terms, steps, was_served):
-    ordered(desk := cloud(), steps, "chosen")
+def test_other_terms_wait_while_the_first_may_still_be_dropped(terms, was_served):
+    ordered(desk := cloud(), "", "chosen")
     other = wish(desk, "chosen", **terms)
     assert told(desk, other) == "uncertain"
     returns(through(desk, "cold"), made(other) if was_served else None)
@@ -30,7 +29,7 @@ def test_other_terms_wait_while_the_first_may_still_be_dropped(terms, steps, was
 
 
 @each_difference
-@pytest.mark.parametrize(("id", "steps"), [("chosen", "bind leave"), ("ERA-1", "")])
+@pytest.mark.parametrize(("id", "steps"), [("chosen", "bind"), ("chosen", "bind leave"), ("ERA-1", "")])
 def test_they_are_an_error_for_good_once_the_first_must_get_an_outcome(terms, id, steps):
     first = ordered(desk := cloud(), steps, id)
     other = wish(desk, first.request, **terms)

@@ -195,6 +195,8 @@ class Storm:
                 vm = dice.choice(self.watched)
                 wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1}
                 wish |= {"subnet": vm.subnet, "ip": dice.choice([vm.ip, vm.ip, ""])}
+                if (era := ask(connection, "/v1/era"))[0] == 200:
+                    wish["request"] = f"{era[1]}-{wish['request']}"
                 self._call(self.provisions, connection, wish, "/v1/provision", wish)
 
     def _export(self, dice, _):

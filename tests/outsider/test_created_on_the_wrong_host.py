@@ -12,7 +12,7 @@ SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", SWITCH)
 SLOWLY = """act = ["sh", "-c", 'touch binding; until [ -e go ]; do sleep 0.1; done; exec "$@"', "sh", """
 
 
-def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
+def test_a_request_that_was_granted_before_a_cold_start_goes_to_no_other_host(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [SUBNET]})}
     wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
@@ -37,12 +37,11 @@ def test_a_restored_store_names_the_host_that_has_the_vm(tmp_path):
             cloud.kill("a")
             settle(cloud, 2)
             first = provision(cloud, **wish)
-            assert first["host"] == "b", first
+            assert first["outcome"] == "lapsed", first
             cloud.start_agent("a")
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
             cloud.advance()
             settle(cloud, 3)
             second = provision(cloud, **wish)
-            assert [host for host in "ab" if cloud.tables(host).get("vms")] == ["b"]
-        assert (second["outcome"], second["host"]) == ("created", "b")
+        assert second["outcome"] == "lapsed" and not any(cloud.tables(host).get("vms") for host in "ab")

@@ -21,6 +21,9 @@ def test_a_request_that_was_refused_makes_no_vm_after_a_restore(tmp_path):
             cloud.give_up_on(wish, 0.5)
             until(lambda: status().get("provisioning"))
             restart_the_store(cloud, copy)
+            cloud.signal("sw", signal.SIGCONT)  # A chosen id waits until it has vouched.
+            until(lambda: cloud.hosts_are("covered"))
+            cloud.signal("sw", signal.SIGSTOP)
             assert provision(cloud, **wish)["outcome"] == "refused"  # It is not sent again after this.
             cloud.signal("sw", signal.SIGCONT)
             until(lambda: cloud.hosts_are("covered"))

@@ -6,6 +6,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, Load, slow, until
 from tests.outsider.estate import row
+from tests.outsider.small_cloud import request_id
 
 SUBNETS = [row("subnets", "wide", "n", "10.1.0.0/16", "", "")]
 
@@ -88,7 +89,7 @@ def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path
         cloud.ready()
         assert all(makes_nothing(cloud.write(2, "provision", **wish)) for wish in wishes)
         until(lambda: cloud.hosts_are("covered"))
-        again = [wish | {"request": f"{wish['request']}-again"} for wish in wishes]
+        again = [wish | {"request": request_id(cloud)} for wish in wishes]
         assert {cloud.write(2, "provision", **wish)["outcome"] for wish in again} == {"refused"}
         assert "live" not in {cloud.read(2, "read", kind="vm", id=wish["vm"])["state"] for wish in wishes}
         assert {cloud.read(2, "read", kind="vm", id=grant["vm"])["state"] for grant in load.granted} == {"live"}

@@ -5,7 +5,7 @@ import uuid
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import read_table, row
-from tests.outsider.small_cloud import rebuilt
+from tests.outsider.small_cloud import rebuilt, request_id
 from tests.outsider.test_requests_through_restores import SUBNETS, creates, help_the_store, restore
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store
 
@@ -83,7 +83,7 @@ def test_a_scheduler_gets_vms_and_reservations(tmp_path):
         cloud.start_agent("a")
         until(lambda: help_the_store(cloud) or held(cloud) == {each["request"]: "uncertain" for each in (kept, spare)})
         rival = "provision", *TERMS, "--ip", "any", "--ip", spare["ports"][1]["ip"]
-        assert decided(cloud, *rival, "--request", "rival")["outcome"] == "refused"
+        assert decided(cloud, *rival, "--request", request_id(cloud))["outcome"] == "refused"
 
         build(cloud, "b", kept)
         assert decided(cloud, *again) == kept | {"outcome": "created", "host": "b", "ignored": True}

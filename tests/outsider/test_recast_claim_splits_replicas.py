@@ -4,7 +4,7 @@ import uuid
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt, roll_call, setting_up, state
+from tests.outsider.small_cloud import CONTROL, guest, provision, rebuilt, request_id, roll_call, setting_up, state
 
 IP, FORMER = "10.1.0.5", "10.1.0.9"
 OLD_CARD, NEW_CARD = "02:00:00:00:00:01", "02:00:00:00:00:02"
@@ -26,7 +26,7 @@ def machines():
 
 
 def test_a_restarted_replica_agrees_on_a_provision_after_a_claim_became_a_hold(tmp_path):
-    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": IP}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": IP}
     with rebuilt(tmp_path, machines(), {"subnets": SUBNETS}, dark=["dark"]) as cloud:
         with setting_up():
             for number in cloud.replicas:
@@ -41,6 +41,7 @@ def test_a_restarted_replica_agrees_on_a_provision_after_a_claim_became_a_hold(t
                 cloud.start(follower)
                 cloud.ready()
             roll_call(cloud)
+            wish["request"] = request_id(cloud)
             outcome = provision(cloud, **wish)["outcome"]
             answers = [
                 until(lambda number=number: cloud.post(number, "provision", **wish)[1].get("outcome"))

@@ -25,6 +25,9 @@ def test_a_restore_does_not_swap_the_outcomes_of_two_requests_for_one_vm_id(tmp_
             cloud.give_up_on(first, 0.5)
             until(lambda: status().get("provisioning"))
             restart_the_store(cloud, copy)
+            cloud.signal("sw", signal.SIGCONT)  # A chosen id waits until it has vouched.
+            until(lambda: cloud.hosts_are("covered"))
+            cloud.signal("sw", signal.SIGSTOP)
             assert provision(cloud, **first)["outcome"] == "refused"
             cloud.signal("sw", signal.SIGCONT)
             until(lambda: cloud.hosts_are("covered"))

@@ -83,7 +83,8 @@ def judge_provisions(storm):
         if outcome in ("created", "refused"):
             assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
             again = cloud.write(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)
-            assert again == with_new_fields(call.asked, call.answer), "a request's answer changed"
+            first = with_new_fields(call.asked, call.answer)
+            assert again | {"ignored": first["ignored"]} == first, "a request's answer changed"
     assert outcomes["created"]
     return dict(outcomes)
 

@@ -45,7 +45,7 @@ CATCHES = {
     "an open request never goes on": ("restores", 3),
     "a chosen id may be a repeat": ("restores", 2),
     "a request lapses only once every host has answered": ("restores", 0),
-    "no registrar vouches for a chosen id after a restore": ("restores", 7),
+    "a chosen id is not new after a loss": ("restores", 7),
     "an error for other terms is final": ("restores", 0),
     "a VM shows the id of its request": ("restores", 0),
     "a random UUID is not new after a known loss": ("restores", 15),

@@ -41,7 +41,3 @@ class History:
     def _first_committed(self, entry, now):
         earlier = self.parent._first_committed(entry, now) if self.parent else now
         return self.committed_at.get(entry.index, earlier) if self.log.get(entry.index) == entry else earlier
-
-    def has_lost(self, other, at):
-        """Whether what the other history learnt at this time is missing from this one."""
-        return other is not self and (not self.parent or at >= self.copied_at or self.parent.has_lost(other, at))

@@ -30,7 +30,7 @@ from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover, proving
-from rollcall.replica.rules.grants import proofs, repeats, reservations
+from rollcall.replica.rules.grants import novelty, proofs, repeats, reservations
 from rollcall.replica.rules.moves import departures, latecomers, traces, waiting
 from rollcall.replica.rules.verdicts import verdicts
 
@@ -218,10 +218,8 @@ RESTORES = {
     "a request lapses only once every host has answered": [(repeats, "_unanswered", lambda *_: None)],
     "an error for other terms is final": [(terms, "is_contested", _never)],
     "a VM shows the id of its request": [(marks, "made_with", lambda _: ("", ""))],
-    "a random UUID is not new after a known loss": [(proofs, "_may_hide_lost_vms", _never)],
-    "no registrar vouches for a chosen id after a restore": [
-        _after(eras, "begin", lambda facts, _: setattr(facts.state.gaps, "may_hide_grants", False))
-    ],
+    "a random UUID is not new after a known loss": [(novelty, "of_random_uuids", lambda _: None)],
+    "a chosen id is not new after a loss": [(novelty, "of_chosen_ids", lambda _: None)],
 }
 
 

@@ -3,6 +3,7 @@ they are no breach one by one. Their shares have ceilings, or a rule that refuse
 
 from math import inf
 
+from rollcall.model.request_ids import era_of
 from tests.sim.truth import may_be_given
 
 # Each figure, and what it is a share of.
@@ -17,6 +18,8 @@ FIGURES = {
     # No safe store can answer these at once, since a VM that it cannot know of may be in the air.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
+    # Nor can any serve these once a history may be lost. They count as plain requests, but not as not granted.
+    "chosen ids left uncertain": "plain requests with a chosen id",
     # What a caller meets, within a gap or not.
     "all plain requests not granted": "all plain requests",
     "all plain requests not granted, with no host silent": "all plain requests, with no host silent",
@@ -67,6 +70,8 @@ class Needless:
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
             self._count("all plain requests not granted", answer.outcome != "created")
+            if not era_of(request.request):
+                self._count("chosen ids left uncertain", False)
             if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
                 self.sim.counts[f"{figure}, with no host silent"] -= 1
                 self.sim.counts["plain requests that lapsed, with no host silent"] += 1
@@ -97,6 +102,13 @@ class Needless:
 
     def recovered(self):
         """At the end of a seed."""
+        receipts = self.sim.promises.receipts
+        for id, sent in receipts.sent.items():
+            if not (era_of(id) or id in receipts.told) and self._is_plain(sent.request):
+                self._count("chosen ids left uncertain", True)
+                self._count("all plain requests not granted", False)
+                if self._sent_in_a_gap[id]:
+                    self._count("requests not granted within a gap", False)
         self.sim.counts["VMs that are gone"] = sum(
             n[0] == "vms" and n not in self.truth.lives for n in self.truth.known
         )

@@ -13,6 +13,7 @@ from tests.sim.truth import flat, is_gateway, may_be_given
 
 class Promises:
     def __init__(self, sim):
+        self.has_lost_a_disk = self.has_a_forerunner = False
         self.sim, self.truth, self.clock = sim, sim.truth, sim.clock
         self.owed, self.receipts = Owed(sim), Receipts(sim)
         self.answers = Answers(sim, self.owed)
@@ -67,6 +68,7 @@ class Promises:
     # What agents do.
 
     def disk_replaced(self, agent):
+        self.has_lost_a_disk = True
         self._fenced.pop(agent, None)
         self._obeyed.pop(agent, None)
 

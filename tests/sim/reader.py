@@ -122,7 +122,7 @@ class Reader:
 def outcome(world, request):
     """None if the caller must ask again. Like the API after a write, these three do not bring the rows up to date."""
     answer = provisions.to_tell(world, request)
-    return answer if answer.outcome != "uncertain" else outcomes.outcome(world.state, request)
+    return answer if answer.outcome != "uncertain" or answer == outcomes.outcome(world.state, request) else None
 
 
 def has_in_hand(world, request):

@@ -1,7 +1,6 @@
 """What callers asked and were told, against the VMs that were really made. No restore clears any of it.
 
-An id with an era is held to every answer that any history gave it. A chosen id is too, unless a restore has lost that
-answer and it has no living VM.
+Every id is held to every answer that any history gave it.
 """
 
 from itertools import filterfalse
@@ -47,10 +46,9 @@ class Receipts:
     def sending(self, request):
         self._by_port[port_for(request)] = self.sent.setdefault(request.request, Sent(request, self.sim.clock.now))
 
-    def _binding(self, request, history, *outcomes):
-        """Its answers of these kinds that this history must keep to."""
-        told = [each for each in self.told.get(request.request, ()) if each.answer.outcome in outcomes]
-        return [each for each in told if era_of(request.request) or not history.has_lost(each.history, each.at)]
+    def _binding(self, request, *outcomes):
+        """Its answers of these kinds."""
+        return [each for each in self.told.get(request.request, ()) if each.answer.outcome in outcomes]
 
     def makings_of(self, vm):
         return [made for listed in self.made.values() for made in listed if made.rows["vms"][0][0] == vm]
@@ -75,13 +73,6 @@ class Receipts:
             elif id in history.reused and era_of(id) in ("", era_name(history.era)):
                 raise Violation("refusal", f"other terms under {id} were an error, and now get {code}")
 
-    def _is_spent(self, request, history):
-        """It has made a VM that this history must answer for."""
-        return self.has_a_vm(request) or any(
-            era_of(request.request) or not history.has_lost(made.issue.history, made.at)
-            for made in self.made.get(request.request, ())
-        )
-
     def making(self, box, tables, issue):
         """A hypervisor creates a VM. Returns its request's first attempt."""
         vm, _, name, *_ = tables["vms"][0]
@@ -89,9 +80,9 @@ class Receipts:
             raise Violation("refusal", f"{vm} is created, and nobody has asked for {name}")
         request, id = sent.request, sent.request.request
         facts = {"thing": ("vms", (vm,)), "request": request, "issue": issue}
-        if told := self._binding(request, issue.history, *NO_VM):
+        if told := self._binding(request, *NO_VM):
             self.sim.breach("refusal", f"{vm} is created after {id} was told {told[0].answer}", **facts)
-        if self._is_spent(request, issue.history) and not self.sim.promises.owed.is_outside(facts["thing"]):
+        if id in self.made and not self.sim.promises.owed.is_outside(facts["thing"]):
             self.sim.breach("double", f"{vm} is created a second time for {id}", **facts)
         if era_of(id) not in ("", era_name(issue.era)):
             self.sim.breach("era", f"{vm} is created in another era than that of {id}", **facts)
@@ -107,7 +98,7 @@ class Receipts:
             return False
         # With no saved outcome, the reports decide afresh at each repeat.
         is_worked_out = last and not earlier[-1].is_saved and era_of(request.request) != era_name(history.era)
-        if last and not (is_worked_out and last.outcome in ("created", "lapsed")):
+        if last and not (is_worked_out and last.outcome == "lapsed"):
             raise Violation("refusal", f"one request got two answers: {last} and {answer}")
         facts = {"thing": ("vms", (request.vm,)), "request": request}
         if answer.outcome != "uncertain" and not self.sim.promises.owed.is_outside(facts["thing"]):
@@ -116,7 +107,7 @@ class Receipts:
         return not last
 
     def _check_refused(self, request, answer, history, facts):
-        if self._is_spent(request, history):
+        if request.request in self.made:
             promise = "refusal" if era_of(request.request) else "denial"
             self.sim.breach(promise, f"{request.request} has made {request.vm}, and is told {answer}", **facts)
 
@@ -139,5 +130,5 @@ class Receipts:
             self.sim.breach("created", f"{request.request} is told {answer}, but has made {places}", **facts)
         elif request.ip not in ("", answer.ip) or request.host not in ("", answer.host):
             raise Violation("created", f"{answer} is not what was asked for: {request}")
-        if self._binding(request, history, "refused"):
+        if self._binding(request, "refused"):
             self.sim.breach("refusal", f"{request.request} was refused, and is now told {answer}", **facts)

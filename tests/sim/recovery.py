@@ -37,7 +37,7 @@ class Recovery:
 
     def _under_way(self, reader):
         sim, status, hosts = self.sim, reader.status(), reader.hosts()
-        waiting = [id for id, entry in sim.clients.waiting.items() if not self._is_undecidable(entry.request)]
+        waiting = [id for id, entry in sim.clients.waiting.items() if not self._may_wait(entry.request)]
         waiting += [*self.operator.waiting, *self.plane.moving]
         undecidable = sum(map(self._is_undecidable, reader.of_ended_eras()))
         waiting += ["a provision"] * (status.provisioning - undecidable)
@@ -47,6 +47,14 @@ class Recovery:
             if not view or view.status != "covered" or view.attested or _takes_no_commands(view):
                 waiting.append(agent.host)
         return waiting + [plan.plan for plan in reader.plans() if plan.state == "running"]
+
+    def _may_wait(self, request):
+        """A chosen id is never served once a history is lost, or the disk of an agent that could rule that out."""
+        promises = self.sim.promises
+        has_restarted = sum(entry.kind == "cold" for entry in promises.history.log.values()) > 1
+        may_be_lost = promises.history.parent or (has_restarted and (promises.has_lost_a_disk or self.sim.destroyed))
+        may_be_lost = may_be_lost or promises.has_a_forerunner
+        return self._is_undecidable(request) or (may_be_lost and not era_of(request.request))
 
     def _is_undecidable(self, request):
         """It names a stranger's VM, which the store had not seen where it is now when a lost history could have

@@ -18,6 +18,7 @@ CEILINGS = {
     "unknown reads, with no host silent": 0.28,
     "VMs that had to be abandoned": 0.4,
     "requests not granted within a gap": 0.7,
+    "chosen ids left uncertain": 0.8,
     # With the cases within a gap. These lie just above what was measured: see journal/needless-refusals.md.
     "all plain requests not granted": 0.25,
     "all plain requests not granted, with no host silent": 0.22,

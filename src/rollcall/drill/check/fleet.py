@@ -64,6 +64,7 @@ class Host:
     gap_s: float = 0
     dials: float = 0  # It cannot have connected before this.
     always_connected: bool = True  # Its agent was never cut off, killed or paused.
+    forgets: bool = False  # Its agent was started with an empty or old disk.
     vouched_by_name: bool = False
     tops_rack: bool = False  # It has a cable to a hypervisor of its own rack that answers.
     cloned: bool = False  # Two agents have its identity.
@@ -194,10 +195,31 @@ class Fleet:
         """An operator's word on hosts, which must then be repeated."""
         return any(said_at <= end and start <= time for start, end in self._suspensions)
 
+    def _cold_starts(self) -> list[tuple[float, Span]]:
+        """Each start of a replica that may have been one, with its outage."""
+        starts = [event["at"] for event in self.files.events if event.get("fault") == "start_replica"]
+        return [(at, span) for at in starts for span in self.outages if span[0] <= at <= span[1]]
+
+    @cached_property
+    def at_cold_starts(self) -> list[tuple[Span, list[Host]]]:
+        """For each, the hosts in trouble then that a lost history could have used. One that has long been silent is
+        not among them, unless half of the fleet may have been."""
+        heard = [host for host in self.hosts.values() if host.up]
+        troubled, found = [host for host in heard if host.troubled], []
+        for start, end in sorted({span for _, span in self._cold_starts()}):
+            since = self.horizon(start, start) - 1 if 2 * len(troubled) < len(heard) else 0
+            near = (host for host in troubled if any(a <= end + LAG_S and start <= b for a, b in host.troubled))
+            found.append(((start, end), [host for host in near if host.up_during(since, end)]))
+        return found
+
+    @cached_property
+    def has_a_steady_host(self) -> bool:
+        """So a host that comes back always has another to witness that."""
+        return any(not host.troubled for host in self.hosts.values())
+
     def _find_early_advances(self) -> list[Span]:
         """Cold starts that an advance may have followed before the agents could vouch."""
-        starts = [event["at"] for event in self.files.events if event.get("fault") == "start_replica"]
-        colds = (at for at in starts if any(start <= at <= end for start, end in self.outages))
+        colds = (at for at, _ in self._cold_starts())
         return [(at, at) for at in colds if any(at <= act.done and act.at <= at + LAG_S for act in self.advances)]
 
     def acted(self, verb: str, before: float) -> bool:
@@ -283,6 +305,7 @@ class Fleet:
                 continue
             seconds = event.get("seconds", 0)
             for name in self.named(event):
+                self.hosts[name].forgets |= event.get("disk", "keep") != "keep"
                 if fault in _REPAIRS or (fault == "slow" and not seconds):
                     end(name, _REPAIRS.get(fault, "slow"), at, latest)
                     continue

@@ -266,6 +266,7 @@ class Provisions:
         if taken or not well_formed(wish) or not view.calm or not subnet.surely_has_proof(view):
             return False
         is_new = _random(wish["vm"]) and not (uuid.UUID(wish["vm"]).version == 4 and self._may_hide_lost_vms(view))
+        is_new &= request.get("reason") != "vm-id-unproven" or self.fleet.has_a_steady_host
         if not is_new and not self._surely_hears_all(view):
             return False
         # The host that the store chose may have failed just after it answered.
@@ -279,8 +280,9 @@ class Provisions:
         return volume_free and self._address_surely_free(request, subnet) and self._surely_room(request, subnet, view)
 
     def _may_hide_lost_vms(self, view: View) -> bool:
-        """The store was rolled back, and no request since has surely found every hypervisor answering."""
-        if not (ends := [end for start, end in self.fleet.rollbacks if start <= view.done]):
+        """The store may have been rolled back, and no request since has surely found every hypervisor answering."""
+        unvouched = [span for span, hosts in self.fleet.at_cold_starts if view.may_lack_the_word_of(hosts, span[1])]
+        if not (ends := [end for start, end in self.fleet.rollbacks + unvouched if start <= view.done]):
             return False
         since = (each for each in self.requests if max(ends) < each["sent"] and each["done"] < view.sent)
         views = (View(self.fleet, each["sent"], each["done"]) for each in since)

@@ -100,5 +100,9 @@ class View:
             self._fresh[host.name] = known
         return known
 
+    def may_lack_the_word_of(self, hosts: list[Host], since: float) -> bool:
+        """That they remember no history which a cold start has lost."""
+        return any(host.forgets or self.fresh(host) < since for host in hosts)
+
     def last_heard(self, host: Host) -> float:
         return max((min(end, self.done) for start, end in host.up if start <= self.done), default=-NEVER)

@@ -147,7 +147,7 @@ class Node:
     def ask(self, request: Provision, who: str) -> entries.Ask:
         """The entry to `write` for a provision."""
         choice = Placement(self._random, self.admission.is_busy).choose(self.world, request)
-        doubt = repeats.may_be_a_repeat(self.world, outcomes.new_job(self.world.state, request), granting=False)
+        doubt = repeats.may_be_a_repeat(self.world, outcomes.new_job(self.world.state, request))
         found = made.unsaved(self.world, request)
         return entries.Ask(request, who, choice, max(self.world.state.index, 1), bool(doubt), found)
 
@@ -269,7 +269,7 @@ class Node:
             feed = gateway.Feed(
                 attached.gateway, position, state.term, state.epoch.signed, probed, sequence, state.fleet.round,
                 list(standings.values()), attached.whole, expired, len(state.fleet.gateways), state.epoch.secret,
-                sync_from=state.gaps.last_return,
+                sync_from=state.gaps.sync_from,
             )  # fmt: skip
             self.to_gateways.append((link, feed))
             attached.whole, attached.index, attached.fed_at = False, state.index, now

@@ -2,7 +2,7 @@
 
 from rollcall.model.actions import has_run
 from rollcall.model.request_ids import era_name
-from rollcall.replica.facts import suspension
+from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import pending, sessions
 from rollcall.replica.facts.gaps import Inquiry
@@ -19,11 +19,12 @@ def begin(facts: Facts, nonce: bytes) -> None:
         gaps.ended[gaps.era] = state.index
         gaps.ended.setdefault("", state.index if gaps.is_first_to_serve else 0)
     gaps.may_hide_grants |= may_have_served
-    gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else None
+    gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else gaps.inquiry
     gaps.era, gaps.cold = era_name(nonce), state.index
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     end_jobs(facts, ERA_ENDED)
     suspension.begin(facts)
+    witnesses.begin_era(facts)
     for name in list(state.fleet.gateways):
         sessions.expire(facts, name)
 

@@ -39,9 +39,19 @@ class Gaps(msgspec.Struct):
     list_in_doubt: bool = False  # The list of hosts rests on a roster or a retirement that is suspended.
     retired_in_doubt: bool = False  # On a retirement, for which no cables make up.
     returned: dict[str, int] = {}  # Hosts that were said to be off, gone or not to exist: when each came back.
-    last_return: int = 0
+    # Agents sync a position from here on before they answer a call.
+    sync_from: int = msgspec.field(default=0, name="last_return")
     # Where each era since the rebuild ended, and under "" the rebuild's own. Only there can a lost history branch off.
     ended: dict[str, int] = {}
+    # The rest is of `witnesses`.
+    witnesses: set[str] = set()
+    untold: dict[str, int] = {}  # Chosen ids that ended with no VM, and where, until a witness has synced since.
+    to_vouch: dict[str, int] = {}  # By host: the position that it remembers must be before this.
+    may_have_lost: bool = False  # Nothing can show any more that no other history has served a request.
+    unsearched: int = 0  # The cold start at which that last became so, until an incident has found all its VMs.
+
+    def assume_a_loss(self) -> None:
+        self.may_have_lost, self.unsearched, self.to_vouch = True, self.cold, {}
 
     @property
     def is_first_to_serve(self) -> bool:

@@ -100,4 +100,4 @@ def believe_the_list(state: State) -> None:
 
 
 def note_return(state: State, host: str) -> None:
-    state.gaps.returned[host] = state.gaps.last_return = state.fleet.round_wanted = state.index
+    state.gaps.returned[host] = state.gaps.sync_from = state.fleet.round_wanted = state.index

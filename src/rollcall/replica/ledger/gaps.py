@@ -5,7 +5,7 @@ Each agent that such a history reached remembers a generation which this one nev
 """
 
 from rollcall.model.protocol.agent import Hello
-from rollcall.replica.facts import suspension
+from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 
 
@@ -14,6 +14,7 @@ def note_advance(facts: Facts, generation: int) -> None:
     suspension.note_advance(facts)
     gaps = facts.state.gaps
     if gaps.rolled_back:
+        gaps.assume_a_loss()
         facts.state.evidence.proved, facts.state.evidence.lost = 0, facts.state.index
         for source in facts.state.fleet.sources.values():
             source.windows = []
@@ -24,14 +25,26 @@ def note_advance(facts: Facts, generation: int) -> None:
 
 def note_hello(facts: Facts, hello: Hello) -> None:
     state, gaps, inquiry = facts.state, facts.state.gaps, facts.state.gaps.inquiry
+    witnesses.note_hello(facts, hello)
     if inquiry:
         inquiry.unheard.discard(hello.host)
         is_own = hello.generation < inquiry.generations[0] or hello.generation in inquiry.generations
         if hello.store == state.store and not is_own:
             note_loss(facts, inquiry.has_old_words)
-    if hello.store not in ("", state.store) and not gaps.may_hide_grants:
+    if hello.store not in ("", state.store) and not gaps.may_have_lost:
         gaps.may_hide_grants = True
+        gaps.assume_a_loss()
         state.raise_barrier()
+
+
+def end_incident(facts: Facts) -> None:
+    """No agent syncs a position until the next."""
+    gaps, evidence = facts.state.gaps, facts.state.evidence
+    gaps.witnesses, gaps.untold = set(), {}
+    if evidence.proved > gaps.unsearched:
+        gaps.unsearched = 0
+    elif evidence.lost > evidence.given_up:  # Only this shows a loss under 0.5.0.
+        gaps.assume_a_loss()
 
 
 def note_loss(facts: Facts, has_old_words: bool = True) -> None:
@@ -40,4 +53,5 @@ def note_loss(facts: Facts, has_old_words: bool = True) -> None:
     if has_old_words:
         suspension.make_final(facts)
     gaps.may_hide_grants, gaps.inquiry, state.evidence.lost = True, None, gaps.cold
+    gaps.assume_a_loss()
     state.raise_barrier()

@@ -65,6 +65,7 @@ def _advance(facts: Facts, effect: effects.Advanced) -> None:
 def give_up_the_generation(facts: Facts) -> None:
     """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
     state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
+    gaps.end_incident(facts)
     epoch.last_generation = epoch.generation
     epoch.signed, epoch.generation, epoch.has_settled = None, 0, False
     operator.sealed = {}

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import suspension
+from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
@@ -60,6 +60,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)
         suspension.note_baseline(facts, source)
+        witnesses.note_baseline(state, source)
     if report.round:
         sessions.answer(facts, (source,), report.round)
     if firsts:

@@ -8,10 +8,11 @@ from rollcall.model.views import Problem, Provisioned
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.queries import reservations
-from rollcall.replica.rules.grants import made, repeats
+from rollcall.replica.rules.grants import made, novelty, repeats
 from rollcall.replica.rules.world import World
 
 _AGAIN = "Send the same request again later."
+_IF_IT_HAS_A_VM = "If it has made a VM, a repeat says so once that is reported."
 _WITH_AN_ERA = "A request that was never sent before need not wait: give it an id of the form ERA-RANDOM."
 
 
@@ -31,8 +32,10 @@ def answer(world: World, request: Provision) -> Provisioned:
         return outcomes.created(request, found[0], job.port, outcomes.with_proofs(job, found[1]))
     if era_of(request.request) and repeats.is_reused(world, job):  # A chosen id must be barred in the log first.
         raise terms.reused(request.request)
-    if obstacle := repeats.may_have_a_vm(world, job):
-        steps = obstacle.next_step, _AGAIN, "" if era_of(request.request) else _WITH_AN_ERA
+    unproven = None if job.phase is Phase.ENDED else repeats.may_be_a_repeat(world, job)
+    if obstacle := unproven or repeats.may_have_a_vm(world, job):
+        again = _IF_IT_HAS_A_VM if obstacle.code == repeats.UNPROVEN else _AGAIN
+        steps = obstacle.next_step, again, "" if era_of(request.request) else _WITH_AN_ERA
         told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}
         return uncertain(request, replace(obstacle.problem(), **told))
     if job.shows_by is not None:
@@ -48,10 +51,13 @@ def is_unsaved(world: World, request: Provision, found: Provisioned) -> bool:
 
 
 def to_tell(world: World, request: Provision) -> Provisioned:
-    """A caller hears `created` only once that is saved."""
-    if not is_unsaved(world, request, found := answer(world, request)):
+    """A caller hears `created` only once that is saved, and a chosen id's refusal once no restore can hide it."""
+    if is_unsaved(world, request, found := answer(world, request)):
+        message = "Its VM has been reported, but that outcome is not saved yet."
+    elif found.outcome != "uncertain" and novelty.is_untold(world, request.request):
+        message = "It has an outcome, but no agent has answered since, so a restore could still lose that unnoticed."
+    else:
         return found
-    message = "Its VM has been reported, but that outcome is not saved yet."
     return uncertain(request, Problem(code="unanswered", message=message, next_step=_AGAIN))
 
 

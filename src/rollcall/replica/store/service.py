@@ -38,6 +38,7 @@ from rollcall.replica.queries import (
 )
 from rollcall.replica.queries.accounts import accounts, knowing
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.grants import novelty
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store.driver import PASSES, Driver, is_gathering
@@ -402,6 +403,11 @@ class StoreService:
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
+        deadline = time.monotonic() + ROLL_CALL_S
+        while novelty.is_untold(node.world, request.request) and novelty.to_call(node.world):
+            if time.monotonic() > deadline:
+                break
+            await asyncio.sleep(0.01)
         # A cancel changes a reservation's answer, even once that is `created`. So it needs a quorum's word.
         return provisions.to_tell(await self._world() if request.reserve else node.world, request)
 

@@ -252,6 +252,6 @@ def resolve(world: World, job: Job) -> Ruling:
     """The reports end a job that this era does not carry out."""
     if found := made.whole(world, job):
         return _guarded(world, job, [effects.Succeeded(job.request.vm, *found)])
-    if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.had_leave or job.create_unheard):
+    if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.host):
         return _guarded(world, job, [_failed(world, job, outcomes.LAPSED)])
     return _guarded(world, job, [effects.Dismissed(job.request.vm, repeats.is_reused(world, job))])

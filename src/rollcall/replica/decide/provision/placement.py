@@ -9,7 +9,7 @@ from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, gathered, unpack_attributes
 from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve, resolve
 from rollcall.replica.facts import clock
-from rollcall.replica.facts.effects import Granted, Ruling
+from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.requests import outcomes
@@ -218,10 +218,9 @@ class Placement:
     def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[Ruling]:
         draft.state, own = (job.asked, job.tries), Calls()
         ruling = self._step(world, job, draft, now, own)
-        granting = bool(ruling and isinstance(ruling.effects[0], Granted))
         if ruling and not job.host and made.whole(world, job):  # A history that is lost has made it.
             ruling = resolve(world, job)
-        elif ruling and (doubt := repeats.may_be_a_repeat(world, job, granting=granting)):
+        elif ruling and (doubt := repeats.may_be_a_repeat(world, job)):
             waits = self._may_pass(world, doubt, now) and not self._is_outwaited(draft, now)
             ruling = None if waits else resolve(world, job)
         if ruling:
@@ -304,14 +303,14 @@ class Placement:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
             obstacle = proofs.check_host(world, subnets, fixed, job)
-            return obstacle or proofs.answering(world, fixed, "hypervisor", job.asked) or fixed
+            return obstacle or proofs.ready_for(world, job, fixed) or fixed
         draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnets, host, job)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
             draft.hosts += self._choose_host(world, subnets, job, draft.hosts)
         obstacle = None
         for host in draft.hosts:
-            if not (obstacle := proofs.answering(world, host, "hypervisor", job.asked)):
+            if not (obstacle := proofs.ready_for(world, job, host)):
                 return host
             calls.want(obstacle)
         if obstacle:

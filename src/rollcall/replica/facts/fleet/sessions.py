@@ -8,7 +8,7 @@ from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import MAX_HEARD_GENERATION
-from rollcall.replica.facts import suspension
+from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
@@ -52,6 +52,7 @@ def keep_leases(facts: Facts, holders: Holders) -> None:
             expire(facts, name)
         elif stale := holders.stale.get(name if name in holders.dates else UNNAMED):
             _silence(facts, gateway, list(gateway.connections) if EVERY_CONNECTION in stale else stale)
+    witnesses.tick(facts)
 
 
 def _silence(facts: Facts, gateway: Gateway, numbers: list[int]) -> None:
@@ -261,6 +262,7 @@ def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
         source.quiet = quiet
         if not quiet:
             source.resumed = source.called = state.index
+            witnesses.note_return(state, source)
             if source.host in state.operator.attested:
                 state.operator.attested[source.host] = False
             state.fleet.round_wanted = state.index

@@ -10,7 +10,7 @@ from rollcall.model.request_ids import era_of, further_ports, port_for
 from rollcall.model.requests import Provision
 from rollcall.model.rows import VmRow
 from rollcall.model.views import AuditRecord, Outcome, PortView, Problem, Provisioned
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import entries, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.deeds import Deed, Subject
 from rollcall.replica.facts.facts import Facts
@@ -126,6 +126,7 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
             facts.effects.finished.append(id)
     else:
         state.requests.open_terms[id], state.requests.jobs[request.vm] = terms.digest(request), job
+        witnesses.note_request(state, id)
         if entry.choice and is_current:
             job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
             job.choice = entry.choice
@@ -242,6 +243,7 @@ def _conclude(facts: Facts, job: Job, problem: Problem | None) -> None:
         if problem:
             remember(state.requests.refused, id, problem, MAX_REFUSED)
             terms.keep(state, state.requests.refused_terms, id, digest, MAX_REFUSED)
+            witnesses.note_refusal(state, id, MAX_REFUSED)
         else:
             terms.keep(state, state.requests.created_terms, id, digest, MAX_CREATED)
     if problem:

@@ -47,7 +47,7 @@ def is_contested(state: State, request: Provision) -> bool:
     if era_of(id) or id not in known.open_terms or known.open_terms[id] == digest(request):
         return False
     is_barred = _is_spent(state, _with_terms(request), 4)
-    return not is_barred and any(id in job.ids and not job.had_leave for job in known.jobs.values())
+    return not is_barred and any(id in job.ids and not job.host for job in known.jobs.values())
 
 
 def _with_terms(request: Provision) -> str:

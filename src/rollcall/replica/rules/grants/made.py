@@ -52,6 +52,8 @@ def is_anothers(world: World, job: Job) -> bool:
     had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
     if not had.isdisjoint(job.ports) or is_in_backup(world, job):
         return False
+    if world.state.gaps.is_first_to_serve and not (era_of(job.ids[0]) or job.host):
+        return True
     first_sent, kept = _made_nothing_before(world, job), {each.row.port for each in ports if not each.ending}
     is_older = world.backup.find("vms", (vm,)) or any(
         claims.provenance("ports", each).log_index < first_sent for each in ports if each.row.port in kept

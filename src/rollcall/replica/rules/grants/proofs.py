@@ -22,9 +22,8 @@ from rollcall.replica.facts.requests.state import Job, Phase, Reservation
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
-from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import holders, owners, room
+from rollcall.replica.rules.grants import holders, novelty, owners, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
@@ -115,6 +114,19 @@ def answering(world: World, host: str, role: str, after: int) -> Obstacle | None
         return None
     message = f"The {role} {host} has not answered a roll call"
     return Obstacle("host-slow", message, "Try again.", (host,), passing=True, call=(host,), after=after)
+
+
+def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
+    """The hypervisor has answered since the request came, and no restore could hide that it was in service."""
+    if obstacle := answering(world, host, "hypervisor", job.asked):
+        return obstacle
+    if not (since := novelty.unwitnessed(world, job.request, host)):
+        return None
+    message = f"{host} has come back, and no agent that was in service before it has been told"
+    if called := novelty.to_call(world):
+        return Obstacle("host-slow", message, "Try again.", passing=True, call=called, after=since)
+    next_step = "Restore one of those, or `rollcall retire` them. A request that leaves both its ids out need not wait."
+    return Obstacle("vm-id-unproven", message, next_step, tuple(sorted(world.state.gaps.witnesses)))
 
 
 class Supply(NamedTuple):
@@ -373,22 +385,19 @@ def check_vm_id(world: World, job: Job) -> Obstacle | None:
     return None
 
 
-def _may_hide_lost_vms(world: World) -> bool:
-    """History is known to be lost, and not every hypervisor has answered since."""
-    lost = world.state.evidence.lost
-    return bool(lost) and not absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round
-
-
 def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported.
     So may a random one, if the caller gave it to a history that is lost."""
     vm = job.request.vm
-    if (_RANDOM_UUID.fullmatch(vm) and not _may_hide_lost_vms(world)) or has_derived_vm(job.request):
+    doubt = novelty.of_random_uuids(world) if _RANDOM_UUID.fullmatch(vm) else novelty.Doubt()
+    if doubt is None or has_derived_vm(job.request):
         return None
     verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
     next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
     if silent := _silent_hypervisors(world, "vms") or verdict.waiting_for:
         message = f"A VM with id {vm} may be on a host that has not answered"
+        if doubt.hosts:
+            message, silent = f"{message}, if the restart of every replica has lost a history", doubt.hosts
         return Obstacle("vm-id-unproven", message, next_step, silent, passing=not world.state.epoch.has_settled)
     if not windows.answered(job.asked) or verdict.state != "absent":
         message = f"Not every hypervisor has said whether it has a VM with id {vm}"

@@ -11,12 +11,12 @@ from rollcall.replica.facts.requests import released, terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import made, proofs
+from rollcall.replica.rules.grants import made, novelty, proofs
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
-CODE = "vm-may-exist"
+CODE, UNPROVEN = "vm-may-exist", "request-id-unproven"
 
 
 def ports(world: World, job: Job) -> list[str]:
@@ -71,9 +71,9 @@ def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
 
 def _unanswered(world: World) -> Obstacle | None:
     """None if every hypervisor has answered one roll call of this era. A VM may have left its subnet's reach."""
-    windows = absences.anywhere(world, "vms")
-    if absences.last_proof(world, windows, "vms").round > world.state.gaps.cold:
+    if novelty.searched(world) > world.state.gaps.cold:
         return None
+    windows = absences.anywhere(world, "vms")
     silent = windows.missing + windows.attested
     next_step = "Restore those hosts, or `rollcall retire` them. One that is off keeps its VMs." * bool(silent)
     if UNLISTED in silent:
@@ -82,28 +82,15 @@ def _unanswered(world: World) -> Obstacle | None:
     return Obstacle(CODE, message, next_step, silent, passing=not silent)
 
 
-def may_be_a_repeat(world: World, job: Job, *, granting: bool) -> Obstacle | None:
-    """Why this job may not be granted yet, or refused."""
-    if era_of(job.ids[0]) or job.host or _is_new_to_a_new_store(world, job, granting):
+def may_be_a_repeat(world: World, job: Job) -> Obstacle | None:
+    """Why this job may be neither granted nor refused."""
+    if era_of(job.ids[0]) or job.host:
         return None
-    return may_have_a_vm(world, job)
-
-
-def _is_new_to_a_new_store(world: World, job: Job, granting: bool) -> bool:
-    """Only a store that no agent remembers can have served it. A grant then takes the word of its subnet's registrar
-    or reach that none did, or the operator's that the subnet is new, as it does for the address."""
-    state, claims, subnet = world.state, world.claims, world.topology.subnet(job.request.subnet)
-    if state.gaps.rolled_back or not state.gaps.is_first_to_serve:
-        return False
-    known = ports(world, job) + _of_other_terms(world, job)
-    if made.has_trace(world, job) or made.is_in_backup(world, job) or is_reused(world, job):
-        return False
-    if _may_yet_be_made(world, job.request.vm):
-        return False
-    if any(claims.find("ports", (id,)) or claims.bindings_to(id, since=0) for id in known):
-        return False
-    if not (granting and subnet):
-        return True
-    if proofs.was_added_unused(world, subnet) or verdicts.trusted_registrar(world, subnet):
-        return True
-    return absences.last_proof(world, world.cover.reach(subnet), "ips", subnet.name).round > state.gaps.cold
+    doubt, obstacle = novelty.of_chosen_ids(world), may_have_a_vm(world, job)
+    if doubt and not doubt.hosts:
+        message = "An earlier store or a lost history may have served this id, so this store never will"
+        return obstacle._replace(message=f"{obstacle.message}. {message}") if obstacle else Obstacle(UNPROVEN, message)
+    if obstacle or not doubt:
+        return obstacle
+    message = "Every replica has restarted, and a host that would know of a lost history has not answered since"
+    return Obstacle(CODE, message, "Restore those hosts.", doubt.hosts)

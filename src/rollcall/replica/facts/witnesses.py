@@ -1,0 +1,123 @@
+"""How the store shows that a cold start lost no use of a caller's own id. See journal/witnesses.md.
+
+The *witnesses* are the hosts that have lately been in service. No history uses such an id unless one of them has
+synced a position that shows it:
+
+- A host that creates a VM syncs one anyway. If it is no witness, one must have synced since that host came back.
+- A chosen id's refusal is told only once a witness has synced since.
+
+So nothing of the kind is lost if each of them, and each host that was connected, *vouches*: it remembers a position
+from before the cold start, and accepts the store.
+"""
+
+from collections.abc import Iterator
+
+from rollcall.model.protocol.agent import Hello
+from rollcall.model.request_ids import era_of
+from rollcall.replica.facts.bounded import remember
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.state import State
+
+_HAS_SPOKEN = 1 << 62
+
+
+def _connected(state: State) -> set[str]:
+    """These need not come back before they get a VM."""
+    sources = state.fleet.sources.values()
+    return {each.host for each in sources if each.baseline and not each.quiet and (each.obeys or each.unfit)}
+
+
+def back_at(source: Source) -> int:
+    return max(source.baseline, source.resumed)
+
+
+def agents(facts: Facts) -> Iterator[Source]:
+    """Those of the witnesses that can sync. Until the rebuild first settles, every host is one."""
+    hosts = facts.state.gaps.witnesses
+    return (each for each in facts.state.fleet.sources.values() if each.obeys and (each.host in hosts or not hosts))
+
+
+def has_synced(facts: Facts, after: int) -> bool:
+    return any(each.round > after for each in agents(facts))
+
+
+def _appoint(facts: Facts) -> None:
+    """An incident's first witnesses."""
+    state = facts.state
+    if state.epoch.signed and not state.gaps.witnesses:
+        reports = ((each.host, each.last_report) for each in state.fleet.sources.values() if not each.retired)
+        state.gaps.witnesses = {
+            host for host, last in reports if last and last.generation > state.epoch.last_generation
+        }
+        _drop_the_silent(state, _connected(state))
+
+
+def _drop_the_silent(state: State, connected: set[str]) -> None:
+    """Only while most remain, since the last few might never come back."""
+    if 2 * len(present := state.gaps.witnesses & connected) > len(state.gaps.witnesses):
+        state.gaps.witnesses = present
+
+
+def tick(facts: Facts) -> None:
+    gaps, sources = facts.state.gaps, facts.topology.sources
+    if facts.state.epoch.has_settled:
+        _appoint(facts)
+    if not (gaps.witnesses or gaps.untold):
+        return
+    connected = _connected(facts.state)
+    if connected == gaps.witnesses and not gaps.untold:
+        return
+    synced = max((each.round for each in agents(facts)), default=0)
+    gaps.untold = {id: index for id, index in gaps.untold.items() if index >= synced}
+    if gaps.witnesses:
+        gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
+        gaps.witnesses -= {host for host in gaps.witnesses - connected if not sources.get(host)}
+        _drop_the_silent(facts.state, connected)
+        _appoint(facts)
+
+
+def note_return(state: State, source: Source) -> None:
+    if state.gaps.witnesses and source.host not in state.gaps.witnesses:
+        state.gaps.sync_from = state.index
+
+
+def note_request(state: State, id: str) -> None:
+    """A chosen id's host syncs as it answers, also if it is to create nothing."""
+    if not era_of(id):
+        state.gaps.sync_from = state.index
+
+
+def note_refusal(state: State, id: str, limit: int) -> None:
+    """Or any other end with no VM."""
+    if state.epoch.signed and not era_of(id):
+        remember(state.gaps.untold, id, state.index, limit)
+        state.gaps.sync_from = state.index
+
+
+def begin_era(facts: Facts) -> None:
+    """Whoever has yet to vouch for the last cold start must vouch for both."""
+    state, gaps = facts.state, facts.state.gaps
+    _appoint(facts)
+    asked = gaps.witnesses | _connected(state) if state.epoch.signed else set()
+    gaps.to_vouch = {
+        host: min(gaps.to_vouch.get(host, gaps.cold), gaps.cold) for host in sorted({*asked, *gaps.to_vouch})
+    }
+
+
+def note_hello(facts: Facts, hello: Hello) -> None:
+    """An agent whose disk is empty, or from an earlier generation, would accept any history."""
+    gaps = facts.state.gaps
+    if not (before := gaps.to_vouch.get(hello.host)) or before == _HAS_SPOKEN:
+        return
+    reports = (each.last_report for each in facts.topology.sources.get(hello.host, ()))
+    if 0 < hello.index < before and all(last.generation <= hello.generation for last in reports if last):
+        gaps.to_vouch[hello.host] = _HAS_SPOKEN
+    else:
+        gaps.assume_a_loss()
+
+
+def note_baseline(state: State, source: Source) -> None:
+    """Its agent has accepted this history."""
+    state.gaps.to_vouch.pop(source.host, None)
+    note_return(state, source)

@@ -1,0 +1,72 @@
+"""Whether this store can know that an id is new, although its history may lack a part. See `facts.witnesses`.
+
+| Id | Is new |
+| --- | --- |
+| A request's, with an era; a VM's that is derived from its request | Always, in that era |
+| A VM's that is a random UUID | If no history is lost, or once every hypervisor has answered since |
+| Any other VM's | Once every hypervisor has answered for this request |
+| Any other request's | If no history is lost, and every hypervisor has answered in this era |
+
+A request's id needs both, since a refusal or a deleted VM shows on no host, and an earlier store may show only on one.
+"""
+
+from itertools import islice
+from typing import NamedTuple
+
+from rollcall.model.request_ids import era_of, has_derived_vm
+from rollcall.model.requests import Provision
+from rollcall.replica.facts import witnesses
+from rollcall.replica.rules.cover import absences
+from rollcall.replica.rules.world import World
+
+_CALLED = 3  # Witnesses. One answer will do.
+
+
+class Doubt(NamedTuple):
+    """A history may be lost."""
+
+    hosts: tuple[str, ...] = ()  # Their word would rule that out. With none, nothing can.
+
+
+def _unvouched(world: World, hosts: tuple[str, ...]) -> Doubt | None:
+    if (inquiry := world.state.gaps.inquiry) and len(inquiry.unheard) > inquiry.spared:
+        hosts += tuple(sorted(inquiry.unheard.difference(hosts)))
+    return Doubt(hosts) if hosts else None
+
+
+def searched(world: World) -> int:
+    """The last roll call that every hypervisor has answered."""
+    return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round
+
+
+def of_chosen_ids(world: World) -> Doubt | None:
+    """Ask once every hypervisor has answered. By then each has said which generation it remembers."""
+    gaps = world.state.gaps
+    if gaps.may_have_lost or gaps.rolled_back or world.state.evidence.lost:
+        return Doubt()
+    return Doubt(tuple(gaps.to_vouch)) if gaps.to_vouch else None
+
+
+def of_random_uuids(world: World) -> Doubt | None:
+    gaps, evidence = world.state.gaps, world.state.evidence
+    if (evidence.lost > evidence.given_up or gaps.unsearched) and searched(world) <= gaps.unsearched:
+        return Doubt()
+    doubt = _unvouched(world, tuple(filter(world.topology.sources.get, gaps.to_vouch)))
+    return doubt if doubt and searched(world) <= gaps.cold else None
+
+
+def unwitnessed(world: World, request: Provision, host: str) -> int:
+    """When this host came back, if it may not have the request's VM until a witness has synced that."""
+    known, source = world.state.gaps.witnesses, world.topology.agent(host)
+    if not (known and source) or host in known or (era_of(request.request) and has_derived_vm(request)):
+        return 0
+    return 0 if witnesses.has_synced(world, since := witnesses.back_at(source)) else since
+
+
+def to_call(world: World) -> tuple[str, ...]:
+    return tuple(islice((each.host for each in witnesses.agents(world) if each.reachable), _CALLED))
+
+
+def is_untold(world: World, id: str) -> bool:
+    """It has ended with no VM, and a restore could still lose that unnoticed."""
+    return id in world.state.gaps.untold and not witnesses.has_synced(world, world.state.gaps.untold[id])
