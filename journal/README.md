@@ -10,6 +10,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 
 | Entry | Question |
 | --- | --- |
+| [contradictions](contradictions.md) | Where the manual contradicted itself or the product, which side was wrong? |
 | **The rules of evidence** | |
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? **Partly replaced** by the entries below |
 | [moved-hosts](moved-hosts.md) | Which hosts exist, and where may a silent one be? |
