@@ -2,8 +2,10 @@
 
 import pytest
 
+from rollcall.model.rows import IpRow
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.rules.addresses import unseen
+from rollcall.replica.rules.grants import holders
 from tests.ledger.desk import Desk, host_row, rows
 
 KEY, MAC = ("s", "10.0.0.5"), "52:54:00:00:00:01"
@@ -27,6 +29,7 @@ def test_only_the_same_vm_and_mac_count_also_once_history_is_trimmed(change, is_
         desk.roll_call()
         assert unseen.is_still_kept(desk.world, desk.world.claims.find("ips", KEY), []) == is_kept
         assert unseen.are_still_kept(desk.world, hash_keys([KEY])).tolist() == [is_kept]
+        assert any(holders.of_address(desk.world, IpRow(*KEY, "old-port", "a", "false", ""), "old")) == is_kept
         desk.now += 20
         desk.roll_call()
         desk.forget(desk.state.index)

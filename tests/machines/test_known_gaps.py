@@ -90,3 +90,8 @@ def test_a_deleted_vm_is_not_taken_for_another_whose_id_begins_alike():
 def test_the_shorter_marks_of_older_agents_still_count():
     desk = beside_a_folder(A.vm, lambda vm: vm[:8])
     assert desk.read("vm", A.vm).startswith("unknown") and desk.read("scope", "cloud") != "complete"
+
+
+@OPEN
+def test_the_cloud_is_not_complete_beside_the_folder_of_a_vm_that_is_newer_than_the_backup():
+    assert beside_a_folder(Guest(12).vm).read("scope", "cloud") != "complete"

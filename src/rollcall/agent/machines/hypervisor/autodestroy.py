@@ -19,6 +19,7 @@ _NOWHERE = "qemu+unix:///system?socket=/dev/null"  # Not even tried: a tunnelled
 _FLAGS = libvirt.VIR_MIGRATE_LIVE | libvirt.VIR_MIGRATE_PEER2PEER | libvirt.VIR_MIGRATE_TUNNELLED
 # libvirt gives these only to a guest that lacks the flag, or has gone. Unlike their texts, they are in no language.
 _CLEAR = (libvirt.VIR_ERR_ARGUMENT_UNSUPPORTED, libvirt.VIR_ERR_MIGRATE_UNSAFE, libvirt.VIR_ERR_NO_DOMAIN)
+_LIST_WITHIN_S = 25  # Unlike a scan, a hold is not tried again.
 _MOST_HUNG = 2  # Each unanswered call keeps one of libvirtd's 20 workers.
 
 
@@ -26,7 +27,7 @@ def check(uri: str, daemons: Collection[int] | None, timeout_s: float) -> None:
     """Raises `ActionFailed` if a guest has the flag, or hides it and may be tied to one of these processes."""
     patience_s = timeout_s / _MOST_HUNG
     try:
-        handles = jobs.apart(partial(_guests, uri)).result(timeout_s)
+        handles = jobs.apart(partial(_guests, uri)).result(max(timeout_s, _LIST_WITHIN_S))
     except (TimeoutError, libvirt.libvirtError) as error:
         raise ActionFailed(f"libvirt at {uri} does not list its guests; hold again when it answers") from error
     unclear, hung = dict[str, str](), 0

@@ -153,6 +153,7 @@ def _is_rival(own: IpRow, other: IpRow, listed: list[IpRow]) -> bool:
 def _by_report(world: World, claim: Claim[IpRow], own: IpRow, vm: str) -> Iterator[Holder]:
     row, is_record = claim.row, claim.role == "binding"
     ports = world.claims.find("ports", (row.port,)) or _with_mac(world, cards.named(row.attributes))
+    ports = [*ports, *(each for port in ports[-1:] for each in unseen.under_other_ids(world, port))]
     for port in ports:
         if not is_record or _hides_addresses(world, port):
             yield from _through(world, port, row.ip, vm, has_it=not claim.ending or _hides_addresses(world, port))
