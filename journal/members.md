@@ -68,7 +68,8 @@ harness: it missed a configuration that was installed and succeeded in one step,
 **A wrong turn.** An override among replicas that never heard of a change leaves the old configuration with its old version, so the
 newer one wins after the next power cut. Stamping it anew at every override broke 32 tests of rival histories, probably since the file then
 carries terms across restored disks. Nor did it help: new voters that share no replica with the old simply start by themselves. It
-takes an override by a majority that all lack the file, which is beyond the promise. We took it out again.
+takes an override by a majority that all lack the file, which is beyond the promise. We took it out again. Such replicas now
+[refuse the newer configuration](bugs/power-cut-undoes-override.md).
 
 ## Gaps
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, Job, Save, State, Stored, Write, WriteChunk
 from rollcall.replica.log.core.messages import STAMP_BITS, Record, Snapshot, term_of
-from rollcall.replica.log.core.overrides import term_at
+from rollcall.replica.log.core.overrides import known_to, term_at
 from rollcall.replica.log.frames import checksum
 from rollcall.replica.log.storage import Storage
 
@@ -28,11 +28,13 @@ def begin_at(
     log's, so that this log wins a cold start over one that was not restored.
 
     Elections go on from the clock's term, as after an override. So all that is saved from then on outranks the history
-    that was given up, even if no disk here remembers how far that went."""
+    that was given up, even if no disk here remembers how far that went. In case the clock is wrong, the first leader
+    also records the restore among the log's `overrides`."""
     old, (term, index), crc = stored.state, at, checksum(saved)
     last = stored.entries[-1][0] if stored.entries else stored.snapshot.stamp if stored.snapshot else 0
     next_term = max(term, term_of(last)) + (2 if last else 1)  # One with no log knows least of the present.
     state = State(cluster, old.replica, old.size, max(next_term, old.term + 1, term_at(unix_time)), changed=old.changed)
+    state = replace(state, restored_over=tuple(sorted(known_to(old.overrides).union(old.restored_over or ()))))
     jobs = deque[Job](
         [
             Save(replace(state, empty=True)),  # Until it is whole.

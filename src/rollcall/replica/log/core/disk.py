@@ -26,6 +26,12 @@ class State(msgspec.Struct, frozen=True):
     empty: bool = False  # Stays set across restarts until a rejoin, since half a copy of the log vouches for nothing.
     overrides: tuple[Override, ...] = ()  # Those that this log went through, oldest first.
     changed: Configuration | None = None  # None until the members are first changed.
+    # From a restore until it rejoins: the overrides of the log before. No other state has it on disk.
+    restored_over: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def is_restored(self) -> bool:
+        return self.restored_over is not msgspec.UNSET
 
     @property
     def configuration(self) -> Configuration:

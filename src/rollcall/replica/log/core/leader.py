@@ -45,8 +45,8 @@ class Leader:
         self.intake = Intake(member, spread)
         self.own_reads: list[ReadAt] = []
         self._stamp = member.term << STAMP_BITS | member.random.getrandbits(STAMP_BITS)
-        if override:
-            overrides.record(member, self._stamp)
+        if override or member.state.is_restored:
+            overrides.record(member, self._stamp, is_a_restore=not override)
         self._first = member.log.last + 1
         self._batch: list[Record] = []
         self._round = 0

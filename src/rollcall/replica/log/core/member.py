@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rollcall.model.protocol import leases
@@ -183,8 +184,8 @@ class Member:
 
         if not self._rejoined and 0 < index <= min(self.commit, self.log.synced):
             self._rejoined = True
-            if self.state.empty:
-                self.save(rejoined, empty=False)
+            if self.state.empty or self.state.is_restored:
+                self.save(rejoined, empty=False, restored_over=UNSET)
             else:
                 rejoined()
 

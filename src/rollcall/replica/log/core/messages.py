@@ -58,6 +58,7 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     clocks: dict[int, float]  # The replicas that took part, each with its own Unix time.
     empty: tuple[int, ...]  # Those of them that had lost their disks.
     gave_up: tuple[int, ...] = ()  # The stamps of the rival overrides that its operator chose to give up.
+    is_a_restore: bool = False  # It was the cold start after a snapshot was restored.
 
 
 class Lineage(msgspec.Struct, frozen=True, array_like=True):

@@ -203,7 +203,8 @@ class Node:
             raise NoOverride(f"replica {member.id} has no vote; run this on the machine of one that has")
         present, logs = member.present(), overrides.present_logs(member)
         split = overrides.need_a_choice(member, logs)
-        led = self.raft.leader is not None or any(p.has_quorum for n, p in member.peers.items() if n in present)
+        ours = [peer for n, peer in member.peers.items() if n in present and not overrides.is_apart(member, peer.hello)]
+        led = self.raft.leader is not None or any(peer.has_quorum for peer in ours)
         if led or (member.warm(present) and not split):
             raise NoOverride("the cluster has a quorum, so there is nothing to override")
         for half in configuration.halves:
@@ -215,7 +216,7 @@ class Node:
         named = sorted(member.in_touch())
         if not member.state.cluster and not any(p.cluster for n, p in member.peers.items() if n in named):
             raise NoOverride("every disk here is empty and belongs to no cluster; only `rollcall init` makes one")
-        rivals = overrides.rivals_of(member.lineage, logs) if split and keep_own else {}
+        rivals = overrides.rivals_of(member, logs) if split and keep_own else {}
         if overrides.need_a_choice(member, {number: log for number, log in logs.items() if number not in rivals}):
             raise NoOverride(choice(member) + ". This replica's log is part of more than one" * keep_own)
         member.override_until = member.clock + member.tuning.override_lasts

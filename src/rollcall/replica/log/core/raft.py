@@ -115,6 +115,9 @@ class Raft:
             if isinstance(body, Hello) and sender in member.configuration.removed:
                 self._configure_if_behind(sender, body)
             return
+        if isinstance(body, Configure) and self._is_disowned_by(body):
+            member.peers[sender].stranger = "missed this replica's override, and has it as removed"
+            return
         if not self._admit(envelope):
             return
         if isinstance(body, Hello):
@@ -125,7 +128,7 @@ class Raft:
             return
         if isinstance(body, Hello):
             member.peers[sender].has_quorum = body.has_quorum  # Not before: it could be a dead process's last word.
-            if body.has_quorum and envelope.term == member.term:
+            if body.has_quorum and envelope.term == member.term and not overrides.is_apart(member, body):
                 member.override_until = NEVER
             if member.lineage in body.gives_up and not member.hello().gives_up:  # Or two orders could leave no log.
                 raise Diverged(f"an operator chose to keep the history of replica {sender}")
@@ -193,8 +196,15 @@ class Raft:
             self._enter_term(term, None)
         if self.leading:
             self.leading.changes.is_contested = True
+        elif overrides.holds_out_against(member, told.overrides):
+            return
         elif not (member.current and self._warm_possible()) or overrides.knows_of(told.overrides, member.lineage):
             self._configure(configuration)
+
+    def _is_disowned_by(self, told: Configure) -> bool:
+        """The sender will say nothing else to this replica, so it counts as absent."""
+        member = self.member
+        return member.id in told.configuration.removed and overrides.holds_out_against(member, told.overrides)
 
     def _configure(self, configuration: Configuration) -> None:
         member, self.campaign = self.member, None  # Its votes were asked for under another.
@@ -304,8 +314,19 @@ class Raft:
         peer.heard_at, peer.cluster, peer.stranger = member.now, envelope.cluster, ""
         return True
 
+    def _may_be_apart(self, leader: int, body: Beat | Append | Chunk) -> bool:
+        """Entries do not say of which history they are, and may overtake the first heartbeat."""
+        member = self.member
+        if isinstance(body, Beat):
+            return overrides.is_apart(member, body)
+        if hello := member.peers[leader].hello:
+            return overrides.is_apart(member, hello)
+        return not self.following and overrides.holds_out_against(member, ())
+
     def _from_leader(self, envelope: Envelope, body: Beat | Append | Chunk) -> None:
         member = self.member
+        if self._may_be_apart(envelope.sender, body):
+            return None
         if self.leading or (self.following and self.following.leader != envelope.sender):
             # Two leaders of one term: only an override or a majority of bad disks leads here. Start a fresh term.
             return self._enter_term(member.term + 1, None)
@@ -411,7 +432,7 @@ class Raft:
 
     def _is_fit(self, ask: AskVote) -> bool:
         member = self.member
-        has_the_log = overrides.may_replace(Lineage(ask.last, ask.overrides), member.lineage)
+        has_the_log = overrides.may_replace(member, Lineage(ask.last, ask.overrides), member.lineage)
         return has_the_log and ask.configured >= member.configuration.version
 
     def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:
@@ -440,8 +461,8 @@ class Raft:
 
     def _compare(self, envelope: Envelope, hello: Hello) -> None:
         """A `Hello` of the campaign's term cannot be stale: its sender takes no more entries from earlier leaders."""
-        campaign = self.campaign
-        if campaign and campaign.term == envelope.term and overrides.may_replace(self.member.lineage, hello.lineage):
+        member, campaign = self.member, self.campaign
+        if campaign and campaign.term == envelope.term and overrides.may_replace(member, member.lineage, hello.lineage):
             campaign.no_longer.add(envelope.sender)
             self._decide(campaign)
 

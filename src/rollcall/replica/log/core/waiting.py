@@ -37,6 +37,12 @@ def waiting_for(raft: Raft) -> str:
         return "the voters to elect a leader. This replica has no vote"
     if overrides.need_a_choice(member, overrides.present_logs(member)):
         return f"an operator: {choice(member)}"
+    apart = [n for n, peer in member.peers.items() if member.hears(n) and overrides.is_apart(member, peer.hello)]
+    if apart and not member.overridden():
+        return (
+            f"an operator: {names(apart)} missed this replica's override, which missed a change of members."
+            f" To keep this history, run `{OVERRIDE}` here. To give it up, start this replica with no data folder"
+        )
     if member.warm(present):
         return "an election among the replicas that are up"
     if silent := list(member.override_among().difference(member.in_touch())):
@@ -69,7 +75,8 @@ def _told(override: Override | None) -> str:
         return "no override"
     when = max(override.clocks.values())
     empty = f", with no disk at {names(list(override.empty))}" if override.empty else ""
-    return f"an override among {names(list(override.clocks))} at Unix time {when:.0f} by their clocks{empty}"
+    what = "a restore" if override.is_a_restore else "an override"
+    return f"{what} among {names(list(override.clocks))} at Unix time {when:.0f} by their clocks{empty}"
 
 
 def _deaf(member: Member) -> str:

@@ -1,0 +1,19 @@
+# A power cut undid an override among replicas that had missed a change of members
+
+**Found by** reading, when [changes of members](../members.md) were built. Fixed.
+
+**How it showed.** In the log's simulator, two of three replicas got their whole folders back from before they were replaced. They were
+overridden, and saved an entry. After a power cut they learned of their removal and stopped, and only the history that was given up served.
+
+**Cause.** Only a running quorum refused a configuration from a history that knew nothing of its override.
+
+**Fix.** A replica refuses it whether or not it has rejoined, and follows no leader that has it. It gives way only once it hears so many
+voters of another history that its own cannot have a majority. So the loser of two overrides still rejoins by itself.
+
+**Cost.** That cold start needs another override, and `status` says so. A disk of a given-up override that returns after most of its
+voters were replaced waits until it is emptied.
+
+**What no fix can end.** Voters that share no majority with the overridden ones start by themselves, since they need not hear them. Two
+stores then run. An override is for replicas that will not return, so keep those off.
+
+**Test.** tests/log/test_override_among_former_members.py. Twelve of its 24 cases failed before. It was not run on real processes.
