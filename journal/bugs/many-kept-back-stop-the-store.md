@@ -10,4 +10,15 @@
 
 **Tests.** tests/ledger/test_ranges.py compares both with sets, and counts the spans that they make. The script is right, with its control.
 
-**Cost.** None. **Not done:** a pending item that outlasts several leaders is still tried again, so another slow step could do the same.
+**Cost.** None.
+
+## Any other slow request
+
+Each leader had its own clock for a request, so none ever ran out. A new leader now first refuses, as `interrupted`, each provision or decision
+that has waited through eight terms. It counts by the log, and judges nothing else until those refusals are saved.
+
+**Cost.** A harmless request that waits through eight elections is refused too.
+
+**Left out.** Work that has begun to take effect cannot be refused: an ordered create, a plan's step, or a later slice of a decision. Slices have a fixed size.
+
+**Test.** tests/ledger/test_outlasted.py, seen to fail before. No request is known to be that slow, so it was not run on real processes.

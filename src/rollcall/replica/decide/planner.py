@@ -5,7 +5,7 @@ from math import inf
 from random import Random
 from typing import Literal
 
-from rollcall.replica.decide import history
+from rollcall.replica.decide import history, outlasted
 from rollcall.replica.decide.calls import regulars
 from rollcall.replica.decide.calls.laggards import Laggards
 from rollcall.replica.decide.operator import chores
@@ -68,7 +68,7 @@ class Planner:
         self._settled_at = self._waited_at = -inf
         self._rulings, self._sweeper = Rulings(), history.Sweeper()
         self._judged, self._judged_at, self._prepared_at, self._horizon = -1, now, now, 0
-        self._retry_s = RETRY_S
+        self._retry_s, self._may_be_outlasted = RETRY_S, True
         self._doubts: dict[tuple[str, str, str], int] = {}
 
     def plan(self, world: World, now: float) -> list[entries.Planned]:
@@ -107,15 +107,21 @@ class Planner:
         is_awaited = world.state.news.barrier <= self._judged
         if is_awaited and now < self._judged_at + self._retry_s:
             return []
-        rulings = self._rulings.routine(world) + (self._placement.plan(world, now, calls) if calls else [])
-        rulings += self._reservations.plan(world, now, calls) if calls else []
-        if last := self._rulings.last(world) or self._next_slice(world, now) or self._sweep(world):
-            rulings.append(last)
+        refusals = outlasted.refusals(world) if self._may_be_outlasted else []
+        self._may_be_outlasted = bool(refusals)
+        rulings = refusals or self._rule(world, now, calls)
         if not (rulings or proving.is_due(world)):
             return []
         self._retry_s = min(2 * self._retry_s, LONGEST_RETRY_S) if is_awaited else RETRY_S
         self._judged, self._judged_at = world.state.index, now
         return [together(world, rulings)]
+
+    def _rule(self, world: World, now: float, calls: Calls | None) -> list[Ruling]:
+        rulings = self._rulings.routine(world) + (self._placement.plan(world, now, calls) if calls else [])
+        rulings += self._reservations.plan(world, now, calls) if calls else []
+        if last := self._rulings.last(world) or self._next_slice(world, now) or self._sweep(world):
+            rulings.append(last)
+        return rulings
 
     def _next_slice(self, world: World, now: float) -> Ruling | None:
         if not chores.prepare(world):

@@ -57,6 +57,7 @@ class Pending(msgspec.Struct):
     secret: bytes  # Of its entry.
     decision: Decision | None = None
     order: Rebuild | None = None
+    index: int = 0  # Of its entry. 0.5.0 saved none.
 
 
 class Operator(msgspec.Struct):

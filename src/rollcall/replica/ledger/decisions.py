@@ -22,7 +22,7 @@ def ask(facts: Facts, entry: entries.Begin | entries.Decide, serial: str) -> Non
         facts.effects.finished.append(id)
     elif not operator.has_in_hand(id):
         facts.decisions_at.append((state.index, state.at))
-        operator.pending[id] = pending
+        operator.pending[id], pending.index = pending, state.index
         if pending.decision:
             terms.keep(state, operator.decided_terms, id, terms.digest(pending.decision), MAX_DECIDED)
 
