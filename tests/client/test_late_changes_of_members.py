@@ -13,7 +13,14 @@ REFUSAL = Reply(409, b"no")
 @pytest.mark.parametrize("refusal_first", [True, False])
 @pytest.mark.parametrize(
     ("other", "error"),
-    [(Failure(TimeoutError(), sent=True), Unavailable), (Failure(OSError(), sent=False), Refused), (REFUSAL, Refused)],
+    [
+        (Failure(TimeoutError(), sent=True), Unavailable),
+        (Failure(OSError(), sent=False), Refused),
+        (REFUSAL, Refused),
+        (Reply(503, b'{"code": "uncertain", "message": "passed on"}'), Unavailable),
+        (Reply(500, b"it broke"), Unavailable),
+        (Reply(503, b'{"code": "no-quorum", "message": "rejoining"}'), Refused),
+    ],
 )
 def test_a_change_counts_as_refused_only_if_no_copy_is_still_out(tmp_path, other, error, refusal_first):
     with Client.from_file(layout.init(tmp_path).client_config()) as client:

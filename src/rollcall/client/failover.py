@@ -255,6 +255,7 @@ class Failover(Generic[T]):
         error = reply.error()
         self._troubles[server] = error.message
         self._maybe_received |= not 400 <= reply.status < 500
+        self._unanswered |= reply.status >= 500 and error.code != "no-quorum"
         if isinstance(error, Unavailable):
             if reply.status == SHED and reply.retry_after.isdecimal():
                 self._idle[server] += int(reply.retry_after)

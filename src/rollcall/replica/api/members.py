@@ -25,7 +25,8 @@ class Membership:
         self._key, self._ids = operator, itertools.count(1)
         self._log: Link[log.ToClient] | None = None
         self._waiting_for = ""
-        self._waiting: dict[int, asyncio.Future[log.MembersAre]] = {}
+        self._waiting: dict[int, asyncio.Queue[log.MembersAre]] = {}
+        self._serving, self._spells = False, 0  # Whether the log serves, and how often it has begun to.
         self._keeper = asyncio.create_task(
             keep_open(log_address, log.ToClient, 1 << 20, self._heard, self._lost, lambda link: link.send(log.Join()))
         )
@@ -49,26 +50,48 @@ class Membership:
         return answer.members
 
     async def _ask(self, change: log.Change | None) -> log.MembersAre:
-        id = next(self._ids)
-        answer = self._waiting[id] = asyncio.Future[log.MembersAre]()
+        """Copies reach a leader in order. So a refusal holds only if it is of the last."""
+        ids, answers = list[int](), asyncio.Queue[log.MembersAre]()
+        served_before, is_refused = self._spells - self._serving, False
+
+        def send(change: log.Change | None) -> None:
+            if self._log:
+                ids.append(next(self._ids))
+                self._waiting[ids[-1]] = answers
+                self._log.send(log.AskMembers(ids[-1], change))
+
         try:
             for _ in range(ASKS):
-                if self._log:
-                    self._log.send(log.AskMembers(id, change))
-                await asyncio.wait([answer], timeout=ASK_AGAIN_S)
-                if answer.done():
-                    return answer.result()
+                if not is_refused:
+                    send(change)
+                while answer := await _next(answers):
+                    if not answer.refusal or answer.id == ids[-1]:
+                        return answer
+                    is_refused = True
+            if may_land := bool(change and not change.only_asks and ids):
+                send(None)  # A log that answers this, and has not served meanwhile, has dropped every copy.
+                may_land = not await _next(answers) or self._spells != served_before
         finally:
-            del self._waiting[id]
+            for id in ids:
+                del self._waiting[id]
         waiting_for = (self._waiting_for or "a quorum to answer") if self._log else "its log to start"
-        raise Unavailable(f"This replica is waiting for: {waiting_for}", code="no-quorum")
+        raise Unavailable(f"This replica is waiting for: {waiting_for}", code="uncertain" if may_land else "no-quorum")
 
     def _heard(self, link: Link[log.ToClient], message: log.ToClient) -> None:
         self._log = link
         if isinstance(message, log.LogStatus):
-            self._waiting_for = message.waiting_for
-        elif isinstance(message, log.MembersAre) and (answer := self._waiting.get(message.id)) and not answer.done():
-            answer.set_result(message)
+            self._spells += message.serving and not self._serving
+            self._waiting_for, self._serving = message.waiting_for, message.serving
+        elif isinstance(message, log.MembersAre) and message.id in self._waiting:
+            self._waiting[message.id].put_nowait(message)
 
     def _lost(self) -> None:
         self._log = None
+
+
+async def _next(answers: asyncio.Queue[log.MembersAre]) -> log.MembersAre | None:
+    try:
+        async with asyncio.timeout(ASK_AGAIN_S):
+            return await answers.get()
+    except TimeoutError:
+        return None
