@@ -5,6 +5,7 @@ import os
 import select
 import stat
 import sys
+import threading
 import traceback
 from contextlib import suppress
 from typing import Any, TextIO, cast
@@ -20,16 +21,39 @@ from structlog.typing import EventDict, Processor, WrappedLogger  # noqa: E402
 if _rich is None:
     del _modules["rich"]
 
-_PATIENCE_MS = 1000  # For a reader of stderr that has stopped reading.
+_PATIENCE_MS = 1000  # For a reader of stderr that has stopped reading, or a disk that hangs.
 
 
 class _Stderr:
     """Drops what it cannot write. A log line must never end, hold up or cut short the work that it tells of."""
 
     def __init__(self) -> None:
-        self._failed = self._mid_line = False
+        self._failed = self._mid_line = self._hangs = False
+        self._writer: threading.Thread | None = None
 
     def write(self, text: str) -> None:
+        with suppress(OSError):
+            if _can_block() or sys.is_finalizing():
+                self._write(text)
+            else:
+                self._write_aside(text)
+
+    def _write_aside(self, text: str) -> None:
+        """A file always polls as ready, even on a disk that hangs."""
+        if last := self._writer:
+            last.join(0 if self._hangs else _PATIENCE_MS / 1000)
+            self._hangs = last.is_alive()
+        if self._hangs:
+            return
+        try:
+            (writer := threading.Thread(target=self._write, args=(text,), daemon=True)).start()
+        except RuntimeError:  # No thread can be had.
+            self._write(text)
+        else:
+            self._writer = writer
+            writer.join(_PATIENCE_MS / 1000)
+
+    def _write(self, text: str) -> None:
         rest = b"\n" * (self._failed and self._mid_line) + text.encode(errors="backslashreplace")
         room = select.poll()
         room.register(2, select.POLLOUT)
