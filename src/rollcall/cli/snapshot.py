@@ -1,5 +1,6 @@
 """Saving the whole store to a file, and going back to one."""
 
+import functools
 import os
 import random
 import tempfile
@@ -15,8 +16,10 @@ from rollcall.cli.setup import OwnConfig
 from rollcall.common import disk
 from rollcall.common.config import ServerConfig, load
 from rollcall.common.display import clock
+from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import BadInput, Forbidden, Refused
+from rollcall.model.signed import Generation, verify
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.state import State
 from rollcall.replica.formats.snapshot import READABLE
@@ -65,16 +68,17 @@ def _label(credentials: Path) -> bytes:
     return f"cluster {cluster_of(credentials)}\n".encode()
 
 
-def _read(file: Path, label: bytes) -> bytes:
+def _read(file: Path, label: bytes) -> tuple[bytes, bool]:
+    """The ledger, and whether the file names its cluster."""
     try:
         with file.open("rb") as opened:
-            if (magic := opened.readline(_LONGEST_LINE)) == _HEAD:
+            if is_named := (magic := opened.readline(_LONGEST_LINE)) == _HEAD:
                 if opened.readline(_LONGEST_LINE) != label:
                     raise Refused("That snapshot is of another cluster. Nothing was changed.", code="other-store")
                 magic = opened.readline(_LONGEST_LINE)
             if magic not in READABLE:
                 raise BadInput(f"{file} is no snapshot of this version. Nothing was changed.", code="bad-snapshot")
-            return magic + opened.read()
+            return magic + opened.read(), is_named
     except OSError as error:
         raise BadInput(f"cannot read {file}: {error}") from error
 
@@ -89,7 +93,19 @@ def _check_machine(server: ServerConfig) -> None:
         raise Refused(message, next_step="Run it as that user.")
 
 
-def _restore(server: ServerConfig, saved: bytes) -> going_back.Restore:
+def _check_signer(credentials: Path, state: State) -> None:
+    try:
+        if state.epoch.signed:
+            verify(state.epoch.signed, Generation, tls.operator_public_key(credentials))
+    except Forbidden:
+        raise Refused(
+            "That snapshot names no cluster, and another key signed its generation. Nothing was changed.",
+            code="other-store",
+            next_step="If it is this cluster's, from before the signing key was replaced, add --trust-snapshot.",
+        ) from None
+
+
+def _restore(server: ServerConfig, saved: bytes, is_ours: bool) -> going_back.Restore:
     with admin.locked(server.data):
         kept, signed = going_back.Kept(server.data), Revocations(server.credentials)
         known = kept.entry or entries.Restored(f"an operator at replica {server.replica}")
@@ -98,7 +114,8 @@ def _restore(server: ServerConfig, saved: bytes) -> going_back.Restore:
         folder, outside = RealFolder(server.data / "log"), RealFolder(server.credentials)
         storage = Storage(folder, server.replica, len(server.peers), Tuning(), outside)
         cluster = cluster_of(server.credentials)
-        done = going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write)
+        check = None if is_ours else functools.partial(_check_signer, server.credentials)
+        done = going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write, check)
         if not members_file.read(outside) and (members := site_members.read(server.credentials, len(server.peers))):
             members_file.write(outside, members)
         return done
@@ -109,6 +126,7 @@ def restore(
     file: Annotated[Path, typer.Argument(help="From `rollcall snapshot save`.")],
     config: OwnConfig,
     accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
+    trust: Annotated[bool, typer.Option("--trust-snapshot", help="Take one of 0.5.0 that has another key.")] = False,
     json: JsonOption = False,
 ) -> None:
     """Take a stopped replica back to a snapshot. Stop all, run this for each, start all, and advance the epoch.
@@ -116,7 +134,7 @@ def restore(
     The members, the revocations and the highest generation stay as they are now.
     """
     server = load(config, ServerConfig)
-    saved = _read(file, _label(server.credentials))
+    saved, is_named = _read(file, _label(server.credentials))
     _check_machine(server)
     if not accept_data_loss:
         raise Refused(
@@ -125,7 +143,7 @@ def restore(
             next_step="If you mean it, add --accept-data-loss.",
         )
     try:
-        done = _restore(server, saved)
+        done = _restore(server, saved, is_named or trust)
     except OSError as error:
         raise BadInput(f"cannot write in {server.data}: {error}", next_step="Mend that, and run it again.") from error
     if json:

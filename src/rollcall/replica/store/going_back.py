@@ -59,8 +59,11 @@ def restore(
     at: float,
     random: Random,
     keep: Callable[[bytes], None],
+    check: Callable[[State], None] | None = None,
 ) -> Restore:
-    """`known` has what the replica knows outside its log. `keep` gets the entry before the log is touched."""
+    """`known` has what the replica knows outside its log. `keep` gets the entry before the log is touched.
+
+    `check` may refuse the snapshot, if there is no log to compare it with."""
     state, stored, present, unread = state_of(saved), storage.open(), State(), ""
     try:
         for world in _replay(storage, stored):
@@ -69,6 +72,8 @@ def restore(
         unread = repr(error)
     if present.store not in ("", state.store):
         raise Refused("That snapshot is of another store. Nothing was changed.", code="other-store")
+    if check and not present.store:
+        check(state)
     keep(entries.encode(known := _with(known, present.epoch), at))
     entry = entries.encode(replace(known, snapshot=state.index), at)
     begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random, at)
