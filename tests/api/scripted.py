@@ -52,6 +52,7 @@ def status(**changes):
         "sample": None,
         "trial": None,
         "next_backup_missing": [],
+        "next_backup_lacks": [],
         "waits": [],
         "hosts": {"expected": 2},
         "rows": {"vms": 3},

@@ -1,14 +1,14 @@
-"""Poorer backups that still replace a standby's good one."""
+"""Backups that are only a little poorer than a standby's good one, beside a day's ordinary changes."""
 
 import pytest
 
-from tests.ledger.desk import vm
+from tests.ledger.desk import merged, rows, vm
 from tests.open_bugs import bug
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
 
 
-@pytest.mark.parametrize("left", [10, bug(16, "standby-takes-backup-without-addresses")])
+@pytest.mark.parametrize("left", [10, 16, 29])
 def test_a_backup_is_refused_in_which_many_ports_have_lost_their_addresses(left):
     desk = Nights(whole := database(30))
     desk.join("a")
@@ -17,9 +17,96 @@ def test_a_backup_is_refused_in_which_many_ports_have_lost_their_addresses(left)
     assert desk.state.backup.id == good
 
 
-@pytest.mark.parametrize("count", [20, bug(19, "refused-foreign-backup-replaces-good-one")])
+@pytest.mark.parametrize("count", [20, 19, 1])
 def test_a_twin_clouds_backup_is_refused(count):
     desk = Nights(*(vm(f"prod-{n}", "a") for n in range(count)))
     good, names = desk.state.backup.id, [f"staging-{n}" for n in range(count)]
     desk.night(*(vm(name, "a") for name in names), vm_sample=names)
     assert desk.state.backup.id == good
+
+
+def test_a_small_cloud_may_replace_every_vm_that_was_seen_to_end():
+    desk = Nights(old := vm("old", "a"))
+    desk.join("a", old)
+    desk.report("a", removed=old, why="deleted")
+    before = desk.state.backup.id
+    desk.night(vm("new", "b"), vm_sample=["new"])
+    assert desk.state.backup.id != before
+
+
+SEEN = vm("web", "a", volume="disk")  # Its host sees neither addresses nor volumes.
+OTHERS = merged(vm("other", "b", ip="10.0.0.9"), rows(volumes=[{"volume": "spare"}]))
+DISK = rows(volumes=[{"volume": "disk"}])
+SIX = rows(subnets=[{"subnet": "six", "network": "n", "cidr": "fd00::/64"}])
+
+
+def addresses(*ips):
+    return rows(ips=[{"subnet": "six" if ":" in ip else "s", "ip": ip, "port": "web-port"} for ip in ips])
+
+
+BOTH = addresses("10.0.0.2", "fd00::2")
+LOSSES = {
+    "its addresses": [SEEN, DISK, SIX],
+    "one family": [SEEN, DISK, SIX, addresses("10.0.0.2")],
+    "its port too": [SEEN | {"ports": []}, DISK, SIX],
+    "all of it": [DISK, SIX],
+    "its volume": [SEEN, SIX, BOTH],
+    "its subnet": [SEEN, DISK, BOTH],
+}
+
+
+def standing_by(*more):
+    desk = Nights(OTHERS, SEEN, DISK, SIX, BOTH, *more)
+    desk.join("a", SEEN)
+    return desk, desk.state.backup.id
+
+
+@pytest.mark.parametrize("lost", LOSSES)
+@pytest.mark.parametrize("then", ["trusted", "mended", "rebuilt"])
+def test_the_only_record_of_what_a_running_vm_has_stays(lost, then):
+    desk, good = standing_by()
+    desk.night(OTHERS, *LOSSES[lost])
+    desk.restart()
+    assert desk.state.backup.id == good and desk.state.backup.next.lacks
+    if then == "trusted":
+        desk.night(OTHERS, *LOSSES[lost], trust=True)
+    elif then == "mended":
+        desk.night(OTHERS, SEEN, DISK, SIX, BOTH, vm("new", "b"))
+    else:
+        desk.rebuild()
+    assert (desk.state.backup.id == good) == (then == "rebuilt") and not desk.state.backup.next
+
+
+@pytest.mark.parametrize("change", ["renumbered", "deleted", "unplugged", "reported"])
+def test_a_days_changes_pass(change):
+    desk, before = standing_by()
+    if change == "renumbered":
+        desk.night(OTHERS, SEEN, DISK, SIX, addresses("10.0.0.3", "fd00::3"))
+    elif change == "deleted":
+        desk.report("a", removed=SEEN, why="deleted")
+        desk.night(OTHERS)
+    elif change == "unplugged":
+        desk.report("a", removed={"ports": SEEN["ports"]}, why="deleted")
+        desk.night(OTHERS, *LOSSES["its port too"])
+    else:
+        desk.report("a", added=BOTH)
+        desk.night(OTHERS, *LOSSES["its addresses"])
+    assert desk.state.backup.id != before and desk.world.backup.find("vms", ("other",))
+
+
+@pytest.mark.parametrize("left", [(), bug(("10.0.0.2",), "standby-takes-backup-without-addresses")])
+def test_a_ports_second_address_of_one_family_stays(left):
+    desk, good = standing_by(addresses("10.0.0.3"))
+    desk.night(OTHERS, SEEN, DISK, SIX, addresses("fd00::2", *left))
+    assert desk.state.backup.id == good
+
+
+@pytest.mark.parametrize("is_stale", [True, False])
+def test_a_stale_dump_with_a_fresh_date_ages_nothing_newer(is_stale):
+    desk = Nights(OTHERS)
+    desk.join("a", shelved := vm("shelved", "a", ip="10.0.0.2"))
+    desk.join("b", vm("other", "b", ip="10.0.0.9"), newer := vm("newer", "b"))
+    desk.report("a", removed=shelved, why="deleted")
+    desk.settle()
+    desk.nights(4, OTHERS, *[] if is_stale else [newer])
+    assert bool(desk.world.claims.find("ips", ("s", "10.0.0.2"))) == is_stale

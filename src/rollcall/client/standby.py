@@ -46,5 +46,12 @@ def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.T
     if (status := client.status(allow_stale=False)).next_backup == backup.id:
         with Upload(client, min(len(backup.blocks), rebuild.UPLOADS_AT_ONCE)) as lanes:
             lanes.send(backup.id, backup.blocks, status.next_backup_missing)
-    if client.status(allow_stale=False).backup != backup.id:
+    if (status := client.status(allow_stale=False)).next_backup == backup.id and status.next_backup_lacks:
+        raise Refused(
+            "This backup lacks rows that are in use, and that no agent reports. So the standby keeps the last one.",
+            code="shrunken-backup",
+            evidence=status.next_backup_lacks,
+            next_step="Check the database and the backup job. If the backup is right, add --trust-backup.",
+        )
+    if status.backup != backup.id:
         raise Refused("Another backup has taken this one's place.", code="other-backup")

@@ -198,6 +198,7 @@ class Status(View, kw_only=True):
     backup_taken_at: float = 0.0  # In Unix time, if a standby took it.
     next_backup: str = ""  # One that a standby is being sent,
     next_backup_missing: list[int] = []  # and its parts that are still to come.
+    next_backup_lacks: list[str] = []  # If it is whole, why it was not taken.
     sample: Sample | None = None  # A standby's latest,
     trial: Trial | None = None  # and its last trial.
     waits: list[str] = []  # For whatever may be between two hosts. Each ends by itself, within a `gap_s`.

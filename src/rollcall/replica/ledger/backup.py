@@ -4,8 +4,9 @@ from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.replica.facts import effects, entries
-from rollcall.replica.facts.backup import parts
+from rollcall.replica.facts.backup import only_records, parts
 from rollcall.replica.facts.backup.held import held_rows
+from rollcall.replica.facts.backup.rows import preview
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.operator import Chore
@@ -76,12 +77,17 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
     if coming.id != state.backup.id or state.backup.missing:
         if len(coming.blocks) < coming.parts:
             return
+        whole = preview(coming.blocks)
+        coming.lacks = only_records.lacking(facts, whole.columns) if coming.is_checked else []
+        if coming.lacks:
+            return
         record(facts, effects.BackupDropped([], {}))
+        facts.backup.go_on_from(whole)
         for number, block in sorted(coming.blocks.items()):
             facts.backup.add(number, block)
         record(facts, effects.BackupNamed(coming.id, coming.parts, ""))
     state.backup.next, state.backup.taken_at, standby.cut = None, coming.taken_at, coming.cut
-    state.backup.is_a_dump = coming.is_a_dump
+    state.backup.is_a_dump, state.backup.may_be_a_copy = coming.is_a_dump, coming.may_be_a_copy
     arrivals = [each for each in standby.arrivals if each.index >= coming.cut]
     standby.arrivals = [*arrivals, Arrival(state.index, state.at)][-MAX_ARRIVALS:]
     state.raise_barrier()

@@ -249,6 +249,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         backup_missing=sorted(state.backup.missing),
         backup_taken_at=state.backup.taken_at,
         next_backup=state.backup.next.id if state.backup.next else "",
+        next_backup_lacks=state.backup.next.lacks if state.backup.next else [],
         next_backup_missing=state.backup.next.missing if state.backup.next else [],
         sample=state.standby.samples[-1] if state.stands_by and state.standby.samples else None,
         trial=state.standby.trial,

@@ -48,6 +48,15 @@ class _Coming:
         return self._survey
 
 
+def preview(parts: dict[int, bytes]) -> _Coming:
+    """A whole backup, whose columns can be read at once."""
+    coming = _Coming(dict(sorted(parts.items())))
+    for parcel in coming.parcels.values():
+        coming.intake.wait(parcel)
+    coming.survey()[0].wait()
+    return coming
+
+
 class Backup:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
@@ -111,6 +120,10 @@ class Backup:
     def children(self, table: str, parent: str) -> list[Any]:
         """A VM's ports or attachments, or a port's addresses."""
         return sorted(TYPED[table](found[1]) for found in self.columns.look_up(table, (parent,), by_parent=True))
+
+    def go_on_from(self, preview: _Coming) -> None:
+        """Its parts are about to be added."""
+        self._coming = preview
 
     def clear(self) -> None:
         self.columns, self.telling, self.parts, self._coming = Columns(), self.telling[:0], {}, None

@@ -12,6 +12,9 @@ class Next(msgspec.Struct):
     cut: int  # See `facts.standby`.
     is_a_dump: bool
     blocks: dict[int, bytes] = {}
+    is_checked: bool = False  # Against `only_records`, once it is whole.
+    lacks: list[str] = []  # Why it has then not been taken.
+    may_be_a_copy: bool = False  # It is the last one with a later date, and lacks a VM that is reported.
 
     @property
     def missing(self) -> list[int]:
@@ -31,6 +34,7 @@ class BackupState(msgspec.Struct):
     matches: dict[str, dict[str, str]] = {}  # The operator's, by column and made-up id. "": it is not in the backup.
     taken_at: float = 0.0  # In Unix time, if a standby took it.
     is_a_dump: bool = False  # Likewise.
+    may_be_a_copy: bool = False  # Likewise.
     next: Next | None = None
 
     @property

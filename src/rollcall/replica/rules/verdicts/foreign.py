@@ -19,12 +19,20 @@ def _other_vms(world: World, order: Rebuild) -> list[str]:
     """The evidence, if it would replace a good backup, and shares no VM with that or with the reports."""
     sample, sides = order.vm_sample, (world.claims, world.backup)
     side = max(world.claims.columns, world.backup.columns, key=lambda each: len(each.keys["vms"]))
-    if not (sample and world.state.backup.id) or len(side.keys["vms"]) < FEWEST_VMS:
+    if not (sample and world.state.backup.id) or (len(side.keys["vms"]) < FEWEST_VMS and _may_all_be_new(world)):
         return []
     if any(each.find("vms", (vm,)) for vm in sample for each in sides) or once_reported(world):
         return []
     ours = [row[0] for row in side.rows("vms", slice(_SHOWN))]
     return [_apart("VMs", order.rows.get("vms", len(sample)), sample, len(side.keys["vms"]), ours)]
+
+
+def _may_all_be_new(world: World) -> bool:
+    """Of a small cloud's VMs. For a standby, those of the last backup must be known to have left their hosts."""
+    if not world.state.standby.arrivals:
+        return True
+    listed = world.backup.columns.rows("vms", slice(FEWEST_VMS), 2)
+    return all(host in world.topology.sources and not world.claims.current("vms", (vm,)) for vm, host in listed if host)
 
 
 def _other_hosts(world: World, order: Rebuild) -> list[str]:
