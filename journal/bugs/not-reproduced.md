@@ -9,7 +9,6 @@ None has a test or a known cause. All were noted by models, in the project's own
 | A cold machine's first drill backed up under 2,000 reads a second, three times. Twice it failed its verdict | Last at 0907fe3 |
 | A store's memory rose 36 to 58 MiB in an hour | The hour of churn |
 | Four provisions that the evidence allowed were refused | 0.3.0 at ten times Larkspur |
-| A process whose stderr is a file on a hung disk waits for it | Read in the code |
 | A lab's three neutron switch agents logged "Switch connection timeout" at set-up | Once, on an overloaded machine |
 | test_bulk.py's churn test ran out of its 600 s, in the middle of its reads | Once, at a load of over 100 on 32 cores |
 | A VM that was stopped just after its create left its request `uncertain` | Once. Twelve tries with an `exec` source were all `created`, four of them with the agent killed. It is `uncertain`, as documented, if the create broke off, or if the machine shows no address for the stopped VM. libvirt was not tried |

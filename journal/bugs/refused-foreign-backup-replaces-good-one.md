@@ -11,6 +11,7 @@
 **Tests.** tests/standby/test_poorer_backups.py, seen to fail without the fix. The tester's script, unchanged, is now right, and
 so is its control.
 
-**Cost.** Up to 16 KiB more in each night's order. A cloud of under 20 VMs is still not told from its twin.
+**Cost.** Up to 16 KiB more in each night's order.
 
-**Still open.** The small twin has an expected failure in tests/standby/test_backups_that_pass.py.
+**A small twin.** A cloud of under 20 VMs was let off, since all of them might be new. Now that holds only if each VM of the last backup is
+reported nowhere, and its host has an agent. tests/standby/test_backups_that_pass.py failed before, with 19 VMs and with one.

@@ -29,6 +29,6 @@ def refusals(world: World) -> list[Ruling]:
 
 def _give_up(world: World, job: Job) -> Ruling:
     """A history that is lost may have made its VM."""
-    if (not job.host and made.whole(world, job)) or repeats.may_be_a_repeat(world, job, granting=False):
+    if (not job.host and made.whole(world, job)) or repeats.may_be_a_repeat(world, job):
         return jobs.resolve(world, job)
     return jobs.refuse(world, job, _PROBLEM)
