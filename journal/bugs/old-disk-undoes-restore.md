@@ -29,3 +29,4 @@ exactly like two old disks with right ones, which seems likelier, and there it w
 
 **Test.** tests/log/test_restore_with_slow_clocks.py. It had asked that the store serve by itself with clocks behind. It now asks that it
 wait and name the command, and then that every replica has the entry. It also has the cases with two old disks.
+tests/outsider/test_two_restores.py has one of those on real processes.

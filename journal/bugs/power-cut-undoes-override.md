@@ -10,10 +10,12 @@ overridden, and saved an entry. After a power cut they learned of their removal 
 **Fix.** A replica refuses it whether or not it has rejoined, and follows no leader that has it. It gives way only once it hears so many
 voters of another history that its own cannot have a majority. So the loser of two overrides still rejoins by itself.
 
+The first version also refused members that only an emptied replica had saved, which held up an ordinary cold start. Those now count if they are from after the override.
+
 **Cost.** That cold start needs another override, and `status` says so. A disk of a given-up override that returns after most of its
 voters were replaced waits until it is emptied.
 
 **What no fix can end.** Voters that share no majority with the overridden ones start by themselves, since they need not hear them. Two
-stores then run. An override is for replicas that will not return, so keep those off.
+stores then run. An override is for replicas that will not return, so keep those off. This has an expected failure.
 
-**Test.** tests/log/test_override_among_former_members.py. Twelve of its 24 cases failed before. It was not run on real processes.
+**Test.** tests/log/test_override_among_former_members.py. Twelve of its 24 power cuts failed before. It was not run on real processes.

@@ -2,9 +2,11 @@
 
 import pytest
 
+from rollcall.replica.log.core.messages import Configure
 from tests.log.fakes import FakeFolder
 from tests.log.members import change
 from tests.log.test_begin_at import saved_and_gone_on
+from tests.open_bugs import bug
 
 CHANGES = {
     "grown": change(add=[3, 4]),
@@ -63,3 +65,33 @@ def test_a_power_cut_does_not_undo_it(wanted, pause_s, order):
         pair[0].node.override(keep_own="--keep-this-history" in advice)
     cluster.clock.run(15)
     assert serve(pair) and [machine.node.member.log.stamp_at(index) for machine in pair] == [stamp] * 2
+
+
+def test_a_later_change_that_only_an_empty_replica_knows_holds_up_no_cold_start():
+    cluster, _ = saved_and_gone_on(5, 10**9)
+    cut_power(cluster)
+    for machine in cluster.machines[:4]:
+        machine.start()
+    cluster.clock.run(3)
+    cluster.machines[0].node.override()
+    assert cluster.clock.run(10, cluster.serving)
+    cluster.machines[4].start()
+    assert cluster.clock.run(10, lambda: serve(cluster.machines))
+    cluster.ask(leader := cluster.leader(), CHANGES["zoned"])
+    cluster.network.withheld = {(machine.number, Configure) for machine in cluster.machines}
+    assert cluster.clock.run(5, lambda: leader.node.member.recorded > (0, 0))
+    cut_power(cluster)
+    cluster.network.withheld, leader.folder = set(), FakeFolder()
+    for machine in cluster.machines:
+        machine.start()
+    assert cluster.clock.run(10, lambda: serve(cluster.machines))
+
+
+@pytest.mark.parametrize("wanted", ["grown", bug("both moved", "power-cut-undoes-override")])
+def test_those_that_missed_the_override_do_not_serve_by_themselves(wanted):
+    cluster, pair = overridden(CHANGES[wanted])
+    cut_power(cluster)
+    for machine in (others := [machine for machine in cluster.machines if machine not in pair]):
+        machine.start()
+        machine.store.receive = lambda _: None
+    assert not cluster.clock.run(10, lambda: serve(others))

@@ -110,12 +110,12 @@ class Raft:
     def receive(self, envelope: Envelope) -> None:
         member, sender, body = self.member, envelope.sender, envelope.body
         if isinstance(body, Configure) and not self._estrangement(envelope):
-            self._on_configure(body)
+            self._on_configure(body, envelope.standing)
         if sender not in member.peers:
             if isinstance(body, Hello) and sender in member.configuration.removed:
                 self._configure_if_behind(sender, body)
             return
-        if isinstance(body, Configure) and self._is_disowned_by(body):
+        if isinstance(body, Configure) and self._is_disowned_by(body, envelope.standing):
             member.peers[sender].stranger = "missed this replica's override, and has it as removed"
             return
         if not self._admit(envelope):
@@ -187,7 +187,7 @@ class Raft:
             else:
                 self._resign()
 
-    def _on_configure(self, told: Configure) -> None:
+    def _on_configure(self, told: Configure, standing: Standing) -> None:
         """A quorum that runs goes on, so its replicas take none from a rival history."""
         member, configuration = self.member, told.configuration
         if configuration.version <= member.configuration.version:
@@ -196,15 +196,21 @@ class Raft:
             self._enter_term(term, None)
         if self.leading:
             self.leading.changes.is_contested = True
-        elif overrides.holds_out_against(member, told.overrides):
+        elif self._is_of_a_rival(told, standing):
             return
         elif not (member.current and self._warm_possible()) or overrides.knows_of(told.overrides, member.lineage):
             self._configure(configuration)
 
-    def _is_disowned_by(self, told: Configure) -> bool:
+    def _is_of_a_rival(self, told: Configure, standing: Standing) -> bool:
+        """A replica that has lost its log knows of no override, but its members may well be from after this one's."""
+        last = overrides.last_of(self.member.lineage)
+        if last and standing is Standing.EMPTY and told.configuration.stamp >= last.stamp:
+            return False
+        return overrides.holds_out_against(self.member, told.overrides)
+
+    def _is_disowned_by(self, told: Configure, standing: Standing) -> bool:
         """The sender will say nothing else to this replica, so it counts as absent."""
-        member = self.member
-        return member.id in told.configuration.removed and overrides.holds_out_against(member, told.overrides)
+        return self.member.id in told.configuration.removed and self._is_of_a_rival(told, standing)
 
     def _configure(self, configuration: Configuration) -> None:
         member, self.campaign = self.member, None  # Its votes were asked for under another.
