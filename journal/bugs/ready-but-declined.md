@@ -13,3 +13,5 @@ Having the standby show a signature was not possible: the nightly job has no sig
 **Cost.** 16 characters in each hello. An agent of 0.5.0 sends none, and is taken to have the right key.
 
 **Test.** `test_readiness_names_a_registrar_that_would_bind_nothing` in tests/outsider/test_untrue_commands.py.
+
+**Still open.** An agent with no memory whose clock is over a day off would not obey the rebuild, and `readiness` passes it. The hello could carry the time of day. That test has the expected failure.

@@ -6,6 +6,7 @@ import json
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, rebuilt, setting_up
@@ -31,7 +32,14 @@ def with_no_act(agent):
     (agent / "agent.toml").write_text(before + rest.partition("]")[2])
 
 
-@pytest.mark.parametrize("spoil", [with_another_key, with_no_act])
+def with_a_wrong_clock(agent):
+    (agent / "sitecustomize.py").write_text("import time\ntrue = time.time\ntime.time = lambda: true() + 200_000\n")
+
+
+SAID = {with_another_key: "another signing key", with_no_act: "no way to bind", with_a_wrong_clock: "its clock"}
+
+
+@pytest.mark.parametrize("spoil", [with_another_key, with_no_act, bug(with_a_wrong_clock, "ready-but-declined")])
 def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
     subnets = {"subnets": [SUBNET | {"registrar": "registrar"}]}
     with Cloud(tmp_path) as cloud, setting_up():
@@ -39,14 +47,14 @@ def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
         cloud.add_agents({"a": ("hypervisor", {}), "registrar": ("switch", subnets)})
         cloud.kill("registrar")
         spoil(tmp_path / "agents/registrar")
-        cloud.start_agent("registrar")
+        cloud.start_agent("registrar", source=tmp_path / "agents/registrar")
         write_tables(tmp_path / "backup", {"hosts": cloud.hosts} | subnets)
         cloud.ready()
         cloud.cli("standby", "--backup", "backup")
         until(lambda: cloud.hosts_are("covered"))
         found = json.loads(cloud.cli("readiness", "--json", codes=(0, 1)))
     assert not found["ready"]
-    assert ("no way to bind" if spoil is with_no_act else "another signing key") in str(found["checks"])
+    assert SAID[spoil] in str(found["checks"])
 
 
 def test_doctor_names_a_damaged_log(tmp_path):
