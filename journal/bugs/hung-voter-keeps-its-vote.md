@@ -1,0 +1,14 @@
+# A voter whose store hangs keeps its vote if its log pauses, or if it hangs as it starts
+
+**Found by** an independent tester (a model). Open. It is what is left of [spare-is-passed-over](spare-is-passed-over.md).
+
+**How it showed.** A voter's store process is stopped. Eight seconds later its log process is stopped for 3 s. After 40 s it still reads `voter unready`, beside a working spare.
+So does a voter whose store is stopped just after a restart. With neither, the spare has the vote after 14 s.
+
+**The promise.** When a voter has not worked for 10 s, a spare gets its vote (docs/replicas.md).
+
+**Cause.** `Spares.watch` clears `has_served` whenever a log is not heard. The store then passes for one that is loading, with no time limit.
+
+**A fix to try.** Clear it only when the replica's boot changes, and let a loading store count as working only while it moves.
+
+**Test.** tests/outsider/test_hung_voter_keeps_its_vote.py, for the pause.
