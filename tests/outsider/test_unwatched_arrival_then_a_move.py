@@ -37,3 +37,23 @@ def test_it_reads_absent_with_no_operator(tmp_path, is_down):
             change(cloud, "c", {}, {"remove": on("c"), "why": "deleted"})
             roll_call(cloud)
         until(lambda: verdict(cloud, "vm", "web") == "absent", 12 if is_down else 60)
+
+
+@pytest.mark.parametrize("restarts", [False, bug(True, "unwatched-arrival-then-a-move")])
+def test_so_does_one_whose_destinations_agent_restarted_during_a_live_migration(tmp_path, restarts):
+    machines = {"a": ("hypervisor", on("a")), "b": ("hypervisor", {})}
+    coming = on("b") | {"vms": [on("b")["vms"][0] | {"power": "migrating-in"}]}
+    with rebuilt(tmp_path, machines, in_backup(on("a")) | {"subnets": [SUBNET]}, gap_s=3) as cloud:
+        with setting_up():
+            change(cloud, "b", coming, {"add": coming, "migration": "m1"})
+            roll_call(cloud)
+            if restarts:
+                cloud.silence("b")
+                cloud.start_agent("b")
+                until(lambda: cloud.hosts_are("covered"))
+            change(cloud, "a", {}, {"remove": on("a"), "why": "migrated", "migration": "m1"})
+            change(cloud, "b", on("b"))
+            runs_on(cloud, "b")
+            change(cloud, "b", {}, {"remove": on("b"), "why": "deleted"})
+            roll_call(cloud)
+        until(lambda: verdict(cloud, "vm", "web") == "absent", 12 if restarts else 60)
