@@ -1,6 +1,6 @@
 # A deletion that a script lists one run early loses its cause
 
-**Found by** an independent tester (a model). Fixed.
+**Found by** an independent tester (a model). Open.
 
 **How it showed.** A script with no `journal_s` lists a VM as `deleted` in a run whose tables still have it. The next runs list that again,
 and lack the VM. Its volume is then refused with `volume-taken`, "nobody saw that deleted", which asks for `volume release`.
@@ -10,9 +10,8 @@ and lack the VM. Its volume is then refused with `volume-taken`, "nobody saw tha
 
 **Cause.** `Repeats._tell` tells an early deletion once more only if `recalls_s` is above 0. So the row comes back, and leaves with no cause.
 
-**Fix.** It is told again if the very next run still lists it, has lost those rows with no other entry for them, and has no `lost_events`.
-A log that still has the deletion would have any later departure too, whether or not it states a `journal_s`.
+**A fix that failed.** We told it again if the very next run still listed it and had lost those rows. An independent tester (a model) then
+[had a living VM's volume given out](old-deletion-explains-a-migration.md). A script that lists only deletions prints the same runs for a VM that was made again and has migrated.
+So no fix is possible without `journal_s`. Such a script should read its log before its tables.
 
-**Cost.** None.
-
-**Tests.** tests/outsider/test_early_deletion_loses_its_cause.py, which failed before, and tests/machines/test_unwatched.py.
+**Test.** tests/outsider/test_early_deletion_loses_its_cause.py

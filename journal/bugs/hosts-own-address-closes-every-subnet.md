@@ -1,6 +1,6 @@
 # A hypervisor's own address closes every subnet while any host is silent
 
-**Found by** an independent tester (a model). Open. It came with [the fix for undescribed subnets](undescribed-subnet-overlaps.md).
+**Found by** an independent tester (a model). Fixed. It came with [the fix for undescribed subnets](undescribed-subnet-overlaps.md).
 
 **How it showed.** On real libvirt, a hypervisor has 192.168.77.2 on the bridge of the network `front`, whose only subnet is 10.1.0.0/24. Another hypervisor falls silent.
 Every provision then gets `subnet-blocked`: "Subnet front-v4 may overlap it on its network". That includes a sealed subnet of another network.
@@ -12,6 +12,6 @@ With 10.1.0.2 on the bridge, and in 60201a99, both subnets give out addresses.
 `Undescribed.of` then takes `front-v4` for a subnet of any range on any network, although its id names the network.
 By reading, a stranger in the neighbour cache, a router's port, or an OVN switch with no ranges does the same.
 
-**A fix to try.** Take the network from a made-up id, and do not count a subnet that has only witnesses' rows.
+**Fix.** A row whose subnet id its host made up does not count, in a report or in a backup that is an export. Nor does a witness's row. **Cost.** None.
 
-**Test.** tests/real/machines/test_hosts_own_address_closes_every_subnet.py
+**Test.** tests/ledger/test_undescribed_subnet.py. The tester's lab was run again, but not kept.

@@ -1,6 +1,6 @@
 # A voter whose store hangs keeps its vote if its log pauses, or if it hangs as it starts
 
-**Found by** an independent tester (a model). Open. It is what is left of [spare-is-passed-over](spare-is-passed-over.md).
+**Found by** an independent tester (a model). Fixed. It is what is left of [spare-is-passed-over](spare-is-passed-over.md).
 
 **How it showed.** A voter's store process is stopped. Eight seconds later its log process is stopped for 3 s. After 40 s it still reads `voter unready`, beside a working spare.
 So does a voter whose store is stopped just after a restart. With neither, the spare has the vote after 14 s.
@@ -9,6 +9,8 @@ So does a voter whose store is stopped just after a restart. With neither, the s
 
 **Cause.** `Spares.watch` clears `has_served` whenever a log is not heard. The store then passes for one that is loading, with no time limit.
 
-**A fix to try.** Clear it only when the replica's boot changes, and let a loading store count as working only while it moves.
+**Fix.** The exception for a loading store is gone. A replica works if both its log and its store do, as `replicas list` shows it.
 
-**Test.** tests/outsider/test_hung_voter_keeps_its_vote.py, for the pause.
+**Cost.** A voter that loads for over 10 s gives its vote to a spare that is ready.
+
+**Test.** tests/outsider/test_hung_voter_keeps_its_vote.py, which failed before.

@@ -7,7 +7,7 @@
 **Cause.** `_with_members` looked for heirs only at the moment of the request. `Spares.watch` counted only logs.
 
 **Fix.** The configuration counts `vacancies`, no more than it has spares, and the leader fills one when a spare is ready. A store that has worked since its log began to,
-and then has not for 10 s, costs its replica the vote. One that is loading for the first time does not.
+and then has not for 10 s, costs its replica the vote. That excused one that was loading, [which was too much](hung-voter-keeps-its-vote.md).
 
 **What lost.** Making the restarting spare a wanted voter at once. The removal would then wait for a spare that may be dead.
 

@@ -2,9 +2,8 @@
 
 import pytest
 
-from tests.ledger.racks import GONE, LIVE, MOVING
+from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING
 from tests.ledger.test_moves import after
-from tests.open_bugs import bug
 
 DEPARTURES = ["a>#m1", "a>b#m1", "a=migrating-out a?#m1", "a=migrating-out a=stopped#m1 a!", "kill:a a>#m1 start:a"]
 COPIES = ["+b#m0 b!", "+b call b!", "call +b=stopped b!", "+b=migrating-in#m1 call b!", "+b wait trim b!"]
@@ -32,6 +31,8 @@ def test_only_its_own_arrival_ends_a_migration_that_has_an_id(departure, copy, p
         "a>#m1 +b#m1 b>#m2 +a#m2 a>#m3 +c#m3 c!",
         "+b=migrating-in#m1 a>#m1 b=running b!",
         "a>#m1 +b#m1 wait trim kill:a start:a b!",
+        "kill:b a>#m1 +b start:b call b>#m2 +c#m2 c!",
+        "+b=migrating-in kill:b start:b a>#m1 b=running b!",
         "a=migrating-out a=stopped#m1 +b#m1 call trim b! call trim a!",
         "a=migrating-out a=stopped +b call trim b! call trim a!",
         "a=migrating-out a=stopped a=running a=stopped call a!",
@@ -41,8 +42,9 @@ def test_one_that_arrived_and_was_deleted_needs_no_operator(story):
     assert after(f"{story} wait call").readings() == GONE
 
 
-@pytest.mark.parametrize("story", ["a>", bug("a> +b b!", "flight-outlasts-its-hold", ReadsGone)])
-def test_one_with_no_id_that_has_yet_to_arrive_is_moving(story):
-    if (readings := after(f"{story} wait call").readings()) == GONE:
+@pytest.mark.xfail(strict=True, raises=ReadsGone, reason="journal/bugs/flight-outlasts-its-hold.md")
+@pytest.mark.parametrize(("story", "gap_s"), [("a> +b b! wait", GAP_S), ("+b b! a>", 0), ("a> call +b=stopped b!", 0)])
+def test_one_with_no_id_that_has_yet_to_arrive_is_moving(story, gap_s):
+    if (readings := after(f"{story} call", gap_s=gap_s).readings()) == GONE:
         raise ReadsGone
     assert readings == MOVING

@@ -42,3 +42,12 @@ def test_the_operator_can_supply_it(source, remedy):
         desk.join("c", rows(subnets=[{"subnet": "nobodys", "cidr": "10.0.200.0/24"}]))
     desk.settle()
     assert desk.provision("new", ip=IP).outcome == "created"
+
+
+@pytest.mark.parametrize("source", ["backup", "agent"])
+def test_a_hosts_own_address_is_no_such_subnet(source):
+    own = rows(ips=[{"subnet": "front-v4", "ip": "192.168.7.2", "host": "b", "witness": "true", "made_up": "subnet"}])
+    desk = beside_a_dark_rack("n", "other", own if source == "backup" else None)
+    desk.join("b", own if source == "agent" else {})
+    desk.settle()
+    assert desk.provision("new", ip=IP).outcome == "created"

@@ -25,8 +25,6 @@ WEB = guest("web") | DISK
 class Host:
     """Its script lists `none` of its changes, each `once`, or all that are `journal_s` old or less."""
 
-    vouches = True  # For its journal.
-
     def __init__(self, machine, lists, journal_s=600, age=lambda seconds: seconds):
         self.now, self.scan_s, self.act_s, self.fails = 1000.0, 0.05, 0.0, False
         self.tables, self._events, self._read = {table: [] for table in WEB}, [], 0
@@ -49,7 +47,7 @@ class Host:
         elif self._lists == "journal":
             recent = [(self.now - at, event) for at, event in self._events if self.now - at <= self._journal_s]
             document["changes"] = [event | {"age_s": self._age(seconds)} for seconds, event in recent]
-            document["journal_s"] = self._journal_s * self.vouches
+            document["journal_s"] = self._journal_s
         self._read, self.now = len(self._events), self.now + self.scan_s
         return b"" if self.fails else json.dumps(document).encode()
 
@@ -208,11 +206,9 @@ def test_an_old_cause_frees_nothing_that_has_come_back(watched, freed, why, rest
     assert host.causes("attachments", 0 if restarts else version) <= {""} and host.holding
 
 
-@pytest.mark.parametrize("vouches", [True, False])
 @pytest.mark.parametrize("why", ["migrated", "deleted"])
-def test_a_cause_is_not_lost_if_the_journal_is_a_run_ahead_of_the_tables(watched, why, vouches):
+def test_a_cause_is_not_lost_if_the_journal_is_a_run_ahead_of_the_tables(watched, why):
     host = watched("a journal")
-    host.vouches = vouches
     host.add(WEB)
     host.poll()
     host.log(WEB, why)

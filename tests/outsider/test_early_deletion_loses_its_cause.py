@@ -8,8 +8,10 @@ from tests.outsider.cloud import until
 from tests.outsider.scripted import rebuilt
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provision, roll_call, setting_up, state
 
+BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/early-deletion-loses-its-cause.md")
 
-@pytest.mark.parametrize("is_early", [False, True])
+
+@pytest.mark.parametrize("is_early", [False, pytest.param(True, marks=BUG)])
 def test_a_deleted_vms_volume_is_free(tmp_path, is_early):
     old = guest("old", "a", "10.1.0.5", volume="v")
     machines = {"a": ("hypervisor", old), "st": ("storage", {"volumes": [VOLUME], "exports": []})}

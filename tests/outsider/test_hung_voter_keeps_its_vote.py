@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import decide, setting_up
 
 
-@pytest.mark.parametrize("log_pauses", [False, bug(True, "hung-voter-keeps-its-vote")])
+@pytest.mark.parametrize("log_pauses", [False, True])
 def test_a_spare_gets_its_vote(tmp_path, log_pauses):
     (tmp_path / "ports").mkdir()
     with Cloud(tmp_path) as cloud, Cloud(tmp_path / "ports") as unused:

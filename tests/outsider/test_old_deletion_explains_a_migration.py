@@ -5,7 +5,6 @@ import json
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import until
 from tests.outsider.scripted import LONG_GAP_S, verdict
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provision, rebuilt, roll_call, setting_up
@@ -22,7 +21,7 @@ def play(cloud, host, *runs):
     until(lambda: not any(queue.iterdir()))
 
 
-@pytest.mark.parametrize("repeats", [False, bug(True, "old-deletion-explains-a-migration")])
+@pytest.mark.parametrize("repeats", [False, True])
 def test_the_volume_of_a_vm_in_the_air_is_not_given_out(tmp_path, repeats):
     web = guest("web", "a", "10.1.0.5", volume="v")
     machines = {"a": ("hypervisor", web), "st": ("storage", {"volumes": [VOLUME], "exports": []})}

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, roll_call, setting_up
@@ -17,7 +16,7 @@ def runs_on(cloud, host):
     until(lambda: (found := cloud.read(0, "read", kind="vm", id="web"))["state"] == "live" and found["host"] == host)
 
 
-@pytest.mark.parametrize("is_down", [False, bug(True, "unwatched-arrival-then-a-move")])
+@pytest.mark.parametrize("is_down", [False, True])
 def test_it_reads_absent_with_no_operator(tmp_path, is_down):
     machines = {"a": ("hypervisor", on("a")), "b": ("hypervisor", {}), "c": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, in_backup(on("a")) | {"subnets": [SUBNET]}, gap_s=3) as cloud:
@@ -39,7 +38,7 @@ def test_it_reads_absent_with_no_operator(tmp_path, is_down):
         until(lambda: verdict(cloud, "vm", "web") == "absent", 12 if is_down else 60)
 
 
-@pytest.mark.parametrize("restarts", [False, bug(True, "unwatched-arrival-then-a-move")])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_so_does_one_whose_destinations_agent_restarted_during_a_live_migration(tmp_path, restarts):
     machines = {"a": ("hypervisor", on("a")), "b": ("hypervisor", {})}
     coming = on("b") | {"vms": [on("b")["vms"][0] | {"power": "migrating-in"}]}

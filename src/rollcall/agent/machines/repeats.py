@@ -76,8 +76,8 @@ class Repeats:
         unexplained = left.difference(*(_things(entry.change.removed) for entry in entries if entry.is_new))
         for entry in entries:
             change, removed = entry.change, _things(entry.change.removed)
-            if change.why in FREEING:  # A log that still has this would have any later departure of these rows.
-                may_be_it = entry.is_early and not (reading.lost_events or (change.why == "detached" and gone["vms"]))
+            if change.why in FREEING:  # Any other departure of these rows would be in the journal.
+                may_be_it = entry.is_early and reading.recalls_s > 0 and not (change.why == "detached" and gone["vms"])
             else:
                 may_be_it = entry.is_early or entry.doubts > 0
                 removed = {(table, (name,)) for table, name in travellers(change.removed)} or removed

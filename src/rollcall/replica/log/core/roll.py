@@ -27,13 +27,13 @@ def with_working_logs(member: Member) -> set[int]:
     return {n for n, standing in member.standings(_heard(member)).items() if standing is Standing.CURRENT} - stuck
 
 
-def _working(member: Member) -> set[int]:
+def wholly_working(member: Member) -> set[int]:
     return with_working_logs(member) & member.with_working_stores()
 
 
 def ready(member: Member) -> set[int]:
     """Those that may be counted on to vote. A learner must also hear every voter that works."""
-    working, voting = _working(member), member.configuration.voting
+    working, voting = wholly_working(member), member.configuration.voting
     unheard = {number: peer.hello.unheard for number, peer in member.peers.items() if peer.hello}
     return {n for n in working if n in voting or (working & voting).isdisjoint(unheard.get(n, ()))}
 
@@ -85,7 +85,7 @@ def _change_waits_for(member: Member) -> str:
 
 
 def members(member: Member) -> Members:
-    configuration, heard, working = member.configuration, _heard(member), _working(member)
+    configuration, heard, working = member.configuration, _heard(member), wholly_working(member)
 
     def view(replica: Replica) -> MemberView:
         number = replica.number

@@ -20,7 +20,6 @@ _MOST_DOUBLINGS = 7
 class _Health:
     out_s: float = 0.0  # How long it has not worked. 0 while it does.
     steady_s: float = 0.0  # How long it has worked, or had before that.
-    has_served: bool = False  # Its store has worked since its log began to. Until then it may be loading.
 
 
 class Spares:
@@ -38,11 +37,8 @@ class Spares:
         if not (member.configuration.spares and member.has_quorum):
             self.is_due = False
             return
-        logs, stores = roll.with_working_logs(member), member.with_working_stores()
         self._health = {number: self._health.get(number) or _Health() for number in member.configuration.numbers}
-        for number, health in self._health.items():
-            health.has_served = number in logs and (health.has_served or number in stores)
-        working = self._working()
+        working = roll.wholly_working(member)
         for number, health in self._health.items():
             if number not in working:
                 health.out_s += passed_s
@@ -52,12 +48,8 @@ class Spares:
                 health.steady_s += passed_s
         self.is_due = self.swap(roll.ready(member)) is not None
 
-    def _working(self) -> set[int]:
-        served = {number for number, health in self._health.items() if health.has_served}
-        return roll.with_working_logs(self._member) - (served - self._member.with_working_stores())
-
     def swap(self, ready: Collection[int]) -> Configuration | None:
-        now, working = self._member.configuration, self._working()
+        now, working = self._member.configuration, roll.wholly_working(self._member)
         if now.outgoing or not (spares := now.spares.intersection(ready, self._health)):
             return None
         dead_after = self._member.tuning.dead_after

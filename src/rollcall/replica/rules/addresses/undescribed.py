@@ -1,13 +1,22 @@
 """Subnets of which only some addresses are known. Each may have any range, on any network."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
+from rollcall.model.made_up import made_up_columns
+from rollcall.model.tables import Row
+from rollcall.replica.columns.column import view
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows.claims import Claims
+from rollcall.replica.facts.rows.reported import WITNESS
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
+
+
+def _versions_of(rows: Iterable[Row]) -> set[int]:
+    """An id that a host made up stands for a network, and not for a subnet that may be anywhere."""
+    return {ranges.version(row[1]) for row in rows if "subnet" not in made_up_columns(row)}
 
 
 class Undescribed:
@@ -34,13 +43,14 @@ class Undescribed:
     def _versions(self, name: str) -> set[int]:
         if name not in self._listed and not self._state.backup.missing:
             self._listed[name] = self._listed_versions(name)
-        reported = self._claims.columns.rows("ips", crossings.rows_in(self._claims, [name]), 2)
-        return self._listed.get(name, set()).union(ranges.version(ip) for _, ip in reported)
+        rows = crossings.rows_in(self._claims, [name])
+        reported = self._claims.columns.rows("ips", rows[view(self._claims.role)[rows] != WITNESS])
+        return self._listed.get(name, set()) | _versions_of(reported)
 
     def _listed_versions(self, name: str) -> set[int]:
         columns, rows = self._backup.columns, self._backup.telling
         if not len(rows):
             return set()
         names, places = columns.values("ips", 0, rows)
-        own = columns.rows("ips", rows[places == names.index(name)], 2) if name in names else []
-        return {ranges.version(ip) for _, ip in own}
+        own = columns.rows("ips", rows[places == names.index(name)]) if name in names else []
+        return _versions_of(own)

@@ -116,13 +116,21 @@ class Travels:
 
     def _was_seen_after(self, left: _Visit) -> bool:
         later = (each for each in self._sightings() if not (each.is_surely_before(left) or self._is_copy(each, left)))
-        if left.awaits_landing:
-            later = (each for each in later if each.why is None or self._came_unwatched(each))
+        if self._is_awaited(left):
+            later = (each for each in later if each.why is None)
         return any(each.why != "retired" or self._last_heard(each) > left.leaving.after for each in later)
 
+    def _is_awaited(self, left: _Visit) -> bool:
+        """Nothing has come that may be its arrival, with the id untold."""
+        others = (each for each in self._visits if each is not left and not each.is_left_behind)
+        later = (each for each in others if not (each.is_surely_before(left) or self._is_copy(each, left)))
+        return left.awaits_landing and not any(map(self._came_unwatched, later))
+
     def _came_unwatched(self, visit: _Visit) -> bool:
-        """A session began with it there, so its agent may not know by which migration it came."""
-        return self._claims.provenance(self._table, visit.first).sequence == 1
+        """A session began with it there, or as it came. So its agent may not know by which migration that was."""
+        first, last = (self._claims.provenance(self._table, each) for each in (visit.first, visit.last))
+        was_coming = self._table == "vms" and visit.first.row[POWER] == "migrating-in"
+        return visit.power != "migrating-in" and (first.sequence == 1 or (was_coming and first.session != last.session))
 
     def _last_heard(self, visit: _Visit) -> int:
         return max(visit.leaving.after, self._claims.provenance(self._table, visit.last).log_index)
@@ -173,9 +181,8 @@ class Travels:
 
     def grounds(self, is_listed: bool) -> list[Claim]:
         """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the backup."""
-        here = [visit for visit in self._visits if visit.why is None]
-        is_twin = bool(here) and not any(map(self._came_unwatched, here))
-        awaited = (visit.leaving for visit in self._migrations() if is_twin and visit.awaits_landing)
+        here = any(visit.why is None for visit in self._visits)
+        awaited = (visit.leaving for visit in self._migrations() if here and self._is_awaited(visit))
         if not (left := {*self.in_the_air(), *awaited, *(self.vanished() if is_listed or here else ())}):
             return []
         ends = {(visit.last.source.id, visit.why): visit.last for visit in self._visits if visit.leaving in left}
