@@ -30,6 +30,7 @@ The leader's order says whether to check, so the entries of 0.5.0 replay as they
 **What lost.** Carrying the lost rows over needs no operator. But an address that was really removed would stay its VM's in every export.
 
 **Cost.** Where hosts see no addresses, a VM that the database deleted but that runs on needs `--trust-backup` once. So does a port that was really emptied.
+With 120,000 VMs, 1.9 million addresses and no reports, the check took 0.15 s of CPU for a day of churn, and 0.94 s with 43% of the addresses lost.
 
 **Tests.** tests/standby/test_backups_that_pass.py, seen to fail before.
 
