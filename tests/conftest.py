@@ -1,8 +1,11 @@
 import contextlib
 import os
+import shutil
 import signal
 import sys
 from pathlib import Path
+
+import pytest
 
 # A run started in the background inherits an ignored SIGINT, and so would the programs that tests send Ctrl-C to.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -20,6 +23,29 @@ if "PYTEST_XDIST_WORKER" in os.environ:
 
 SIMULATED = [Path(__file__).parent / name for name in ("backup", "estate", "ledger", "openstack", "scenarios", "sim")]
 SIMULATED += [Path(__file__).parent / "log" / f"test_{name}.py" for name in ("model", "simulation", "spares")]
+
+
+def _without_witnesses(folder):
+    """Agents keep their generation in /run under their folder's path, and pytest uses its paths again."""
+    from rollcall.agent import witness
+
+    def forget():
+        for place in witness.PLACES:
+            shutil.rmtree(witness.folder_for(folder, place), ignore_errors=True)
+
+    forget()
+    yield folder
+    forget()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _base_folder(tmp_path_factory):
+    yield from _without_witnesses(tmp_path_factory.getbasetemp())
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    yield from _without_witnesses(tmp_path)
 
 
 def pytest_itemcollected(item):

@@ -1,12 +1,15 @@
 """A machine that may have forgotten a later store acts only on a fresh signature."""
 
 import os
+import shutil
 
 import pytest
 from msgspec.structs import replace
 
 from rollcall.agent import witness
 from rollcall.agent.core import memory
+from rollcall.agent.core.effects import Now
+from rollcall.agent.core.freshness import Freshness
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE, Position, Report
 from rollcall.model.signed import Generation, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY
@@ -83,7 +86,7 @@ def test_the_fullest_memory_fits_its_page():
     creates = tuple((f"{n:0{memory.MAX_ID_BYTES - 2}}", False) for n in range(memory.MAX_CREATES))
     signature = sign(Generation(2**63 - 1, "s" * 32, TODAY + 0.123456), OPERATOR)
     full = memory.Memory(2**63 - 1, "s" * 32, Position(2**63, bytes(32), bytes(32)), 2**63, creates, 2**63, signature)
-    full = replace(full, permits=("p" * 32,) * memory.MAX_PERMITS, kernel="k" * 36)
+    full = replace(full, permits=("p" * 32,) * memory.MAX_PERMITS, kernel=Freshness("k" * 36, 0, TODAY + 0.123).kernel)
     assert memory.decode(memory.encode(0, full)).memory == full
 
 
@@ -97,3 +100,61 @@ def test_the_witness_is_kept_in_no_folder_that_another_may_have_put_there(tmp_pa
     assert witness.find(tmp_path / "credentials").read() == generation
     assert witness.find(tmp_path / "another").read() is None
     assert list(places[2].rglob("generation.json")) and len(list(places[1].iterdir())) == 1
+
+
+@pytest.mark.parametrize(
+    ("key", "number", "later_s", "stays"),
+    [(STRANGER, 200, -5, False), (STRANGER, 1, 5, True), (OPERATOR, 1, 5, False), (OPERATOR, 200, -5, True)],
+)
+def test_a_waiting_host_keeps_the_later_of_two_generations(tmp_path, key, number, later_s, stays):
+    (tmp_path / "operator.pub").write_text(OPERATOR.public_key().public_bytes_raw().hex())
+    kept = witness.Witness(tmp_path, tmp_path, 0)
+    kept.note(first := sign(Generation(number, "other", TODAY + later_s), key), is_fresh=True)
+    kept.note(second := sign(Generation(100, "ours", TODAY), OPERATOR), is_fresh=False)
+    assert kept.read() == (first if stays else second)
+
+
+def test_an_earlier_trial_in_the_same_folder_stops_no_later_one():
+    world, agent = obedient()
+    agent.disk, agent.witnessed = None, sign(Generation(200, "other", TODAY - 5), STRANGER)
+    booted(world, agent, TODAY - 10, "first")
+    assert ask(world, agent, CREATE) == ""
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_the_loss_of_the_witness_counts_as_a_boot(tmp_path, monkeypatch, is_emptied):
+    def started_at(unix):
+        with monkeypatch.context() as patch:
+            patch.setattr(witness, "PLACES", [tmp_path])
+            patch.setattr(witness.time, "time", lambda: unix)
+            return Freshness("boot", 0, witness.find(tmp_path).begun_at)
+
+    first = started_at(TODAY + 1)
+    assert first.accepts(Generation(100, "ours", TODAY), "", Now(DAY, TODAY + 1))
+    if is_emptied:
+        shutil.rmtree(next(tmp_path.iterdir()))
+    assert (started_at(TODAY + 5).kernel != first.kernel) == is_emptied
+    for at, is_fresh in {TODAY + 2: not is_emptied, TODAY + 6: True}.items():
+        assert started_at(TODAY + 9).accepts(Generation(100, "ours", at), first.kernel, Now(DAY, TODAY + 9)) == is_fresh
+
+
+@pytest.mark.parametrize("behind_s", [0, 30, 299])
+@pytest.mark.parametrize(("up_s", "is_fresh"), [(5, False), (3600, True)])
+def test_a_clock_that_is_a_little_slow_still_tells_which_came_first(behind_s, up_s, is_fresh):
+    now = Now(up_s, TODAY + 10 - behind_s)
+    assert Freshness("second").accepts(Generation(100, "ours", TODAY), "first", now) == is_fresh
+
+
+@pytest.mark.parametrize("ahead_s", [3600, -3600])
+@pytest.mark.parametrize("stays", [False, True])
+def test_a_store_that_signs_while_the_agent_is_with_it_needs_no_clock(ahead_s, stays):
+    world, agent = obedient()
+    world.store.generation = None
+    world.store.grant()
+    booted(world, agent, TODAY + ahead_s)
+    if not stays:
+        agent.wires[0].down.append(None)
+        world.settle()
+    signed(world, TODAY + 6, 101)
+    world.run(2)
+    assert ask(world, agent, CREATE) == ("" if stays else "stale-signature")

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud
 from tests.outsider.small_cloud import setting_up
 
@@ -20,7 +19,7 @@ int getaddrinfo(void *name, void *port, void *hints, void *found) {
 """
 
 
-@pytest.mark.parametrize("lookup_s", [0, bug(6, "doctor-blames-replicas-for-a-slow-resolver")])
+@pytest.mark.parametrize("lookup_s", [0, 6])
 def test_no_working_replica_is_said_to_have_failed(tmp_path, monkeypatch, lookup_s):
     build = ["cc", "-shared", "-fPIC", f"-DSECONDS={lookup_s}", "-xc", "-o", tmp_path / "slow.so", "-"]
     subprocess.run(build, input=SHIM, check=True)

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, roll_call, setting_up
@@ -40,7 +39,7 @@ def install(home, cloud):
     point(home, cloud)
 
 
-@pytest.mark.parametrize("waits", [False, bug(True, "waiting-host-does-not-stop-a-replaced-store")])
+@pytest.mark.parametrize("waits", [False, True])
 def test_a_store_stops_once_one_of_its_hosts_shows_it_a_later_generation(tmp_path, waits):
     first, second = folders(tmp_path)
     with rebuilt(first, {"a": ("hypervisor", {}), "b": ("hypervisor", {})}, BACKUP) as old, Cloud(second) as new:
@@ -72,7 +71,7 @@ def test_a_store_stops_once_one_of_its_hosts_shows_it_a_later_generation(tmp_pat
         assert (answer := provision(old, host="b"))["outcome"] == "refused", answer
 
 
-@pytest.mark.parametrize("waits", [False, bug(True, "waiting-host-leaves-no-witness")])
+@pytest.mark.parametrize("waits", [False, True])
 def test_a_fenced_host_whose_files_go_back_does_not_act_for_the_old_store(tmp_path, waits):
     first, second = folders(tmp_path)
     with rebuilt(first, {"a": ("hypervisor", {})}, BACKUP) as old:

@@ -7,9 +7,9 @@ import uuid
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import ORDER, until
 from tests.outsider.small_cloud import provision, roll_call, setting_up
+from tests.outsider.test_copy_on_another_disk import UNSHARE
 from tests.outsider.test_expiry_ends_links import clocked
 
 BOOT = 'mount --bind boot-id /proc/sys/kernel/random/boot_id && exec "$@"'
@@ -20,13 +20,14 @@ def reboot(cloud, host):
     (cloud.folder / "boot-id").write_text(str(uuid.uuid4()))
     agent = [sys.executable, "-m", "rollcall", "agent", "--config", f"agents/{host}/agent.toml"]
     clock = {"LD_PRELOAD": str(cloud.folder / "clock.so"), "CLOCK_AHEAD": str(cloud.folder / f"{host}.ahead")}
-    command = ["unshare", "--mount", "sh", "-c", BOOT, "sh", *agent]
+    command = [*UNSHARE, "sh", "-c", BOOT, "sh", *agent]
     cloud.running[host] = subprocess.Popen(command, cwd=cloud.folder, env=os.environ | clock, start_new_session=True)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="a new boot id needs root")
-@pytest.mark.parametrize("behind_s", [0, bug(30, "slow-clock-doubts-a-new-rebuild")])
+@pytest.mark.parametrize("behind_s", [0, 30])
 def test_it_takes_commands_after_that_rebuild(tmp_path, behind_s):
+    if subprocess.call([*UNSHARE, "mount", "--bind", tmp_path, tmp_path]):
+        pytest.skip("a new boot id needs a mount namespace")
     with clocked(tmp_path) as cloud:
         with setting_up():
             cloud.cli("handback", "--no-compare", "--watch", 0)

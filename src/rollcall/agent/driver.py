@@ -25,6 +25,7 @@ from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
 from rollcall.agent.memory import GenerationFile, NoteFiles, PendingFiles, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
+from rollcall.agent.witness import Witness
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
 from rollcall.common.net.directory import Directory
@@ -75,7 +76,7 @@ class Agent:
         observer: Observer | None = None,
         route: Route | None = None,
         savers: Savers | None = None,
-        witness: GenerationFile | None = None,
+        witness: Witness | None = None,
     ) -> None:
         _check_addresses(config.gateways)
         self._config, self._collector, self._actuator = config, collector, actuator
@@ -114,7 +115,8 @@ class Agent:
         self._inherited = old_departures.read(config.state)
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
-        self._core.fence.freshness = Freshness(place.kernel(), tls.enrolled_at(config.credentials))
+        witnessed_from = self._witness.begun_at if self._witness else 0.0
+        self._core.fence.freshness = Freshness(place.kernel(), tls.enrolled_at(config.credentials), witnessed_from)
         self._core.fence.recall(self._generation.read())
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
         self._core.fence.recall_notes(self._notes.read())
@@ -421,8 +423,8 @@ class Agent:
                 if creating and (expect := getattr(self._actuator, "expect", None)):
                     expect(creating)
                 self._generation.write(memory.signed)
-                if self._witness and memory.kernel == self._core.fence.freshness.kernel:
-                    self._witness.write(memory.signed)
+                if self._witness:
+                    self._witness.note(memory.signed, is_fresh=memory.kernel == self._core.fence.freshness.kernel)
                 self._state.write(memory)
                 self._notes.write(memory.notes)
                 self._pending.write(memory.pending)

@@ -91,12 +91,16 @@ class GenerationFile:
             self._saved = msgspec.json.decode(self._path.read_bytes(), type=Signed)
         return self._saved
 
+    def _of_this_key(self) -> Generation | None:
+        """The number of another site, or of a key that was replaced, counts for nothing."""
+        with suppress(Forbidden):
+            return verify(self._saved, Generation, tls.operator_public_key(self._credentials)) if self._saved else None
+        return None
+
     def _is_above(self, signed: Signed) -> bool:
-        """One of another site, or of a key that was replaced, counts for nothing."""
         with suppress(Forbidden):
             if self._saved and contents(self._saved, Generation).number > contents(signed, Generation).number:
-                verify(self._saved, Generation, tls.operator_public_key(self._credentials))
-                return True
+                return self._of_this_key() is not None
         return False
 
     def write(self, signed: Signed | None) -> None:

@@ -1,6 +1,7 @@
 """`rollcall doctor`: checks that change nothing, each with a stable name."""
 
 import contextlib
+import socket
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -26,6 +27,7 @@ from rollcall.cli.overview import counts, some
 from rollcall.cli.rebuild import BackupOption
 from rollcall.client import Client
 from rollcall.client.rebuild import operator_key
+from rollcall.common.config import split_address
 from rollcall.common.display import clock
 from rollcall.common.net import pki
 from rollcall.common.net.tls import EXPIRY_WARNING_S
@@ -37,6 +39,7 @@ from rollcall.model.views import ReplicaView
 DISK_WARNING_BYTES, DISK_FAILURE_BYTES = 4 << 30, 256 << 20
 CLOCK_WARNING_S = 30
 REPLICA_TIMEOUT_S = CATCH_UP_S + 2
+LOOKUP_WARNING_S = 2
 START_UP_S = 5
 
 
@@ -70,8 +73,17 @@ def _credentials(client: Client) -> Iterator[Finding]:
             yield _judge("permissions", path, "others can read this key: chmod 600 it", warning=True)
 
 
+def _lookup_s(server: str) -> float:
+    begun = time.monotonic()
+    with contextlib.suppress(OSError, UnicodeError):  # The replica's check says so.
+        socket.getaddrinfo(*split_address(server), type=socket.SOCK_STREAM)
+    return time.monotonic() - begun
+
+
 def _replica(client: Client, server: str) -> Iterator[Finding]:
-    with client.only(server, REPLICA_TIMEOUT_S) as one:
+    if (lookup_s := _lookup_s(server)) > LOOKUP_WARNING_S:
+        yield _judge("name", server, f"its lookup took {lookup_s:,.0f} s: check the name servers", warning=True)
+    with client.only(server, REPLICA_TIMEOUT_S + 2 * lookup_s) as one:  # It looks the name up again.
         view = one.replica()
         detail = f"replica {view.replica}, {view.role} in term {view.term}" + (
             f"; waiting for {view.waiting_for}" if view.waiting_for else ""

@@ -96,6 +96,7 @@ class Fence:
     def judge(self, welcome: Welcome, asked: Memory | None, unix: float) -> Admit | Decline | AskAgain:
         """`asked` is the memory at the time of the Hello that this answers."""
         memory = self.memory
+        self.freshness.welcomed(welcome.attempt, is_signed=welcome.generation is not None)
         if welcome.generation is None:
             rolled_back = asked is not None and _precedes(welcome.position, asked.position)
             is_astray = asked is not None and welcome.proof != asked.position.nonce
@@ -141,7 +142,7 @@ class Fence:
     def vouch(self, now: Now) -> bool:
         """Whether it may act for the store that it has just adopted."""
         if (memory := self.memory) and memory.signed and memory.kernel != self.freshness.kernel:
-            if not self.freshness.accepts(contents(memory.signed, Generation), bool(memory.kernel), now):
+            if not self.freshness.accepts(contents(memory.signed, Generation), memory.kernel, now):
                 return False
             self._remember(replace(memory, kernel=self.freshness.kernel))
         return True

@@ -22,7 +22,8 @@ def record(facts: Facts, effect: effects.OfTheOrder) -> None:
             _advance(facts, effect)
         case effects.Renewed(signed):
             epoch.signed = signed
-            sessions.regrant(facts, [source for source in state.fleet.sources.values() if not source.obeys])
+            sources = state.fleet.sources.values()  # Until a session's first report, `obeys` is of an earlier one.
+            sessions.regrant(facts, [source for source in sources if not (source.obeys and source.baseline)])
         case effects.SessionsBegan(sources):
             sessions.grant_waiting(facts, sources)
         case effects.Revoked(serials, document):

@@ -303,7 +303,8 @@ def _knows_better(state: State, source: Source, declined: Declined) -> bool:
     """It remembers more of this store than the store does, or has gone on from this generation to a later one."""
     if declined.code == "continuity" and declined.generation == state.epoch.generation:
         return True
-    obeyed = source.obeys and source.last_report is not None and source.last_report.generation == state.epoch.generation
+    last = source.last_report if source.obeys or source.unfit else None  # An unfit host has saved the generation too.
+    obeyed = last is not None and last.generation == state.epoch.generation
     return (
         bool(state.epoch.signed)
         and declined.generation > state.epoch.generation
