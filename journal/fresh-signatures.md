@@ -9,14 +9,16 @@ a VM for the old store, on an address that the new one had given out. A host tha
 | --- | --- | --- |
 | Its disk went back to an image, or was installed again | That takes a boot, and its memory names the boot in which it last saw a fresh signature | The boot |
 | Its files were restored with no boot | A copy of the generation in /run, under the path of its credentials | That generation's. If one key signed both, the older number is declined |
+| /run was emptied with no boot, as by a container's restart | Its memory names the date of that folder too | The new folder |
 | It is new | `credentials/enrolled-1` has the time at which the operator made its token or folder | That time |
 
 Until then it saves the generation, reports, and counts as fenced, so reads and other hosts' subnets go on. It reports itself unfit, as with a full disk,
 and refuses commands. One `rollcall epoch renew` serves the whole fleet, and a hand-back runs it when needed. A restart keeps the boot, and a rebuild signs after
 the hosts' boots and the making of their bundle, so neither needs a person.
 
-**Clocks.** The boot is dated by the host's clock, once for each boot. After a reboot, a signature from the future shows that this clock is behind, and counts for nothing.
-A signature that the store replaces while the agent waits is fresh whatever the clocks say. A clock that is behind by less than the signature's age
+**Clocks.** The boot is dated by the host's clock, once for each boot. After a reboot, a signature from the future shows that this clock is behind.
+Up to five minutes, the boot is dated five minutes later. Beyond that, the signature counts for nothing.
+A signature that the store gets or replaces while the agent waits is fresh whatever the clocks say. A clock that is behind by less than the signature's age
 still dates the boot too early by that much.
 
 ## Options
@@ -33,6 +35,15 @@ Those that lost were judged by reading.
 
 **Cost.** During an incident, a host that reboots or is added takes no commands until someone signs. If it is a registrar or a storage node, the provisions that need it
 are refused meanwhile. After a power cut of the whole cloud, that is every host. A hand-back that is under way can neither release nor hold such a host until then.
+
+An agent whose container loses /run at a restart needs a signature too: it cannot tell that from a restore. A container that also goes back to an image
+from before this boot, or before any incident, is judged by the boot and its enrolment alone. Dating it by /run would stop every host whose agent starts late in a rebuild.
+
+## Later finds
+
+- `epoch renew` passed over a host that had obeyed before its reboot, and whose first report was still on its way. It now ends such sessions too (tests/ledger/test_renewal.py).
+- The copy in /run outlasts its folder. One of an earlier trial has another key and an earlier date, so it stops nothing. A drill's agents keep none.
+  Tests may share keys and paths, so tests/conftest.py removes each test's copies before and after it.
 
 ## What is impossible
 
