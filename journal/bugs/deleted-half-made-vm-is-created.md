@@ -1,0 +1,16 @@
+# A half-made VM reads `created` once it is deleted
+
+**Found by** an independent tester (a model), under load. Open.
+
+**How it showed.** On a host with `starts=last`, a create broke off with its VM defined and no port. Someone started that VM. After a cold start it
+was deleted, as the queue advises. The request was then saved as `created`, with a port and an address that the VM never had.
+A caller that believes this asks for no other VM. If nobody starts the VM, the request is not `created`.
+
+**The promise.** `created` means that the VM was made with the ports given.
+
+**Cause.** `whole` in `rules/grants/made.py` knows that a create broke off only while its parts are pending. A deletion ends those, in `_stands`
+in `facts/fleet/pending.py`, and `_keep_doubts` in `facts/eras.py` passes over a deleted VM. The ended row's `made_with` then supplies the addresses.
+
+**A fix to try.** Let a job remember that its create broke off, and never go by `made_with` for such a job.
+
+**Test.** tests/outsider/test_deleted_half_made_vm_is_created.py
