@@ -27,6 +27,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
 | **The ledger** | |
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
+| [pending-actions](pending-actions.md) | How is no action forgotten that may yet take effect? |
 | [eras](eras.md) | How does a request keep one outcome through a restore that nobody notices? |
 | [witnesses](witnesses.md) | When can the store know that a caller's own id is new? |
 | [reservations](reservations.md) | How is a VM that nobody has built yet kept safe through a restore? |

@@ -35,7 +35,7 @@ Now each of its rows is pending until it shows. That keeps the VM's id, addresse
 `abandon` ends it, also where only the agent knows of it. The agent never hears of that word, so a wholly new store needs it again.
 
 At first a create was noted only when it ended uncertain, which was [too late for a script's](lapsed-request-makes-its-vm.md).
-We also guessed that no step rests on a `link-up` not happening, but a start does. An `unexport` and a leftover's `unbind` get no note.
+We also guessed that no step rests on a `link-up` not happening, but a start does. An `unexport` and a leftover's `unbind` got no note, which was [wrong too](../pending-actions.md).
 
 **Cost.** Two small files are replaced and synced for each step. An agent that dies just before an action holds up its rivals needlessly, until that step is repeated.
 

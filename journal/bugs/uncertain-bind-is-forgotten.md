@@ -1,6 +1,6 @@
 # An uncertain bind is forgotten, and its address is bound twice
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A registrar's script handed a bind on and exited with 0. The request was refused with `bind-failed`. The next request for that
 address was `created`. Then the first bind took effect. The registrar bound the address to two ports, and the running VM's address read `unknown (conflict)`.
@@ -10,6 +10,9 @@ If the first bind takes effect before the second request, that is refused.
 
 **Cause.** `CHANGED` in `model/pending.py` has no `bind` or `export`. `_settle_order` in `decide/provision/jobs.py` frees the address as if the bind had failed.
 
-**A fix to try.** Keep an uncertain bind or export pending until its row shows, or an operator abandons it. Let grants avoid what it names.
+**Fix.** Every action is pending until its result shows. The address reads `reserved` and goes to no other port.
+A volume whose export is pending goes only to that client. See [pending actions](../pending-actions.md).
 
-**Test.** tests/outsider/test_uncertain_bind_is_forgotten.py
+**Cost.** An address or volume stays held if the order never lands and is not repeated, until `abandon`.
+
+**Tests.** tests/outsider/test_uncertain_bind_is_forgotten.py and tests/sim/test_no_action_is_forgotten.py.

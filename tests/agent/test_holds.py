@@ -68,9 +68,7 @@ def test_a_store_that_may_have_lost_a_traceless_create_is_told_to_wait_for_its_v
     world.store.generation = sign(Generation(generation, "ours", TODAY), OPERATOR)
     world.store.grant()
     world.run(3)
-    assert [each for each in world.store.logged(Report) if each.sequence == 1][-1].holding.is_unsure == (
-        generation > 100
-    )
+    assert [each for each in world.store.logged(Report) if each.sequence == 1][-1].holding.is_unsure
     world.run(GAP_S - 4)
     assert told(world) == (False, [])
 

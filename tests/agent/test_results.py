@@ -4,8 +4,9 @@ import pytest
 
 from rollcall.agent.core.effects import Act, Save
 from rollcall.drill.machine import effect
+from rollcall.model import blocks
 from rollcall.model.actions import subject
-from rollcall.model.pending import CHANGED
+from rollcall.model.pending import CHANGED, Pending
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, sign
 from tests.agent.fakes import OPERATOR, TODAY, flat, guest, row, unflat, vm
@@ -50,7 +51,9 @@ def whole(order):
 
 
 def pending(world, agent):
-    return set(baseline_after_restart(world, agent).pending)
+    told = {action: blocks.decode(each) for action, each in baseline_after_restart(world, agent).pending.items()}
+    notes = (Pending(action, *each) for action, tables in told.items() for each in flat(tables))
+    return {"broken" if each.broken else each.action for each in notes}
 
 
 @each_word
@@ -64,8 +67,7 @@ def test_one_whose_whole_result_shows_is_done(action, error):
 def test_one_that_ends_well_and_lands_late_is_uncertain_and_pending_until_then(action):
     world, agent, order = prepared(action)
     assert carried_out(world, agent, order) == "uncertain"
-    is_leftover = action == "unbind"
-    assert pending(world, agent) == ({action} & CHANGED.keys() if not is_leftover else set())
+    assert pending(world, agent) == {action}
     agent.machine.change(*whole(order))
     world.run(3)
     assert not pending(world, agent)
@@ -75,7 +77,7 @@ def test_one_that_ends_well_and_lands_late_is_uncertain_and_pending_until_then(a
 def test_one_that_breaks_off_with_nothing_changed_has_failed_but_only_the_store_can_say_so_of_a_create(action):
     world, agent, order = prepared(action, BROKE)
     assert carried_out(world, agent, order) == ("no trace" if action == "create" else "failed")
-    assert not pending(world, agent)
+    assert pending(world, agent) == ({"broken"} if action == "create" else set())
 
 
 @each_word
@@ -120,7 +122,7 @@ def test_daemons_must_show_as_held_or_free(action, works):
     assert carried_out(world, agent, order, (own, after)) == ("done" if works else "uncertain")
 
 
-@pytest.mark.parametrize("action", sorted(CHANGED.keys() - {"unbind"}))
+@pytest.mark.parametrize("action", CHANGED)
 def test_one_in_which_its_agent_dies_is_pending(action):
     world, agent, order = prepared(action)
     agent.holding = (Act,)
@@ -157,4 +159,4 @@ def test_a_half_made_vm_that_is_deleted_is_pending_no_more():
     assert pending(world, agent) == {"create"} and flat(half) <= agent.machine.rows
     agent.machine.change(half, why="deleted")
     world.run(3)
-    assert not pending(world, agent)
+    assert pending(world, agent) == {"broken"}

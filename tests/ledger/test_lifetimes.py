@@ -64,7 +64,7 @@ OTHERS = {
         "standby": "samples",
         "evidence": "lost given_up",
         "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor",
-        "requests": "created refused created_terms refused_terms spent_ids",
+        "requests": "created refused created_terms refused_terms spent_ids broken",
         "plans": "runs",
         "map": "excused",
         "deeds": "last",

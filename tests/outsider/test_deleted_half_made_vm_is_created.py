@@ -9,11 +9,8 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 from tests.outsider.test_traceless_create_in_a_power_cut import FailingOnce
 
-REASON = "journal/bugs/deleted-half-made-vm-is-created.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 
-
-@pytest.mark.parametrize("power", ["stopped", pytest.param("running", marks=BUG)])
+@pytest.mark.parametrize("power", ["stopped", "running"])
 def test_its_deletion_does_not_make_it_whole(tmp_path, power):
     with FailingOnce(tmp_path) as cloud:
         host, order = f"a{cloud.port}", tmp_path / "order"

@@ -11,9 +11,6 @@ from tests.outsider.small_cloud import SUBNET, VOLUME, provision, roll_call, set
 from tests.outsider.test_pending_steps_of_plans import Planning
 from tests.outsider.test_uncertain_bind_is_forgotten import QUEUES_THE_FIRST
 
-REASON = "journal/bugs/late-unexport-cuts-off-a-new-vm.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
-
 
 class SlowOnce(Cloud):
     plan = Planning.plan
@@ -30,7 +27,7 @@ class SlowOnce(Cloud):
         roll_call(self)
 
 
-@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_late", [False, True])
 def test_a_vm_that_was_created_keeps_its_volume(tmp_path, is_late):
     with SlowOnce(tmp_path) as cloud:
         with setting_up():

@@ -10,8 +10,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.scripted import LONG_GAP_S
 from tests.outsider.small_cloud import SUBNET, provision, request_id, roll_call, setting_up
 
-REASON = "journal/bugs/traceless-create-in-a-power-cut.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 IP = "10.1.0.9"
 FAILS_ONCE = '[ -e "$0" ] && exec "$@"; cat > "$0"; until [ -e "$0.over" ]; do sleep 0.02; done; exit 1'
 
@@ -24,7 +22,7 @@ class FailingOnce(Cloud):
         super().start_agent(host, source)
 
 
-@pytest.mark.parametrize("restarted", [[], pytest.param([0, 1, 2], marks=BUG)])
+@pytest.mark.parametrize("restarted", [[], [0, 1, 2]])
 def test_its_address_stays_held_while_its_vm_may_be_in_the_air(tmp_path, restarted):
     with FailingOnce(tmp_path, gap_s=LONG_GAP_S) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"

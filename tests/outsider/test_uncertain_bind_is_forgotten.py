@@ -9,7 +9,6 @@ from tests.outsider.cloud import Cloud
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import provision, roll_call, setting_up
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/uncertain-bind-is-forgotten.md")
 SUBNET, IP = row("subnets", "s", "n", "10.1.0.0/24", "", "sw"), "10.1.0.9"
 QUEUES_THE_FIRST = 'if [ -e "$0" ]; then exec "$@"; else cat > "$0"; fi'
 
@@ -27,7 +26,7 @@ class SlowOnce(Cloud):
         roll_call(self)
 
 
-@pytest.mark.parametrize("is_late", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_late", [False, True])
 def test_no_rival_is_given_its_address(tmp_path, is_late):
     with SlowOnce(tmp_path) as cloud:
         with setting_up():

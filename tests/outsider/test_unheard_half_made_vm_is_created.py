@@ -10,11 +10,8 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 from tests.outsider.test_traceless_create_in_a_power_cut import FailingOnce
 
-REASON = "journal/bugs/unheard-half-made-vm-is-created.md"
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason=REASON)
 
-
-@pytest.mark.parametrize("is_heard", [True, pytest.param(False, marks=BUG)])
+@pytest.mark.parametrize("is_heard", [True, False])
 def test_a_power_cut_does_not_make_it_whole(tmp_path, is_heard):
     with FailingOnce(tmp_path) as cloud:
         a, b, order = f"a{cloud.port}", f"b{cloud.port}", tmp_path / "order"

@@ -14,6 +14,7 @@ class Excuses:
 
     def __init__(self, sim):
         self.sim, self._struck, self._lost_sessions = sim, set(), set()
+        self._unrecorded = set()  # Each host that lost its disk, with each request from before that.
 
     @property
     def _store(self):
@@ -29,6 +30,7 @@ class Excuses:
     def disk_lost(self, host):
         """The store goes on ordering in the old session until it learns of the new one."""
         self._struck |= {task.order.id for task in self._open(host)}
+        self._unrecorded |= {(host, id) for id in self.sim.promises.receipts.sent}
         self._lost_sessions |= {(host, session) for session in self._store.sessions(host)}
 
     def broke_off(self, order):
@@ -38,9 +40,11 @@ class Excuses:
         for host, session in self._lost_sessions:
             self._struck |= {task.order.id for task in self._open(host) if task.session == session}
 
-    def explain(self, vm):
-        job = self._store.job(vm)
+    def explain(self, job):
         may_be_half_made = job.phase is Phase.ENDED and job.request.request in self.sim.promises.receipts.made
+        was_begun = job.phase is Phase.ENDED and job.had_leave
+        if was_begun and (job.host, job.request.request) in self._unrecorded:  # A restore took the saved outcome.
+            return True
         return may_be_half_made or any(order.id in self._struck for _, order in job.orders)
 
 
@@ -69,10 +73,10 @@ def _unconfirmable(sim, reader):
     """Never one whose VM runs as it was made: the store must confirm that unaided."""
     items = (item for item in reader.queue() if item.cause == "uncertain-provisions")
     for vm in (each.split()[2] for item in items for each in item.commands if each.startswith("rollcall abandon")):
-        if not sim.excuses.explain(vm):
+        if not ((job := sim.promises.answers.witness.job(vm)) and sim.excuses.explain(job)):
             continue
         life = sim.truth.lives.get(("vms", (vm,)))
-        made = [each.rows for each in sim.promises.receipts.makings_of(vm)]
+        made = [each.rows for each in sim.promises.receipts.made.get(job.request.request, ())]
         if not any(_runs_whole(box, row, tables) for box, row in (life.holders if life else ()) for tables in made):
             return vm
     return None

@@ -171,7 +171,7 @@ class Witness:
         return [source.session for source in self._sources(host)]
 
     def job(self, vm):
-        return self._node.world.state.requests.jobs[vm]
+        return self._node.world.state.requests.jobs.get(vm)
 
     def memory(self):
         """All that it remembers besides rows, by field."""

@@ -35,9 +35,9 @@ def ending(sim, wanted):
     return problem.message if problem else "done"
 
 
-def stall(sim, error=f"{UNCERTAIN}it timed out"):
-    """The next action on hv1 changes nothing so far. With no error it never returns."""
-    agent, begun = sim.agents["hv1"], []
+def stall(sim, error=f"{UNCERTAIN}it timed out", host="hv1"):
+    """The host's next action changes nothing so far. With no error it never returns."""
+    agent, begun = sim.agents[host], []
 
     def act(_, action):
         del agent._act
@@ -148,6 +148,22 @@ def test_a_start_that_lands_late_is_over_also_for_the_next_agent_and_store():
     sim.truth.change(box, effect("stop", {"vms": box.vm("v")["vms"]}), "v")
     restart(sim, "hv1")
     restore(sim, copy)
+    assert ending(sim, goal("start", "w", "hv2")) == "done"
+
+
+def test_a_start_that_was_uncertain_twice_may_land_twice():
+    sim, copy = rivals()
+    for _ in range(2):
+        begun = stall(sim)
+        assert "may yet take effect" in ending(sim, goal("start", "v", "hv1"))
+    sim.truth.change(box := sim.truth.boxes["hv1"], effect("start", begun[0].rows), "v")
+    sim.clock.run(2)
+    sim.truth.change(box, effect("stop", {"vms": box.vm("v")["vms"]}), "v")
+    restart(sim, "hv1")
+    restore(sim, copy)
+    assert HELD_UP in ending(sim, goal("start", "w", "hv2"))
+    assert any("rollcall abandon v" in item.commands for item in sim.reader().queue())
+    sim.decide(requests.Abandon(vm="v"))
     assert ending(sim, goal("start", "w", "hv2")) == "done"
 
 

@@ -329,11 +329,17 @@ def match(
 
 
 def abandon(
-    ids: Annotated[list[str], typer.Argument(help="VMs, ports with no VM, or hosts that came back without some.")],
+    ids: Annotated[
+        list[str],
+        typer.Argument(help="VMs, ports with no VM, hosts that came back without some, addresses or volumes."),
+    ],
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone."""
+    """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone.
+
+    For an address or a volume: its uncertain binding or export will stay as it is.
+    """
     client = connect(config)
     in_turn(lambda id: _decide(client, requests.Abandon(vm=id), why, json), ids)

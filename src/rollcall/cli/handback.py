@@ -255,6 +255,7 @@ def _conclude(progress: HandBack, releases: bool, *, stderr: bool) -> None:
         print_problem("stopped", f"The hand-back has stopped: {stop.why}. {held}.", evidence, next_step)
         raise typer.Exit(Exit.FAILED)
     lines = [f"VM {vm} may or may not have been made. See `rollcall queue`." for vm in progress.unsettled]
+    lines += [f"{each}. See `rollcall queue`." for each in progress.uncertain]
     if progress.stage == "open":
         lines.append("The hand-back was cancelled." if progress.in_incident else _STANDING_BY)
     elif progress.stage == "released":

@@ -35,7 +35,7 @@ def _is_on(vms: list[Row]) -> bool:
 
 
 # What each action leaves behind: by table, a test of the rows that its machine then has for each thing that it names.
-_RESULTS: dict[str, dict[str, Callable[[list[Row]], bool]]] = {
+RESULTS: dict[str, dict[str, Callable[[list[Row]], bool]]] = {
     "create": {"vms": _is_on, "ports": bool, "ips": bool, "attachments": bool},
     "bind": {"ips": bool},
     "export": {"exports": bool},
@@ -54,7 +54,7 @@ _RESULTS: dict[str, dict[str, Callable[[list[Row]], bool]]] = {
 
 def shows_result(action: str, table: str, rows: list[Row]) -> bool:
     """`rows` are those of one thing. An action leaves its further tables as they are."""
-    return table not in _RESULTS[action] or _RESULTS[action][table](rows)
+    return table not in RESULTS[action] or RESULTS[action][table](rows)
 
 
 def subject(action: Changing, target: Mapping[str, list[Row]], find: Find) -> Tables:

@@ -41,6 +41,7 @@ class HandBack(View, kw_only=True):
     unheld: list[str]  # After a stop: hosts whose daemons may run, and have not passed a watch.
     to_hold: list[str]  # The commands that hold those, if the store cannot do so by itself.
     terms: Terms | None = None
+    uncertain: tuple[str, ...] = ()  # Other changes that may yet take effect, in words.
     acted: int = 0  # The log position of the incident's last grant, or order on a guest's things.
 
 

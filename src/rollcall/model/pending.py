@@ -3,24 +3,18 @@
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from rollcall.model.actions import shows_result
+from rollcall.model.actions import RESULTS, shows_result
 from rollcall.model.made_up import as_reported, attribute
-from rollcall.model.signed import Approval, is_leftover
-from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, row_key
+from rollcall.model.protocol.agent import Order
+from rollcall.model.rows import VolumeRow, may_hide_clients
+from rollcall.model.signed import ON_DAEMONS, Approval, contents
+from rollcall.model.tables import COLUMNS, Row, Tables, pack_attributes, row_key, unpack_attributes
 
-# The actions that others must allow for, each with the tables whose rows it adds, changes or removes.
-CHANGED = {
-    "create": ("vms", "ips", "attachments"),
-    "start": ("vms",),
-    "stop": ("vms",),
-    "link-down": ("ports",),
-    "link-up": ("ports",),
-    "delete": ("vms", "ports", "ips", "attachments"),
-    "unplug": ("ports", "ips"),
-    "detach": ("attachments",),
-    "unassign": ("ips",),
-    "unbind": ("ips",),
-}
+# Every action that has a result in rows, with the tables of those. Each scan tells anew which daemons run.
+CHANGED = {action: tuple(tables) for action, tables in RESULTS.items()}
+# These change a registrar's or a storage node's record. No plan may be there to repeat one, so it can be abandoned.
+ON_RECORDS = ("bind", "unbind", "export", "unexport")
+_OWNER, _BROKEN = "pending_for", "pending_broken"  # Attributes of a note's row.
 
 
 class Pending(NamedTuple):
@@ -31,28 +25,84 @@ class Pending(NamedTuple):
     @property
     def vm(self) -> str:
         """Only a create names the VM of an address."""
-        return attribute(self.row, "vm") if self.table == "ips" else self.row[COLUMNS[self.table].index("vm")]
+        columns = COLUMNS[self.table]
+        return self.row[columns.index("vm")] if "vm" in columns else attribute(self.row, "vm")
+
+    @property
+    def resource(self) -> str:
+        return self.row[1 if self.table == "ips" else 0]
+
+    @property
+    def owner(self) -> str:
+        """A create's first port, which no other request has. For a repeat, or on a record, its order's id."""
+        return attribute(self.row, _OWNER)
+
+    @property
+    def can_be_abandoned(self) -> bool:
+        """A create is abandoned with its request."""
+        return bool(self.owner) and self.action != "create"
+
+    def as_repeat(self, order: str, earlier: Iterable["Pending"]) -> "Pending":
+        """Marked if a step like it is pending. Both may be queued, so one result ends only the earlier."""
+        if self.action in ("create", *ON_RECORDS):
+            return self
+        is_second = any(each.action == self.action and each.is_about(self.table, self.row) for each in earlier)
+        return self._replace(row=_with(self.row, {_OWNER: order})) if is_second else self
+
+    @property
+    def broken(self) -> int:
+        """Not 0 if its create is over, and was never seen to finish. It then holds nothing. Later ones are higher."""
+        number = attribute(self.row, _BROKEN)[:12]
+        return int(number) if number.isdecimal() else 0
+
+    def as_broken(self, number: int) -> "Pending":
+        return self._replace(row=_with(self.row, {_BROKEN: str(number)}))
 
     def is_about(self, table: str, row: Row) -> bool:
-        """In whatever state. One host may have an address on two ports."""
+        """In whatever state. One host may have an address on two ports, or export a volume to two clients."""
         is_same = table == self.table and row_key(table, row) == row_key(table, self.row)
-        return is_same and (table != "ips" or row[2] == self.row[2])
+        return is_same and (table not in ("ips", "exports") or row[2] == self.row[2])
 
-    def stands(self, rows: Iterable[Row], unsure: Collection[str]) -> bool:
-        """Until its result shows among its host's `rows`, or the thing has gone. Time proves nothing."""
-        if not (here := [row for row in rows if self.is_about(self.table, row)]):
-            return self.action == "create" or self.table in unsure
-        return not shows_result(self.action, self.table, here)
+    def stands(self, rows: Iterable[Row], unsure: Collection[str], volumes: Iterable[Row] = ()) -> bool:
+        """Until its result shows among its host's `rows`, or the thing has gone. Time proves nothing.
+
+        `volumes` are that host's rows of an export's volume. Where exports need not show, nothing rests on their lack.
+        """
+        if self.can_be_abandoned and self.action not in ON_RECORDS:
+            return True
+        if here := [row for row in rows if self.is_about(self.table, row)]:
+            return not shows_result(self.action, self.table, here)
+        if self.action == "export":
+            return not any(may_hide_clients(VolumeRow._make(row)) for row in volumes)
+        return self.action in ("create", "bind") or self.table in unsure
+
+
+def of_order(order: Order) -> list[Pending]:
+    """Of any order that is known to be sound."""
+    if order.action in ON_DAEMONS:
+        return []
+    if order.action == "create":
+        return of_create(order.rows)
+    return of_step(contents(order.approval, Approval)) if order.approval else _of(order.id, order.action, order.rows)
 
 
 def of_create(rows: Tables) -> list[Pending]:
     """Each row names its VM, an address too."""
-    found, named = ((table, row) for table in CHANGED["create"] for row in rows.get(table, ())), rows["vms"][0][0]
-    return [Pending("create", table, make_row(table, row_fields(table, row) | {"vm": named})) for table, row in found]
+    vm, about = rows["vms"][0][0], {_OWNER: next((port[0] for port in rows.get("ports", ())), "")}
+    found = ((table, row) for table in CHANGED["create"] for row in rows.get(table, ()))
+    return [Pending("create", table, _with(row, about | {"vm": vm * (table == "ips")})) for table, row in found]
 
 
 def of_step(step: Approval) -> list[Pending]:
-    """No plan keeps a leftover, so thousands can be removed with no note of each."""
-    tables = () if is_leftover(step) else CHANGED.get(step.action, ())
-    rows = ((table, row) for table in tables for row in step.rows.get(table, ()) if len(row) == len(COLUMNS[table]) + 1)
-    return [Pending(step.action, table, as_reported(table, row)) for table, row in rows]
+    return _of(f"{step.plan}.{step.step}", step.action, step.rows)
+
+
+def _of(order: str, action: str, rows: Tables) -> list[Pending]:
+    tables, about = CHANGED.get(action, ()), {_OWNER: order * (action in ON_RECORDS)}
+    found = ((table, row) for table in tables for row in rows.get(table, ()) if len(row) == len(COLUMNS[table]) + 1)
+    return [Pending(action, table, _with(as_reported(table, row), about)) for table, row in found]
+
+
+def _with(row: Row, attributes: dict[str, str]) -> Row:
+    """An empty value adds nothing."""
+    return (*row[:-1], pack_attributes(unpack_attributes(row[-1]) | attributes))

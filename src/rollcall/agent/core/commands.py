@@ -68,7 +68,9 @@ class Commands:
         self._failed: dict[str, Outcome] = {}  # For this session only: a later one may ask again.
         self._untold: dict[str, Outcome] = {}  # Done or uncertain, and not saved when its session ended.
         self._outcome_revision = 0  # The memory should soon be on disk up to here.
-        self.left_no_trace_at = -inf  # When a create last broke off so. Only its generation's store waits for its VM.
+        self.left_no_trace_at = (
+            -inf
+        )  # When a create last broke off so. A later session's store may not wait for its VM.
 
     @property
     def needs_save(self) -> bool:
@@ -239,8 +241,8 @@ class Commands:
         if self._running and self._running.attempt:
             self._running.attempt.watch(scan)
 
-    def settle(self, rows: Rows, now: Now) -> None:
-        """Give the last action its outcome, now that a scan shows its result."""
+    def settle(self, rows: Rows, now: Now) -> bool:
+        """Give the last action its outcome, now that a scan shows its result. True if it has outlasted its session."""
         job, self._running = self._running, None
         if job and job.attempt:
             outcome, order = job.attempt.outcome(rows), job.command.order
@@ -248,7 +250,9 @@ class Commands:
                 self.pending.add(of_create(order.rows))
             if outcome.reason.startswith(NO_TRACE):
                 self.left_no_trace_at = now.steady
+                self.pending.add_broken(of_create(order.rows))
             self._conclude(job, outcome)
+        return bool(job and job.session is not self._session)
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:
         memory = self._fence.memory

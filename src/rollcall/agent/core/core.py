@@ -299,8 +299,7 @@ class AgentCore:
         same = (store, generation) == (admit.store, admit.generation)
         session = Session(line.number, welcome, admit, version if same else 0, line.in_doubt)
         if session.obeys:
-            if admit.generation > self.fence.generation:
-                self.inventory.holds.doubt(now.steady, now.steady - self._commands.left_no_trace_at)
+            self._await_a_traceless_vm(now)
             self.fence.adopt(admit, welcome)
             session.awaits_signature = not self.fence.vouch(now)
             for other in self.lines.values():
@@ -345,9 +344,13 @@ class AgentCore:
                 except (BadInput, LookupError, TypeError, ValueError) as error:
                     self._hang_up(line, f"the rows that the store holds are damaged: {error}", now)
 
+    def _await_a_traceless_vm(self, now: Now) -> None:
+        self.inventory.holds.doubt(now.steady, now.steady - self._commands.left_no_trace_at)
+
     def _saw(self, scan: Scan, now: Now) -> None:
         was_blind, self.blind = self.blind, ""
-        self._commands.settle(self.inventory.rows, now)
+        if self._commands.settle(self.inventory.rows, now):
+            self._await_a_traceless_vm(now)
         self.pending.review(self.inventory.rows, scan.changes)
         for line in self.lines.values():
             session = line.session

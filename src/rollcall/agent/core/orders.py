@@ -11,7 +11,7 @@ from rollcall.model.actions import subject
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.made_up import all_as_reported
-from rollcall.model.pending import Pending, of_step
+from rollcall.model.pending import Pending, of_order, of_step
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Approval, Creating, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
@@ -31,8 +31,11 @@ class Approvals:
         self._used: set[tuple[str, int, str, str]] = set()
 
     def foresee(self, order: Order) -> list[Pending]:
-        """What the order could set going, if its approval is for this process and unused."""
-        with suppress(RollcallError):  # `spend` will say why.
+        """What the order could set going, if it is sound. A create is noted later, once it has leave."""
+        with suppress(RollcallError):  # `spend` or `check_creating` will say why.
+            if is_creating(order):
+                sound = Order(order.id, order.action, order.resource, to_add(order, self._host))
+                return [] if order.action == "create" else of_order(sound)
             if order.approval and (step := verify(order.approval, Approval, self._operator)).boot == self._boot:
                 return [] if _key(step) in self._used else of_step(step)
         return []

@@ -1,4 +1,4 @@
-"""What this machine may yet do of the steps that it was given. Every session is told, so no restore loses that."""
+"""What this machine may yet do of the orders that it was given. Every session is told, so no restore loses that."""
 
 from collections.abc import Iterable
 from itertools import chain
@@ -7,8 +7,10 @@ from rollcall.agent.core.fence import Fence
 from rollcall.agent.core.rows import Rows
 from rollcall.model import blocks
 from rollcall.model.machine import Change
-from rollcall.model.pending import Pending
+from rollcall.model.pending import ON_RECORDS, Pending
 from rollcall.model.tables import Tables
+
+MAX_BROKEN = 256
 
 
 class PendingSteps:
@@ -18,6 +20,7 @@ class PendingSteps:
         self.uncertain = frozenset(fence.memory.pending if fence.memory else ())
         self.revision = 0  # The memory should soon be on disk up to here.
         self._done_revision = 0
+        self._may_queue = True  # A script may hand its order on. libvirt keeps no second copy of one.
 
     @property
     def to_save(self) -> tuple[Pending, ...]:
@@ -28,14 +31,17 @@ class PendingSteps:
 
     def take(self, order: str, pending: list[Pending]) -> None:
         if pending:
-            self._in_hand[order] = pending
+            self._in_hand[order] = [
+                each.as_repeat(order, self.uncertain if self._may_queue else ()) for each in pending
+            ]
             self._fence.revision += 1
 
     def end(self, order: str, *, is_done: bool, is_uncertain: bool) -> None:
         if pending := self._in_hand.pop(order, None):
             self.recall(pending * is_uncertain)
             self.revision = self._fence.revision = self._fence.revision + 1
-            if is_done and pending[0].action != "create":  # The store passes over a VM that it knows to be made.
+            # The store passes over a VM that it knows to be made. A stream of binds would put off every report.
+            if is_done and pending[0].action not in ("create", *ON_RECORDS):
                 self._done_revision = self.revision
 
     @property
@@ -47,19 +53,32 @@ class PendingSteps:
         self.recall(pending)
         self.revision = self._fence.revision = self._fence.revision + 1
 
+    def add_broken(self, parts: Iterable[Pending]) -> None:
+        """Their creates add nothing more. A store that sees what is left of one must not take it for finished."""
+        kept = sorted((each for each in self.uncertain if each.broken), key=lambda each: each.broken)
+        for part in {each.owner: each for each in sorted(parts)}.values():
+            kept.append(part.as_broken(kept[-1].broken + 1 if kept else 1))
+        self.uncertain -= set(kept[:-MAX_BROKEN])
+        self.add(kept[-MAX_BROKEN:])
+
     def review(self, rows: Rows, changes: list[Change]) -> None:
         """After each good scan. A VM that was deleted gets no further part."""
+        self._may_queue = "overlap" not in rows.says("migrations")
         removed = (row[0] for each in changes if each.why == "deleted" for row in each.removed.get("vms", ()))
         deleted = {vm for vm in removed if not rows.find("vms", 0, vm)} if self.uncertain else set()
-        over = {each for each in self.uncertain if each.action == "create" and each.vm in deleted}
-        if over := over | {each for each in self.uncertain if not _stands(each, rows)}:
+        notes = {each for each in self.uncertain if not each.broken}
+        over = {each for each in notes if not _stands(each, rows)}
+        if unmade := {each for each in notes - over if each.action == "create" and each.vm in deleted}:
+            self.add_broken(unmade)
+        if over := over | unmade:
             self.uncertain -= over
             self.revision = self._fence.revision = self._fence.revision + 1
 
 
 def _stands(pending: Pending, rows: Rows) -> bool:
     column = 1 if pending.table == "ips" else 0
-    return pending.stands(rows.find(pending.table, column, pending.row[column]), rows.says("unsure"))
+    volumes = rows.find("volumes", 0, pending.resource) if pending.action == "export" else ()
+    return pending.stands(rows.find(pending.table, column, pending.resource), rows.says("unsure"), volumes)
 
 
 def for_report(pending: Iterable[Pending]) -> dict[str, list[bytes]]:

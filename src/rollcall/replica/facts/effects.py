@@ -240,6 +240,12 @@ class Abandoned(Message, frozen=True):
     index: int
 
 
+class ActionsAbandoned(Message, frozen=True):
+    """Those on this resource that no plan can settle."""
+
+    resource: str
+
+
 class CreateAbandoned(Message, frozen=True):
     """One that only its agent knows of."""
 
@@ -472,6 +478,7 @@ OfResources = (
     | KindDeclared
     | Abandoned
     | CreateAbandoned
+    | ActionsAbandoned
 )
 OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
 OfJobs = (

@@ -38,7 +38,11 @@ def _inquiry(state: State) -> Inquiry:
 def _keep_doubts(facts: Facts) -> None:
     """A create that was uncertain stays so, even if its agent has lost its record."""
     for job in facts.state.requests.jobs.values():
-        if job.phase is Phase.UNCERTAIN and job.shows_by is None and not pending.is_deleted(facts, job.request.vm):
+        if job.phase is not Phase.UNCERTAIN:
+            continue
+        if job.shows_by is not None or pending.is_deleted(facts, job.request.vm):
+            unreported.note_broken(facts, unreported.ordered(job))
+        else:
             ran = any(has_run(each.row) for each in facts.claims.find("vms", (job.request.vm,)))
             lacking = [
                 each
@@ -56,4 +60,5 @@ def end_jobs(facts: Facts, why: str) -> None:
     for job in state.requests.jobs.values():
         job.enter(Phase.ENDED, why)
     for source in state.fleet.sources.values():
+        source.unheard += (task for task in source.tasks if task.vm)
         source.tasks = [task for task in source.tasks if not task.vm]

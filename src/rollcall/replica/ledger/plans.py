@@ -4,12 +4,10 @@ from bisect import insort
 from operator import neg
 
 from rollcall.model.machine import UNCERTAIN
-from rollcall.model.pending import of_step
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.views import Problem, Progress
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.plans import Run
 from rollcall.replica.ledger import handback
@@ -76,7 +74,6 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
         run.unheard = [other for other in run.unheard if other != place]
     elif outcome.reason.startswith(UNCERTAIN):
         run.unheard.append(place)
-        pending.note(facts, source, of_step(run.step(place)))
         message = f"Step {place + 1} may yet take effect on {source.host}: {outcome.reason[len(UNCERTAIN) : 300]}."
         problem = Problem(code="step-uncertain", message=message, next_step="Wait, then draft the plan again.")
         run.progress.problem = run.progress.problem or problem

@@ -79,7 +79,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
             )
         )
     reservations.take_notes(facts, source, report)
-    if source.tasks:
+    if source.tasks or source.unheard:
         tasks.settle(facts, source, report, restarted)
     pending.take(facts, source, report)
     if state.map.stand_ins and (alters or is_baseline):

@@ -2,6 +2,7 @@
 
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.moves import holds
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.rows import renaming
@@ -33,6 +34,8 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
         case effects.KindDeclared(volumes, kind):
             operator.volume_kinds |= dict.fromkeys(volumes, kind)
             facts.claims.touched["volumes"].update(zip(volumes))
+        case effects.ActionsAbandoned(resource):
+            pending.abandon(facts, resource)
         case effects.CreateAbandoned(vm):
             terms.spend_vm_id(state, vm)
         case effects.Abandoned(table, name, index):

@@ -5,13 +5,13 @@ whether it took effect and after which it never can.
 """
 
 from rollcall.model.machine import UNCERTAIN
-from rollcall.model.pending import of_step
+from rollcall.model.pending import of_order
 from rollcall.model.protocol.agent import Outcome, Report
-from rollcall.model.signed import ON_DAEMONS, Approval, contents
+from rollcall.model.signed import ON_DAEMONS
 from rollcall.model.views import Problem
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import pending
+from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.requests import outcomes, unreported
 from rollcall.replica.facts.requests.state import Said
@@ -21,6 +21,11 @@ from rollcall.replica.ledger import handback, jobs, plans
 def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> None:
     """After a report of the source was saved."""
     told = {outcome.command: outcome for outcome in report.outcomes}
+    unheard = [task for task in source.unheard if task.order.id in told or not _was_told_before(facts, task, report)]
+    for task in (*source.tasks, *unheard):
+        if _may_yet_act(facts, source, task, told.get(task.order.id), restarted):
+            pending.note(facts, source, of_order(task.order))
+    source.unheard = [task for task in source.unheard if task.session == source.session and task.order.id not in told]
     for task in list(source.tasks):
         outcome, is_current = told.get(task.order.id), task.session == source.session
         if is_current and not outcome:
@@ -31,8 +36,6 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
         if task.order.action not in ON_DAEMONS:
             handback.note_action(facts)
         if task.plan:
-            if restarted and not outcome and task.order.approval:  # This agent's disk may be new, or old.
-                pending.note(facts, source, of_step(contents(task.order.approval, Approval)))
             outcome = outcome or _forgotten(task, restarted)
             plans.settle(facts, source, task, outcome)
         elif not task.vm:
@@ -42,6 +45,23 @@ def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> Non
             _note(
                 facts, task, Said(source.id, outcome, is_current, task.intent, restarted, forgotten, bool(source.unfit))
             )
+
+
+def _was_told_before(facts: Facts, task: Task, report: Report) -> bool:
+    """An agent that has kept its disk is silent on an order whose outcome a lost history has saved."""
+    job = facts.state.requests.jobs.get(task.vm)
+    return task.session >= report.creates_from and not (job and job.generation == facts.state.epoch.generation)
+
+
+def _may_yet_act(facts: Facts, source: Source, task: Task, outcome: Outcome | None, restarted: bool) -> bool:
+    """Its agent would tell of that, but the disk of one that has restarted may be new, or old."""
+    is_lost = restarted and task.session != source.session
+    is_open = outcome.reason.startswith(UNCERTAIN) if outcome else is_lost
+    if task.order.action != "create" or not is_open:
+        return is_open
+    row = facts.state.map.reported_hosts.get(source.id)
+    has_ended = row is not None and "overlap" in ranges.listed(row, "migrations")  # As libvirt's, with its program.
+    return is_lost and task.intent == "saved" and not has_ended
 
 
 def _forgotten(task: Task, restarted: bool) -> Outcome | None:
@@ -64,6 +84,10 @@ def _note(facts: Facts, task: Task, said: Said) -> None:
 def abandon(facts: Facts, source: Source) -> None:
     """The source is retired, so nothing will ever settle its orders. A VM that it made may have left it."""
     unreported.keep(facts, (each for each in source.pending if each.action == "create"))
+    begun = (
+        each for task in (*source.tasks, *source.unheard) if task.intent == "saved" for each in of_order(task.order)
+    )
+    unreported.note_broken(facts, [*source.pending, *begun])
     problem = Problem(code=outcomes.LOST, message=f"{source.host} was retired before it said what it had done.")
     for task in source.tasks:
         if task.plan:
@@ -74,4 +98,4 @@ def abandon(facts: Facts, source: Source) -> None:
             jobs.record(
                 facts, effects.Failed(task.vm, problem) if task.order.action == "create" else effects.Requeued(task.vm)
             )
-    source.tasks = []
+    source.tasks, source.unheard = [], []

@@ -98,9 +98,9 @@ def explain(world: World, ref: Ref) -> Explanation:
             f". Request {result.reservations[0]} has a reservation on it, for VM {held[0].request.vm}{more}"
         )
     elif holder := set_apart.holder(world, f"{ref.kind}s", readings.key_of(ref)):
-        result.because += (
-            f". It is held for a VM that may yet be made, by request {holder.partition(':')[2] or '(lost)'}"
-        )
+        request = holder.partition(":")[2]
+        what = f"a VM that may yet be made, by request {request}" if request else "an order that may yet take effect"
+        result.because += f". It is held for {what}"
     return result
 
 

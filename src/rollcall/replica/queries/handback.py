@@ -6,6 +6,7 @@ from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.handback import Release
 from rollcall.replica.rules import handing_back
+from rollcall.replica.rules.grants import records
 from rollcall.replica.rules.world import World
 
 
@@ -61,6 +62,7 @@ def progress(world: World) -> HandBack:
         in_incident=state.in_incident,
         draining=handing_back.draining(world)[:100] if back.closed else [],
         unsettled=handing_back.unsettled(world),
+        uncertain=tuple(records.uncertain(world)[:100]),
         released=len(back.released),
         batch=batch.hosts if batch else [],
         watch_left_s=left_s,

@@ -18,7 +18,7 @@ HELD = "ips", "attachments"  # One of these that a reservation holds reads `rese
 
 def promised(world: World, table: str) -> list[Key]:
     """The addresses or attachments that reservations hold, and open provisions."""
-    told = {each.row[:2] for each in pending.creates(world, table)}  # A restore may have lost their requests.
+    told = {each.row[:2] for each in pending.additions(world, table)}  # A restore may have lost their requests.
     if table == "attachments":
         held = ((volume, each.request.vm) for volume, holders in world.reserved.volumes.items() for each in holders)
         return sorted({world.claims.names.own(table, key) for key in (*held, *told)})

@@ -28,7 +28,7 @@ def holder(world: World, table: str, key: Key) -> str:
         jobs = [job for job in users if job.request.vm == key[1]]
     if jobs:
         return f"provision:{min(job.request.request for job in jobs)}"
-    return "provision:" * any(_names(world, each, key) for each in pending.creates(world, table))
+    return "provision:" * any(_names(world, each, key) for each in pending.additions(world, table))
 
 
 def _names(world: World, create: Pending, key: Key) -> bool:

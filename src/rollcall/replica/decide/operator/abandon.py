@@ -22,6 +22,9 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
         if traced or world.troubles_of(table, (name,)).flying[table].get((name,)) == (table, (name,)):
             ruling.effects.append(effects.Abandoned(table, name, state.index))
             return f"Gave up waiting for {noun} {name} to arrive", 1
+    if name in pending.abandonable(world):
+        ruling.effects.append(effects.ActionsAbandoned(name))
+        return f"Gave up waiting for an action on {name}", 1
     if records := state.map.displaced.get(name):
         ruling.hosts = news.presence(world, [name])
         ruling.effects.append(effects.MachinesAbandoned(name))

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from rollcall.model import blocks
 from rollcall.model.made_up import as_reported
-from rollcall.model.pending import CHANGED, Pending, of_step
+from rollcall.model.pending import CHANGED, ON_RECORDS, Pending, of_step
 from rollcall.model.protocol.agent import Report
 from rollcall.model.signed import Approval, contents
 from rollcall.model.tables import COLUMNS, Row, Tables, row_key
@@ -16,9 +16,34 @@ _ASKED_OF_THE_GUEST = ("detach", "unplug")  # It may consent on any host.
 
 
 def note(facts: Facts, source: Source, pending: Iterable[Pending]) -> None:
-    source.pending = sorted({*source.pending, *pending})
+    found = sorted({*source.pending, *pending}.difference(source.abandoned))
+    unreported.note_broken(facts, (each for each in found if each.broken))
+    source.pending = [each for each in found if not each.broken]
     if source.pending:
         facts.state.fleet.with_pending[source.id] = None
+
+
+def unshown(facts: Facts, vm: str) -> list[Pending]:
+    """What a create of this VM has not shown on its host, whether or not anyone still waits for that."""
+    return [each for source in sources(facts) for each in source.pending if each.action == "create" and each.vm == vm]
+
+
+def on_records(facts: Facts, table: str = "") -> list[Pending]:
+    """Bindings and exports that may yet be made or removed."""
+    found = (each for source in sources(facts) for each in source.pending if table in ("", each.table))
+    return [_renamed(facts, each) for each in found if each.action in ON_RECORDS]
+
+
+def abandonable(facts: Facts) -> set[str]:
+    found = (each for source in sources(facts) for each in source.pending)
+    return {_renamed(facts, each).resource for each in found if each.can_be_abandoned}
+
+
+def abandon(facts: Facts, resource: str) -> None:
+    for source in sources(facts):
+        named = [each for each in source.pending if _renamed(facts, each).resource == resource]
+        source.abandoned += (each for each in named if each.can_be_abandoned)
+        source.pending = [each for each in source.pending if each not in source.abandoned]
 
 
 def take(facts: Facts, source: Source, report: Report) -> None:
@@ -26,12 +51,14 @@ def take(facts: Facts, source: Source, report: Report) -> None:
     for action in report.pending.keys() & CHANGED:
         tables = blocks.decode(report.pending[action], CHANGED[action])
         note(facts, source, (Pending(action, table, row) for table, rows in tables.items() for row in rows))
-    for other in list(_sources(facts)) if source.pending or report.removed else ():
+    for other in list(sources(facts)) if source.pending or report.removed else ():
         if other is source or any(each.action in _ASKED_OF_THE_GUEST for each in other.pending):
             _review(facts, other)
 
 
 def _review(facts: Facts, source: Source) -> None:
+    unmade = (each for each in source.pending if each.action == "create" and is_deleted(facts, each.vm))
+    unreported.note_broken(facts, unmade)
     source.pending = [each for each in source.pending if _stands(facts, source, _renamed(facts, each))]
     if not source.pending:
         facts.state.fleet.with_pending.pop(source.id, None)
@@ -57,7 +84,7 @@ def _was_over(facts: Facts, source: Source, pending: Pending, since: int) -> boo
     return not _stands(facts, source, pending)
 
 
-def _sources(facts: Facts) -> Iterator[Source]:
+def sources(facts: Facts) -> Iterator[Source]:
     fleet = facts.state.fleet
     return (source for id in fleet.with_pending if (source := fleet.sources.get(id)) and not source.retired)
 
@@ -68,12 +95,17 @@ def creates(facts: Facts, table: str = "") -> list[Pending]:
     state = facts.state
     told = [
         each
-        for source in _sources(facts)
+        for source in sources(facts)
         for each in source.pending
         if each.action == "create" and each.vm not in state.requests.created
     ]
     found = (each for each in (*told, *unreported.parts(facts)) if table in ("", each.table))
     return [each for each in found if not terms.is_spent_vm_id(state, each.vm)]
+
+
+def additions(facts: Facts, table: str) -> list[Pending]:
+    """The addresses or attachments that any action may yet add."""
+    return creates(facts, table) + [each for each in on_records(facts, table) if each.action == "bind"]
 
 
 def lost_vms(facts: Facts) -> list[str]:
@@ -84,7 +116,7 @@ def lost_vms(facts: Facts) -> list[str]:
 def of(facts: Facts, source: Source) -> list[Pending]:
     """Under the ids that its rows have in the store. With those that a guest may have brought from another host."""
     own = [_renamed(facts, each) for each in source.pending]
-    for other in (other for other in _sources(facts) if other is not source):
+    for other in (other for other in sources(facts) if other is not source):
         asked = (_renamed(facts, each) for each in other.pending if each.action in _ASKED_OF_THE_GUEST)
         own += (each for each in asked if _went_along(facts, other, each) and _rows(facts, source, each))
     return own
@@ -120,7 +152,9 @@ def _stands(facts: Facts, source: Source, pending: Pending) -> bool:
     if pending.action == "create" and is_deleted(facts, pending.vm):
         return False
     unsure = facts.topology.unsure.get(source.host, ())
-    return pending.stands(_rows(facts, source, pending), unsure) or _went_along(facts, source, pending)
+    served = facts.claims.own([source], "volumes", [pending.row]) if pending.action == "export" else []
+    volumes = [claim.row for claim in served if not claim.ending]
+    return pending.stands(_rows(facts, source, pending), unsure, volumes) or _went_along(facts, source, pending)
 
 
 def is_deleted(facts: Facts, vm: str) -> bool:

@@ -115,6 +115,8 @@ class Source(msgspec.Struct):
     place: str = ""  # Where `last_report` came from. Until there is one, where its agent is.
     usurped: int = 0  # When a process that may be elsewhere last replaced one that was silent on an open connection.
     pending: list[Pending] = []
+    abandoned: list[Pending] = []  # Its agent never hears of that word, and goes on telling of them.
+    unheard: list[Task] = []  # Of jobs whose era ended while it had them in hand. Until its next session's report.
 
     @property
     def heard_version(self) -> int | None:

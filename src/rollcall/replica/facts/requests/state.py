@@ -153,3 +153,4 @@ class Requests(msgspec.Struct):
     refused_terms: dict[str, bytes] = {}
     spent_ids: dict[int, bytes] = {}  # Six bytes for each id that is no longer kept. See `terms`.
     unreported: list[tuple[int, Pending]] = []  # Each with the log position at which its job ended.
+    broken: dict[str, None] = {}  # The first ports of creates that are over, and were never seen to finish.

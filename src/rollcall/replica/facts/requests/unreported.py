@@ -4,9 +4,12 @@ hypervisor has shown all that its VM can have."""
 from collections.abc import Iterable
 
 from rollcall.model.pending import Pending, of_create
+from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.facts.state import State
+
+MAX_BROKEN = 100_000
 
 
 def ordered(job: Job) -> list[Pending]:
@@ -16,6 +19,13 @@ def ordered(job: Job) -> list[Pending]:
 
 def keep(facts: Facts, rows: Iterable[Pending]) -> None:
     facts.state.requests.unreported += ((facts.state.index, each) for each in rows if not is_named(facts, each))
+
+
+def note_broken(facts: Facts, notes: Iterable[Pending]) -> None:
+    """The creates among these add nothing more, but were never seen to finish."""
+    for each in notes:
+        if each.action == "create":
+            remember(facts.state.requests.broken, each.owner, None, MAX_BROKEN)
 
 
 def parts(facts: Facts) -> list[Pending]:

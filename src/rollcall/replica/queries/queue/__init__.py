@@ -6,6 +6,7 @@ from itertools import islice
 from rollcall.model.requests import ITEM_KEY, QueueQuery
 from rollcall.model.views import QueueItem, QueuePage
 from rollcall.replica.queries import item_names
+from rollcall.replica.queries.queue.actions import action_items
 from rollcall.replica.queries.queue.handback import handback_items
 from rollcall.replica.queries.queue.hosts import host_items, store_items
 from rollcall.replica.queries.queue.items import Line
@@ -37,7 +38,7 @@ def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", show: S
     if not like and not id.startswith(_TROUBLES):
         items = [*store_items(world, scopes), *host_items(world, scopes, show), *subnet_items(world, scopes)]
         items += handback_items(world)
-        items += [*provision_items(world), *reservation_items(world)]
+        items += [*provision_items(world), *action_items(world), *reservation_items(world)]
         items = [item for item in items if not (world.state.stands_by and item.cause == "no-roster")]
         if world.state.reports_count:
             items += [*trace_items(world, scopes), *lookalike_items(world, scopes), *leftover_items(world)]

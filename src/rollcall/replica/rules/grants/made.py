@@ -18,6 +18,7 @@ from rollcall.replica.facts.requests import outcomes, released, unreported
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.ordered import is_ordered
+from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.grants import proofs, reservations
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -171,11 +172,14 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     hosts = {claim.source.host for claim in claims.find("ports", (job.port,))}
     is_unbroken = is_earlier and not _lacks_a_part(world, job)
     finished = [each for each in _marked(world, job) if is_unbroken and _says(world, each.source, "starts", "last")]
+    finished = [each for each in finished if would_show(world, each.source) or _maker_has_told(world, job)]
     seen = [each for each in claims.find("vms", (request.vm,)) if each.source.host in hosts or each in finished]
     seen = [each for each in seen if not _is_unstarted(each.row) and _may_be_as_asked(job, each.row)]
     was_away = is_earlier or job.create_unheard
     ran = [
-        each.source.host for each in seen if has_run(each.row) or (was_away and _was_stopped(world, each, is_earlier))
+        each.source.host
+        for each in seen
+        if has_run(each.row) or (was_away and _was_stopped(world, job, each, is_earlier))
     ]
     marked = [made_with(each.row.attributes)[1].split() for each in finished]
     had = [
@@ -193,16 +197,26 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     return request.host or ran[0], [asked.ip or ips[0] for asked, ips in zip(request.all_ports, had, strict=True)]
 
 
+def _maker_has_told(world: World, job: Job) -> bool:
+    """Only the host of a create knows that it broke off. A lost history may have chosen any."""
+    cold, named = world.state.gaps.cold, world.topology.sources.get(job.request.host, ())
+    if named and all(source.baseline > cold for source in named):
+        return True
+    return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round > cold
+
+
 def _lacks_a_part(world: World, job: Job) -> bool:
-    return any(each.vm == job.request.vm and not unreported.is_named(world, each) for each in pending.creates(world))
+    parts = pending.unshown(world, job.request.vm)
+    return job.port in world.state.requests.broken or not all(unreported.is_named(world, each) for each in parts)
 
 
-def _was_stopped(world: World, copy: Claim[VmRow], is_earlier: bool) -> bool:
-    """libvirt marks one that never started. Elsewhere its create would still be pending, in a later era too."""
+def _was_stopped(world: World, job: Job, copy: Claim[VmRow], is_earlier: bool) -> bool:
+    """libvirt marks one that never started. Elsewhere its create would be pending or broken, in a later era too."""
     if copy.row.power != "stopped" or copy.ending:
         return False
-    is_over = is_earlier and all(each.vm != copy.row.vm for each in pending.creates(world, "vms"))
-    return is_over or would_show(world, copy.source)
+    is_open = any(each.table == "vms" for each in pending.unshown(world, copy.row.vm))
+    is_over = is_earlier and not is_open and job.port not in world.state.requests.broken
+    return would_show(world, copy.source) or (is_over and _maker_has_told(world, job))
 
 
 def _is_own(address: Claim[IpRow]) -> bool:

@@ -23,7 +23,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import holders, novelty, owners, room
+from rollcall.replica.rules.grants import holders, novelty, owners, records, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
@@ -300,7 +300,9 @@ def _may_yet_be_made(code: str, what: str, vm: str) -> Obstacle:
     return Obstacle(code, f"An earlier request may yet create VM {vm}, with {what}", next_step)
 
 
-def _may_yet_take(world: World, subnet: Subnet, ip: str, job: Job) -> Obstacle | None:
+def _may_yet_take(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> Obstacle | None:
+    if action := records.against_address(world, subnet, ip, job.ports[place]):
+        return Obstacle("ip-taken", records.objection(action), records.remedy(action))
     for each in pending.creates(world, "ips"):
         if each.row[1] == ip and each.vm != job.request.vm and holders.may_be_kin(world, subnet, each.row[0]):
             return _may_yet_be_made("ip-taken", ip, each.vm)
@@ -328,7 +330,7 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
 def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job, place: int = 0) -> bool:
     """Nothing names the address, but for the job's port at this place. That it is free takes a `supply` as well."""
     is_named = ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job, place)
-    return not (is_named or _may_yet_take(world, subnet, ip, job))
+    return not (is_named or _may_yet_take(world, subnet, ip, job, place))
 
 
 def _promised(code: str, what: str, promised: list[Holder], next_step: str) -> Obstacle:
@@ -350,7 +352,7 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -
         return Obstacle("ip-invalid", message, f"{another}.")
     if ip in job.taken:
         return Obstacle("ip-taken", f"The registrar would not bind {ip}", f"{another}.")
-    if obstacle := _may_yet_take(world, subnet, ip, job):
+    if obstacle := _may_yet_take(world, subnet, ip, job, place):
         return obstacle
     if not (name := _namer(world, subnet, ip, job, place)):
         return None
@@ -419,6 +421,9 @@ def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
     kind = holders.volume_kind(world, volume)
+    host = job.request.host or (job.host if job.exported or job.phase is Phase.ORDERED else "")
+    if action := records.against_volume(world, volume, host, ("unexport", *["export"] * (kind != "multi"))):
+        return Obstacle("volume-taken", records.objection(action), records.remedy(action))
     if kind == "multi" or not (obstacle := _other_holder(world, job, volume, verdict)):
         return str(row.host)
     if kind == "unknown" and volume_kinds.is_listed_as_multi(verdict.backup):

@@ -6,13 +6,14 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from rollcall.model.rows import HostRow
+from rollcall.model.rows import HostRow, VmRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import BLANK
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 
@@ -59,6 +60,17 @@ def _used_by_the_backups_word(facts: Facts, source: Source) -> list[dict[str, st
     return [blanks.supplied("vms", vm, next(iter(facts.backup.find("vms", vm[:1])), None)) for vm in current]
 
 
+def _used_by_lost_creates(facts: Facts, source: Source, own: str) -> list[dict[str, str]]:
+    """Their VMs have yet to show, and no job holds their room."""
+    told = (VmRow._make(each.row) for each in pending.creates(facts, "vms")) if source.pending else ()
+    held = (each.request.vm for each in facts.reserved.hosts.get(source.host, ())) if source.pending else ()
+    counted = {own, *held}
+    lost = (
+        vm for vm in told if vm.host == source.host and vm.vm not in counted and not facts.claims.find("vms", vm[:1])
+    )
+    return [{size: getattr(vm, size) for size in SIZES if getattr(vm, size)} for vm in lost]
+
+
 def free(facts: Facts, source: Source, vm: str = "") -> tuple[int, int]:
     """Free vcpus and RAM, less open reservations but that for `vm`."""
     row = facts.state.map.reported_hosts.get(source.id)
@@ -66,7 +78,7 @@ def free(facts: Facts, source: Source, vm: str = "") -> tuple[int, int]:
         return 0, 0
     _, *reported = facts.state.map.usage.get(source.id, (0, 0, 0))
     promised = [each.request for each in facts.reserved.hosts.get(source.host, ()) if each.request.vm != vm]
-    listed = _used_by_the_backups_word(facts, source)
+    listed = _used_by_the_backups_word(facts, source) + _used_by_lost_creates(facts, source, vm)
     vcpus, ram = (
         int(has or 0) - used - sum(int(each.get(size, 0)) for each in listed) - sum(getattr(r, size) for r in promised)
         for size, has, used in zip(SIZES, capacity(facts, row), reported, strict=True)

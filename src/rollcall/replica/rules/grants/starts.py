@@ -12,10 +12,11 @@ from rollcall.model.rows import AttachmentRow, IpRow, PortRow, VmRow
 from rollcall.model.tables import Row, Tables
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
-from rollcall.replica.rules.grants import holders
+from rollcall.replica.rules.grants import holders, records
 from rollcall.replica.rules.world import World
 
 
@@ -69,9 +70,15 @@ def objection(world: World, rows: Tables) -> str:
 def _objections(world: World, rows: Tables) -> Iterator[str]:
     for vm in map(VmRow._make, rows.get("vms", ())):
         yield from _to_the_vm(world, vm)
+        for volume, *_ in rows.get("attachments", ()):
+            if action := records.against_volume(world, volume, vm.host, ("unexport",)):
+                yield f"{records.objection(action)}, unless you `abandon` that"
         others = [holders.of_volume(world, row.volume, vm.vm) for row in _written(rows)]
         others += [holders.of_address(world, address, vm.vm) for address in _connected(world, rows)]
         yield from (holder.why for found in others for holder in found if not holder.is_idle)
+    for address in _connected(world, rows) if pending.on_records(world, "ips") else ():
+        if action := records.against_address(world, unbinding.subnet_of(world, address), address.ip, address.port):
+            yield f"{records.objection(action)}, unless you `abandon` that"
     yield from _uncertain_starts(world, rows)
     if hosts := absences.anywhere(world, "vms").unfenced:
         yield f"an old management daemon on {hosts[0]} may be about to start a copy"

@@ -1,0 +1,176 @@
+"""Every action, crossed with every way to lose the record of it, and with all that could rest on its not happening.
+
+See journal/pending-actions.md. tests/ledger/test_pending_records.py has the store that is wholly new.
+"""
+
+from typing import NamedTuple, get_args
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.model.pending import CHANGED, ON_RECORDS
+from rollcall.model.requests import Goal, Ref
+from rollcall.model.signed import ON_DAEMONS, Action
+from rollcall.replica.queries import handback
+from tests.sim.agents import change_of
+from tests.sim.estates import guest
+from tests.sim.restores import copy_of_store
+from tests.sim.stage import refusal, restart
+from tests.sim.test_pending_steps import IP, VM, apply, copied, ending, goal, restore, stall
+from tests.sim.truth import rows, vm_rows
+
+ADDRESS, VOLUME, PORT = Ref(kind="ip", id=IP, within="flat"), Ref(kind="volume", id="v1"), Ref(kind="port", id="p")
+LEFTOVERS = Goal(goal="leftovers")
+
+
+def keeping(ref, side, reversible=False):
+    return Goal(goal="resolve", ref=ref, keep=side, reversible=reversible)
+
+
+def pair(other, **held):
+    return [guest("v", "hv1", **held), guest(other, "hv2", **held)]
+
+
+class Case(NamedTuple):
+    host: str
+    estate: list
+    first: object  # A plan's goal, or a request's terms.
+    rivals: list  # Each would be spoilt by it, and has the words that refuse it.
+    kept: tuple = ()  # The subnet in which its address must go into the export.
+
+
+MAY_GO = "may yet remove the side that was to stay"
+CASES = {
+    "create": Case(
+        "hv1",
+        [],
+        {"host": "hv1", "subnet": "wide", "ip": IP, "volume": "v1"},
+        [({"subnet": "wide", "ip": IP}, IP), ({"subnet": "flat", "volume": "v1"}, "olume v1"), (LEFTOVERS, "no steps")],
+        ("wide",),
+    ),
+    "bind": Case("sw1", [], {"subnet": "wide", "ip": IP}, [({"subnet": "wide", "ip": IP}, "may yet bind")], ("wide",)),
+    "export": Case(
+        "st1",
+        [],
+        {"host": "hv1", "subnet": "flat", "volume": "v1"},
+        [({"host": host, "subnet": "flat", "volume": "v1"}, "may yet export") for host in ("hv2", "")],
+    ),
+    "unbind": Case(
+        "sw1",
+        [rows(ips=[{"subnet": "wide", "ip": IP, "port": "p", "host": "sw1"}])],
+        LEFTOVERS,
+        [({"subnet": "wide", "ip": IP}, "may yet unbind")],
+    ),
+    "unexport": Case(
+        "st1",
+        [rows(exports=[{"volume": "shared", "host": "st1", "client": "hv1"}])],
+        LEFTOVERS,
+        [({"host": host, "subnet": "flat", "volume": "shared"}, "may yet unexport") for host in ("hv1", "")],
+    ),
+    "start": Case(
+        "hv1",
+        pair("w", volume="v1", power="stopped"),
+        goal("start", "v", "hv1"),
+        [(goal("start", "w", "hv2"), "may yet start")],
+    ),
+    "delete": Case("hv1", pair("v"), keeping(VM, "hv2"), [(keeping(VM, "hv1"), MAY_GO)]),
+    "stop": Case("hv1", pair("v"), keeping(VM, "hv2", True), [(keeping(VM, "hv1", True), MAY_GO)]),
+    "detach": Case("hv1", pair("w", volume="v1"), keeping(VOLUME, "w"), [(keeping(VOLUME, "v"), MAY_GO)]),
+    "unassign": Case(
+        "hv1", pair("w", subnet="flat", ip=IP), keeping(ADDRESS, "w-port"), [(keeping(ADDRESS, "v-port"), MAY_GO)]
+    ),
+    "link-down": Case(
+        "hv1",
+        pair("w", subnet="flat", ip=IP),
+        keeping(ADDRESS, "w-port", True),
+        [(keeping(ADDRESS, "v-port", True), MAY_GO)],
+    ),
+    "link-up": Case(
+        "hv1",
+        [
+            vm_rows("v", "hv1", "flat", IP)
+            | rows(ports=[{"port": "v-port", "host": "hv1", "vm": "v", "link_down": "true"}]),
+            guest("w", "hv2", "flat", IP, power="stopped"),
+        ],
+        Goal(goal="link-up", ref=Ref(kind="port", id="v-port"), hosts=["hv1"]),
+        [(goal("start", "w", "hv2"), "may be using")],
+    ),
+    "unplug": Case(
+        "hv1",
+        [*pair("w"), rows(ports=[{"port": "p", "host": "hv1", "vm": "v"}, {"port": "p", "host": "hv2", "vm": "w"}])],
+        keeping(PORT, "hv2"),
+        [(keeping(PORT, "hv1"), MAY_GO)],
+    ),
+}
+
+
+def test_no_action_is_left_out():
+    """Each scan tells which daemons run, and a host with one that does is given nothing."""
+    assert (
+        CASES.keys() == CHANGED.keys() == {each for kind in get_args(Action) for each in get_args(kind)} - {*ON_DAEMONS}
+    )
+
+
+def begun(action, *, has_ended):
+    """Its machine has shown nothing so far, and will not hear of it a second time."""
+    case = CASES[action]
+    sim, copy = copied(*case.estate)
+    acts = stall(sim, host=case.host) if has_ended else stall(sim, "", case.host)
+    sim.agents[case.host].actuator = "fails"
+    apply(sim, case.first) if isinstance(case.first, Goal) else sim.clients.provision("first", **case.first)
+    sim.wait("the action", lambda: acts, step=0.001)
+    sim.clock.run(2 * has_ended)
+    assert acts[0].action == action
+    return sim, copy, acts[0]
+
+
+def told(sim, rival):
+    if rival is LEFTOVERS and not sim.reader().draft(rival).steps:
+        return "no steps"
+    if isinstance(rival, Goal):
+        return ending(sim, rival)
+    answer = sim.provision(**rival)
+    return answer.problem.message if answer.problem else "done"
+
+
+@pytest.mark.parametrize(
+    ("agent", "store"),
+    [
+        *((agent, store) for agent in ("stays", "restarts", "dies in it") for store in ("stays", "cold", "restored")),
+        ("dies in it, and loses its disk", "stays"),
+        ("dies in it, and loses its disk", "cold"),
+        ("loses its disk", "cold"),
+    ],
+)
+@pytest.mark.parametrize("action", CASES)
+def test_nothing_rests_on_its_not_happening(action, agent, store):
+    case, (sim, copy, _) = CASES[action], begun(action, has_ended="dies" not in agent)
+    copy = copy if store == "restored" else copy_of_store(sim)
+    if "disk" in agent:
+        sim.agents[case.host].swap_disk(None)
+    if agent != "stays":
+        restart(sim, case.host)
+    sim.clock.run(20) if store == "stays" else restore(sim, copy)
+    for rival, words in case.rivals:
+        assert words in told(sim, rival)
+    assert [sim.read("ip", IP, subnet).split()[0] for subnet in case.kept] == ["reserved"] * len(case.kept)
+    back = handback.progress(sim.world)
+    assert back.unsettled == ["first"] if action == "create" else f"{case.host} may yet {action}" in back.uncertain[0]
+
+
+@pytest.mark.parametrize("end", ["shows", "is abandoned"])
+@pytest.mark.parametrize("action", ON_RECORDS)
+def test_the_doubt_of_a_record_ends_for_good(action, end):
+    case, (sim, _, act) = CASES[action], begun(action, has_ended=True)
+    sim.agents[case.host].actuator = ""
+    (item,) = (item for item in sim.reader().queue() if item.cause == "uncertain-actions")
+    if end == "shows":
+        sim.truth.change(sim.truth.boxes[case.host], change_of(action, act.rows), "")
+    else:
+        sim.decide(requests.Abandon(vm=item.commands[0].removeprefix("rollcall abandon ")))
+    restart(sim, case.host)
+    restore(sim, copy_of_store(sim))
+    assert not handback.progress(sim.world).uncertain
+    sim.decide(sim.operator.release("wide"))
+    is_taken = (action, end) in (("bind", "shows"), ("export", "shows"), ("unbind", "is abandoned"))
+    assert (refusal(sim, **case.rivals[0][0]) == "created") != is_taken
