@@ -26,6 +26,9 @@ on the guess that nothing rests on them. An independent tester (a model) showed 
 The simulator demanded `lapsed` with no human. But the evidence is then the same as for a create that is still under way, whose address would go out twice.
 It already excused a lost disk while the order was open. `tests/sim/doubts.py` now excuses one where a restore has opened it again. No check of safety changed.
 
+**A second one.** `tests/sim/test_feed.py` checks that its four seeds tell of some deletion. The further saves changed their stories. Under `medium`, only one VM that
+billing knew was then deleted, and it was told as `absent`, as before. No promise broke. The test keeps those seeds and every check, and adds seeds until one tells of a deletion.
+
 **Cost.** A registrar or storage node writes two small files for each batch of orders. We did not measure that.
 If its agent dies, what it had in hand is held until the request repeats the order, which it does by itself. If the request has ended too, that takes `abandon`.
 

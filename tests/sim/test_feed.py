@@ -71,6 +71,8 @@ def run(seed, profile):
 @pytest.mark.parametrize("profile", ["medium", "losses", "corners", "restores"])
 def test_a_listing_and_the_feed_equal_a_later_listing(profile):
     counts = sum((run(seed, profile) for seed in range(4)), Counter())
+    for seed in range(4, 12):  # Any change of timing changes their stories, which may then have no deletion to tell.
+        counts += Counter() if counts["told deleted"] else run(seed, profile)
     assert counts["feeds compared"] and counts["told unknown"] and counts["told deleted"]
     assert counts["history-replaced"] or profile != "restores"
 
