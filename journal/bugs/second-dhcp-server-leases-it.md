@@ -1,0 +1,14 @@
+# A second hypervisor's DHCP server offers a new VM's address to another guest
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** Two hypervisors run libvirt's DHCP server for one network, and their ranges overlap. A VM is `created` on the first with 10.1.0.105.
+The second then offers that address to a card with another MAC.
+
+**The promise.** No address is given out twice.
+
+**Cause.** `_leased` in rules/grants/dhcp_ranges.py takes the chosen host's range away from the others'. But a create adds an entry only on its own host.
+
+**A fix to try.** Count a range if any other host serves it. Where all hosts have the same range, new VMs then need addresses outside it.
+
+**Test.** tests/real/machines/test_second_dhcp_server_leases_it.py, with its control.
