@@ -1,6 +1,6 @@
 # A script's `unfiltered` is dropped if it is `true`, or has commas
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** A hypervisor's script printed `"unfiltered": "n,m"` in its `hosts` row. A new VM got an address on `n`, with no registrar and no seal.
 So it did with `true`. With `n m` the provision is refused.
@@ -9,6 +9,6 @@ So it did with `true`. With `n m` the provision is refused.
 
 **Cause.** `doubts.check` knows `unsure`, `omits` and `unseen`, but not `unfiltered`. The store takes each word for a network's id.
 
-**A fix to try.** Refuse `true` and commas there, as in `unseen`.
+**Fix.** `doubts.check` refuses them there too.
 
 **Test.** tests/outsider/test_misspelt_unfiltered_is_dropped.py, with its control.

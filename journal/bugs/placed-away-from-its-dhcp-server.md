@@ -1,6 +1,6 @@
 # A request is refused as `subnet-full` because its host was chosen with no regard to DHCP ranges
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** One hypervisor's libvirt network leases a whole subnet. A second hypervisor is on that network by a plain bridge.
 Requests that name no host are refused at random with `subnet-full`, though the subnet is nearly empty. All that name the first host are `created`. 60201a99 refuses none.
@@ -9,6 +9,6 @@ Requests that name no host are refused at random with `subnet-full`, though the 
 
 **Cause.** `_step` in decide/provision/placement.py chooses the host first, and takes the obstacle from `dhcp_ranges.narrowed` as final.
 
-**A fix to try.** Have `_would_refuse` pass over a host for which no address would be left.
+**Fix.** `_would_refuse` asks `dhcp_ranges.leave_none`, so such a host comes last.
 
 **Test.** tests/real/machines/test_placed_away_from_its_dhcp_server.py, with its control.

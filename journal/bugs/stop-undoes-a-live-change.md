@@ -1,6 +1,6 @@
 # A reversible stop still loses a hot-plugged volume, and renumbers a card
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** In two ways, each after a change with `virsh --live`.
 
@@ -13,7 +13,8 @@
 **Cause.** Both are in `hot_plugged.save`. The note of `calls._note_leaving` names only the target, and stays for as long as the guest runs.
 And a card whose MAC is saved is not compared with its saved form, as a disk is.
 
-**A fix to try.** Drop a name from the note once a scan shows that its device has left, and note the image too.
-Refuse the stop if a card's source, VLAN or filter differs from the saved one.
+**Fix.** The note has the number that libvirt gives an image or a tap at each plugging, so it names no later device. The stop is refused if a card's source, VLAN or addresses differ from the saved ones.
+
+**Cost.** That also refuses a stop while a card's edit waits for the next boot. By reading, a card that is plugged in again with the same MAC and a fixed tap name still matches the note.
 
 **Test.** tests/real/machines/test_stop_undoes_a_live_change.py, with its controls.

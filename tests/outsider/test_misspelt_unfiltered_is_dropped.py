@@ -2,14 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, setting_up
 
-NAME = "misspelt-unfiltered-is-dropped"
 
-
-@pytest.mark.parametrize("word", ["n m", bug("n,m", NAME), bug(True, NAME)])
+@pytest.mark.parametrize("word", ["n m", "n,m", True])
 def test_its_doubt_counts_or_makes_it_blind(tmp_path, word):
     machines = {"a": ("hypervisor", {"vms": []}), "b": ("hypervisor", {"vms": []})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:

@@ -19,6 +19,7 @@ _WORDS = {
     "unsure": re.compile("|".join(HIDES)),
     "omits": re.compile("cables|service-ports|volumes"),
     "unseen": re.compile("(?!true$)[^,;]+"),  # The name of any column or attribute.
+    "unfiltered": re.compile("(?!true$)[^,;]+"),  # Any network.
 }
 
 

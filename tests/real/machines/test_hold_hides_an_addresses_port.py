@@ -4,10 +4,8 @@ import csv
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 
-NAME = "hold-hides-an-addresses-port"
 IP, VM, MAC = "10.1.0.11", plain.domain(1), plain.mac(1)
 BACKUP = {
     "vms": [{"vm": VM, "host": "hv1", "name": "kvm1", "project": "p", "vcpus": 1, "ram_mb": 64, "power": "running"}],
@@ -16,7 +14,7 @@ BACKUP = {
 }
 
 
-@pytest.mark.parametrize("entry", ["none", bug("stays", NAME), bug("expires", NAME)])
+@pytest.mark.parametrize("entry", ["none", "stays", "expires"])
 def test_the_export_gives_the_address_to_its_port(hv1, hv2, entry):
     for node in (hv1, hv2):
         plain.wire(node)

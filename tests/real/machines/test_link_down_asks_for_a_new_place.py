@@ -4,13 +4,11 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 from tests.real.machines.test_link_down_rewires_its_card import CARD
 
-NAME = "link-down-asks-for-a-new-place"
 NETWORKS = {
     "one-uplink": "<forward mode='bridge'><interface dev='uplink0'/></forward>",
     "two-uplinks": "<forward mode='bridge'><interface dev='uplink0'/><interface dev='uplink1'/></forward>",
@@ -23,7 +21,7 @@ def place(node, vm):
     return re.search("<source [^>]*(?:dev|bridge)='(.*?)'", virsh(node, "dumpxml", vm))[1]
 
 
-@pytest.mark.parametrize("kind", ["one-uplink", *(bug(kind, NAME) for kind in list(NETWORKS)[1:])])
+@pytest.mark.parametrize("kind", NETWORKS)
 def test_the_link_goes_down_and_up_and_the_card_stays_where_it_is(hv1, kind):
     plain.wire(hv1)
     if "uplink0" not in hv1.run("ip", "link"):

@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 from tests.real.machines.test_second_dhcp_server_leases_it import served
 
 
-@pytest.mark.parametrize("host", ["hv1", bug("", "placed-away-from-its-dhcp-server")])
+@pytest.mark.parametrize("host", ["hv1", ""])
 def test_it_is_created_where_it_can_be(hv1, hv2, host):
     plain.wire(hv2)
     other = {"kind": "hypervisor", "vcpus": 64, "sources": [{"type": "libvirt", "networks": {"br-front": "front"}}]}

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 from tests.real.machines.test_reserved_address_is_leased import IP, offered
 
@@ -12,7 +11,7 @@ def served(own, first, last):
     return f"<bridge name='virbr7'/><ip address='10.1.0.{own}' prefix='24'>{leased}</ip>"
 
 
-@pytest.mark.parametrize("first", [111, bug(100, "second-dhcp-server-leases-it")])
+@pytest.mark.parametrize("first", [111, 100])
 def test_the_other_server_offers_it_to_no_card(hv1, hv2, first):
     other = {"kind": "hypervisor", "sources": [{"type": "libvirt", "networks": {"front": "front"}}]}
     with plain.network(hv1, "front", served(1, 100, 110)), plain.network(hv2, "front", served(2, first, 120)):

@@ -4,18 +4,16 @@ import contextlib
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
 from tests.real.machines.guests import virsh
 from tests.real.machines.test_stop_loses_hot_plugged_devices import DISK, STORAGE
 
-NAME = "stop-doubles-an-edited-device"
 ACCESS = {"protocol": "file", "source": "/run/volume-{volume}"}
 EDITS = {"none": ("", ""), "target": ("dev='vdb'", "dev='vdc'"), "mac": (plain.mac(1), plain.mac(2))}
 
 
-@pytest.mark.parametrize("edit", ["none", bug("target", NAME), bug("mac", NAME)])
+@pytest.mark.parametrize("edit", ["none", "target", "mac"])
 def test_it_runs_again_with_one_disk_and_one_card(hv1, bare, edit):
     plain.wire(hv1)
     hv1.run("truncate", "--size=1M", "/run/volume-data")

@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import setting_up
 from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.machines import plain
@@ -13,7 +12,7 @@ from tests.real.machines.guests import virsh
 from tests.real.machines.test_stop_doubles_an_edited_device import ACCESS
 from tests.real.machines.test_stop_loses_hot_plugged_devices import DISK, STORAGE
 
-NAME, OLD, NEW = "stop-undoes-a-live-change", "10.1.0.11", "10.1.0.12"
+OLD, NEW = "10.1.0.11", "10.1.0.12"
 
 
 def rival_during_a_stop(site, vm, **terms):
@@ -28,7 +27,7 @@ def rival_during_a_stop(site, vm, **terms):
     return outcome
 
 
-@pytest.mark.parametrize("how", ["--persistent", bug("--live", NAME)])
+@pytest.mark.parametrize("how", ["--persistent", "--live"])
 def test_a_renumbered_card_keeps_its_address(hv1, how):
     plain.wire(hv1)
     vm = plain.boot(hv1, 1, plain.card(1, OLD))
@@ -39,7 +38,7 @@ def test_a_renumbered_card_keeps_its_address(hv1, how):
     assert (rival, NEW in virsh(hv1, "dumpxml", vm)) == ("refused", True)
 
 
-@pytest.mark.parametrize("how", ["--persistent", bug("--live", NAME)])
+@pytest.mark.parametrize("how", ["--persistent", "--live"])
 def test_a_volume_that_is_plugged_in_after_a_slow_detach_is_kept(hv1, bare, how):
     plain.wire(hv1)
     hv1.run("truncate", "--size=1M", "/run/volume-data")

@@ -208,13 +208,22 @@ def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
         if xml:
             card = fromstring(xml)
             card[:] = [each for each in card if each.tag != "link"]
-            for source in card.iterfind("source[@network]"):  # Or libvirt would move it to the bare bridge.
-                card.set("type", "network")
-                source.attrib.pop("bridge", None)
+            for source in card.iterfind("source[@network][@bridge]"):
+                if _is_still_on(handle.connect(), source):  # Or libvirt would move it to the bare bridge.
+                    card.set("type", "network")
+                    del source.attrib["bridge"]
             if down:
                 SubElement(card, "link", state="down")
             with _saving("link-down") if flags == libvirt.VIR_DOMAIN_AFFECT_CONFIG else contextlib.nullcontext():
                 handle.updateDeviceFlags(tostring(card, encoding="unicode"), flags)
+
+
+def _is_still_on(connection: libvirt.virConnect, source: Element) -> bool:
+    """Whether a card's network would put it on the same bridge again."""
+    with contextlib.suppress(libvirt.libvirtError):
+        network = connection.networkLookupByName(source.attrib["network"])
+        return bool(network.isActive() and network.bridgeName() == source.get("bridge"))
+    return False
 
 
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
@@ -347,7 +356,9 @@ def _note_leaving(handle: libvirt.virDomain, device_in: Callable[[str], str]) ->
     """So that a stop does not save it again."""
     if device := device_in(xml := handle.XMLDesc()):
         note = Element("devices")
-        note.text = " ".join(sorted({*hot_plugged.leaving(fromstring(xml)), hot_plugged.name_of(fromstring(device))}))
+        note.text = " ".join(
+            sorted({*hot_plugged.leaving(fromstring(xml)), hot_plugged.plugging_of(fromstring(device))})
+        )
         text, live = tostring(note, encoding="unicode"), libvirt.VIR_DOMAIN_AFFECT_LIVE
         with contextlib.suppress(libvirt.libvirtError):  # The outcome is open either way.
             handle.setMetadata(

@@ -14,7 +14,7 @@ class Layout:
 
     devices: list[str]  # Its bridge, or the host's cards that its guests share.
     tags: dict[str, str]  # By portgroup. A card that names none gets that of "".
-    dhcp_ranges: list[str]  # `FIRST-LAST`, which it leases to any card.
+    dhcp_ranges: list[str]  # `FIRST-LAST@SERVER`, which it leases to any card.
 
     def entries(self, tag: str) -> list[str]:
         """As the `networks` table would name the place of a card with that tag."""
@@ -27,7 +27,11 @@ def layout_of(network: Element) -> Layout:
     for group in network.iterfind("portgroup"):
         names = [group.get("name", ""), *[""] * (group.get("default") == "yes")]
         tags |= dict.fromkeys(names, vlans.tag_of(group) or own)
-    ranges = [f"{each.get('start')}-{each.get('end')}" for each in network.iterfind("ip/dhcp/range")]
+    ranges = [
+        f"{each.get('start')}-{each.get('end')}@{ip.get('address')}"
+        for ip in network.iterfind("ip")
+        for each in ip.iterfind("dhcp/range")
+    ]
     return Layout([each.get("name", "") for each in network.iterfind("bridge[@name]")] or cards, tags, ranges)
 
 
@@ -38,7 +42,7 @@ def with_their_places(named: Mapping[str, str], layouts: Mapping[str, Layout]) -
 
 
 def dhcp_ranges(named: Mapping[str, str], layouts: Mapping[str, Layout], running: Collection[str]) -> list[str]:
-    """Those on the networks of the `networks` table, as `NETWORK/FIRST-LAST`."""
+    """Those on the networks of the `networks` table, as `NETWORK/FIRST-LAST@SERVER`."""
     found = set[str]()
     for name in layouts.keys() & running:
         layout = layouts[name]

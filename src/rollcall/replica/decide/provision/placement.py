@@ -334,6 +334,7 @@ class Placement:
                 hosts.pop()
                 rank = _BUSY if self._is_busy(host, subnets[0].name) else _READY
                 rank = _REFUSES if _would_refuse(world, host, subnets, job.request) else rank
+                rank = _REFUSES if rank < best and dhcp_ranges.leave_none(world, subnets, job, host) else rank
                 if rank < best and host not in tried and not proofs.check_host(world, subnets, host, job):
                     if rank == _READY:
                         return [host]

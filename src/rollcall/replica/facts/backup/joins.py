@@ -170,7 +170,9 @@ class Joins:
         if column == "port":
             return self.port(id, attribute(row, CARD))
         if column == "subnet":
-            return self.subnet(id, row[COLUMNS["ips"].index("ip")])
+            joined = self.subnet(id, row[COLUMNS["ips"].index("ip")])
+            # What a host holds for no port is on the network of its device, whatever ranges others have.
+            return joined if joined != ANY_SUBNET or row[COLUMNS["ips"].index("port")] else id
         if column == "volume":
             return id if self.has(column, id) else self._by_path.get(attribute(row, "source")) or id
         return self.vm(id)

@@ -3,8 +3,11 @@
 from rollcall.model.requests import Provision
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
-from rollcall.replica.rules.grants.proofs import Grant, Obstacle
+from rollcall.replica.facts.requests.state import Job
+from rollcall.replica.rules.grants.proofs import Grant, Obstacle, is_unnamed
 from rollcall.replica.rules.world import World
+
+_FEW = 256  # More addresses than this are not searched while a host is chosen.
 
 
 def narrowed(world: World, grant: Grant, request: Provision, host: str) -> Grant | Obstacle:
@@ -25,10 +28,26 @@ def narrowed(world: World, grant: Grant, request: Provision, host: str) -> Grant
     return grant._replace(supplies=supplies)
 
 
+def leave_none(world: World, subnets: list[Subnet], job: Job, host: str) -> bool:
+    """Whether a create on this host may find no address outside them."""
+    if job.request.reserve or not world.topology.leasing.by_owner:
+        return False
+    for at, (port, subnet) in enumerate(zip(job.request.all_ports, subnets, strict=False)):
+        if leased := _leased(world, subnet, host):
+            left = ranges.without([ranges.pool(port.ip)] if port.ip else world.spaces.allocatable(subnet), leased)
+            ips = (ranges.nth(left, place) for place in range(ranges.size(left)))
+            if ranges.size(left) <= _FEW and not any(is_unnamed(world, subnet, ip, job, at) for ip in ips):
+                return True
+    return False
+
+
 def _leased(world: World, subnet: Subnet, told: str) -> list[range]:
-    networks, own, others = world.spaces.networks(subnet), list[range](), list[range]()
+    """A server with the same address as the told host's cannot be on one wire with it, so it serves a separate copy."""
+    networks, own, found = world.spaces.networks(subnet), set[str](), list[tuple[str, str]]()
     for word, hosts in world.topology.leasing.by_owner.items():
-        network, _, pool = word.rpartition("/")
+        network, _, served = word.rpartition("/")
         if network in networks or not networks:
-            (own if told in hosts else others).append(ranges.pool(pool))
-    return ranges.without(others, own)
+            pool, _, server = served.partition("@")
+            found.append((pool, server))
+            own.update([server] * (told in hosts))
+    return ranges.united(ranges.pool(pool) for pool, server in found if server not in own)

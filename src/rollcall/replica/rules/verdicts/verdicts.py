@@ -143,10 +143,21 @@ def _shown(world: World, table: str, rows: list[Claim], claims: list[Claim], bac
     if table == "ips" and len(claims) > 1 and all(is_shared(claim.row, backup) for claim in claims):
         ranked = sorted(claims, key=lambda claim: (claim.source.reachable, claim.number))
         return list({claim.row.port: claim for claim in ranked}.values())
+    if table == "ips" and not claims and any(map(_is_bare_hold, rows)) and _has_a_port(world, rows, backup):
+        rows = [claim for claim in rows if not _is_bare_hold(claim)]
     if not claims and (records := [claim for claim in rows if not claim.ending]):
         return records[-1:]
     last = latest.latest(world.claims, table, rows)
     return [last] if last else sorted(rows, key=lambda claim: last_mention([claim]))[-1:]
+
+
+def _is_bare_hold(claim: Claim[IpRow]) -> bool:
+    """Such as another host's neighbour entry. Shown, it would take the address from its port in an export."""
+    return claim.role == "witness" and not claim.row.port
+
+
+def _has_a_port(world: World, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
+    return any(claim.row.port for claim in rows if not claim.ending) or unseen.is_still_kept(world, rows, backup)
 
 
 def _unconfirmed(windows: Windows, shown: list[Claim], backup: list[Any], proven: Proof | None) -> Verdict:
