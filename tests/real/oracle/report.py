@@ -17,9 +17,9 @@ _COVERED = (
     ("Addresses withheld", "", {"port": "lost"}),
     ("Spare ports", "", {"port": "device_id"}),
     ("Stand-in ports", "", {"port": "lost extra"}),
-    ("Volumes put in maintenance", "", {"volume": "status extra dumped", "snapshot": "dumped"}),
+    ("Volumes put in maintenance", "", {"volume": "status attachments extra dumped", "snapshot": "status dumped"}),
     ("Detached volumes", "", {"volume": "status os-vol-tenant-attr:tenant_id"}),
-    ("Detached volumes", "", {"snapshot": "os-extended-snapshot-attributes:project_id"}),
+    ("Detached volumes", "", {"snapshot": "status os-extended-snapshot-attributes:project_id"}),
     ("Given a safe value", "has no source NAT", {"router": "external_gateway_info external_gateways"}),
     ("Kept as in the dump", "", dict.fromkeys(("port", "network", "subnet", "floatingip", "snapshot"), "extra dumped")),
     ("Kept as in the dump", "of the locked VM", {"server": "addresses"}),  # nova's copy of that port.
