@@ -54,3 +54,11 @@ def test_only_a_group_that_no_field_could_hold_is_cut_short(count, is_cut):
 def test_no_rules_differs_from_rules_that_cannot_be_read():
     assert rules_by_port(flow("ip,reg5=0x5", "drop", priority=40) + flow("tcp,reg5=0x6,tp_src=53")) == {5: "none"}
     assert rules_by_port("".join(flow(f"tcp,reg5=0x5,tp_dst={n}") for n in range(2, 4000, 2))) == {}
+
+
+def test_a_port_admits_only_the_members_of_its_own_vlans_list():
+    members = (f"ip,reg6={vlan:#x},nw_src=10.0.0.{vlan}" for vlan in (2, 16))
+    flows = "".join(flow(each, "conjunction(9,1/2)", priority=70) for each in members)
+    flows += "".join(flow(f"ip,reg5={port:#x}", "conjunction(9,2/2)", priority=70) for port in (5, 6, 7))
+    found = rules_by_port(flows, vlans={5: 16, 6: 3})
+    assert found == {5: "ingress,4,,,,@10.0.0.16", 6: "none", 7: "ingress,4,,,,@10.0.0.2+10.0.0.16"}

@@ -9,7 +9,9 @@ that is too long, `more` stands for them. Under iptables, a last word `stateless
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from functools import cache
 from ipaddress import ip_network
+from itertools import product
 from typing import NamedTuple
 
 from rollcall.model.members import MARK, pack
@@ -33,13 +35,16 @@ class _Match(NamedTuple):
     remote: str
 
 
-def rules_by_port(flows: str, own: Mapping[int, set[tuple[str, str]]] | None = None) -> dict[int, str]:
-    """From tables 72 and 82. `own` has each port's (MAC, address) pairs.
+def rules_by_port(
+    flows: str, own: Mapping[int, set[tuple[str, str]]] | None = None, vlans: Mapping[int, int] | None = None
+) -> dict[int, str]:
+    """From tables 72 and 82. `own` has each port's (MAC, address) pairs, and `vlans` its VLAN, if it has one.
 
     A port with no rule reads `none`. One whose rules cannot all be read is left out.
     """
     by_port: dict[int, list[tuple[dict[str, str], list[str]]]] = defaultdict(list)
-    members: dict[tuple[str, str], set[str]] = defaultdict(set)  # By table and conjunction.
+    # By VLAN, with all under None, and then by table and conjunction. neutron leaves those of a former VLAN behind.
+    members: dict[int | None, dict[tuple[str, str], set[str]]] = defaultdict(lambda: defaultdict(set))
     for line in flows.splitlines():
         matches, _, actions = line.partition(" actions=")
         flow = dict(part.partition("=")[::2] for part in matches.replace(",", " ").split())
@@ -52,14 +57,15 @@ def rules_by_port(flows: str, own: Mapping[int, set[tuple[str, str]]] | None = N
             if is_rule and "conj_id" not in flow:
                 found.append((flow, conjunctions))
         elif is_rule:
-            for conjunction in conjunctions:
-                members[flow["table"], conjunction].add(_remote(flow) or ("::/0" if "ipv6" in flow else "0.0.0.0/0"))
-    groups = {key: (listed(addresses), addresses) for key, addresses in members.items()}
+            remote = _remote(flow) or ("::/0" if "ipv6" in flow else "0.0.0.0/0")
+            for vlan, conjunction in product((None, int(flow.get("reg6", "0"), 0)), conjunctions):
+                members[vlan][flow["table"], conjunction].add(remote)
+    groups = cache(lambda vlan: {key: (listed(addresses), addresses) for key, addresses in members[vlan].items()})
     read = {}
     for port, found in by_port.items():
         if all(flow.keys() <= _UNDERSTOOD for flow, _ in found):
             addresses = {ip for _, ip in (own or {}).get(port, ())}
-            if rules := written(_rules(found, groups, addresses)):
+            if rules := written(_rules(found, groups((vlans or {}).get(port)), addresses)):
                 read[port] = rules
     return read
 

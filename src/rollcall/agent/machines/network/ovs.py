@@ -130,7 +130,7 @@ class Switch:
                 self._read_hybrid(bridge, plugs)
                 continue
             allowed, ranges = allowed_by_port(egress), ranges_by_port(egress)
-            rules = self._rules(bridge, allowed, partial(self._rules_in_flows, bridge, allowed))
+            rules = self._rules(bridge, allowed, partial(self._rules_in_flows, bridge, allowed, plugs))
             filtered = set(map(int, re.findall(r"\bin_port=(\d+)", egress)))
             for plug in plugs:
                 number = plug.number or 0
@@ -183,8 +183,9 @@ class Switch:
         rules = hybrid.read(own, self._timeout_s)
         return {number: rules.get(chain, "") for number, chain in chains.items()}
 
-    def _rules_in_flows(self, bridge: str, allowed: dict[int, set[pairs.Pair]]) -> dict[int, str]:
-        return rules_by_port("".join(self._flows(bridge, table) for table in _RULE_TABLES), allowed)
+    def _rules_in_flows(self, bridge: str, allowed: dict[int, set[pairs.Pair]], plugs: list[Plug]) -> dict[int, str]:
+        vlans = {plug.number or 0: plug.tag for plug in plugs if plug.tag and plug.tag != DEAD_VLAN}
+        return rules_by_port("".join(self._flows(bridge, table) for table in _RULE_TABLES), allowed, vlans)
 
     def _rules(
         self, bridge: str, allowed: dict[int, set[pairs.Pair]], read: Callable[[], dict[int, str]]
