@@ -8,4 +8,4 @@
 
 **Fix.** The rows are removed. Image properties, in the same table, always were. It costs nothing.
 
-**Test.** The last in tests/openstack/test_host_that_was_dark.py.
+**Test.** In tests/openstack/test_host_that_was_dark.py.

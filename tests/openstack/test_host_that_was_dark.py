@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.backup.openstack.repair.safeguards import LEAP
 from rollcall.backup.openstack.repair.work import derived_id
-from tests.openstack.samples import locked
+from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import left
 from tests.openstack.test_kept_from_the_dump import add_rule, tcp_rule, with_rows
@@ -53,3 +53,12 @@ def test_a_lifted_lock_leaves_no_row_since_nova_reads_those_marked_deleted_too(c
     script, _ = repair(complete, after_a_repair(complete, LEAP))
     notes = statements(script, "`instance_system_metadata`", complete.vm("steady"))
     assert {line.split()[0] for line in notes} == {"DELETE"} and "'locked_reason'" in "".join(notes)
+
+
+def test_a_gone_members_pair_is_not_admitted_again_though_only_such_hosts_list_its_group(complete, repair):
+    gone = port_of(complete, "doomed")
+    text = with_row(dump_text(), "allowedaddresspairs", f"'{gone}','fa:16:3e:00:00:01','10.8.0.0/28'")
+    for number, vm in enumerate(complete.rows("vms", state="live"), 9000):
+        lock = f"NULL,NULL,NULL,{number},'{vm['vm']}','rollcall_withheld','active ',0"
+        text = with_row(text, "instance_system_metadata", lock)
+    assert [port for port, _ in left(repair(complete, text)[0])] == [gone]

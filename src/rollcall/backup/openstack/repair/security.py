@@ -340,10 +340,11 @@ class Security:
         views = {
             (self._view(fact, server), group)
             for port, fact in (self.work.evidence.ports.items() if unlisted else ())
-            if fact.reported and fact["firewall"] not in ("", "off") and (server := self.work.servers.get(fact["vm"]))
+            if fact.live and fact["firewall"] not in ("", "off") and (server := self.work.servers.get(fact["vm"]))
+            if self.work.evidence.is_in_use(fact)  # A host that is behind can tell too: the port went before the loss.
             for group in self._groups.get(port, ())
         }
-        rules = [(view, rule) for view, holder in views if view.is_current for rule in self._rules_of(holder, view)]
+        rules = [(view, rule) for view, holder in views for rule in self._rules_of(holder, view)]
         rules += [  # A host's rule that the dump lacks will name its group too.
             (view, seen._replace(remote=f"@{self._find_group(seen, view, own)}"))
             for view, own in (naming if unlisted else ())
