@@ -16,4 +16,4 @@ or if the network has no DHCP port. Here neither holds.
 
 **Fix.** A server with no list is judged by its own addresses, as on a routed network: it has one in each subnet that it serves. It costs nothing.
 
-**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.
+**In the lab.** The first run with the fix timed out on an overloaded machine, and reached no assertion. tests/real/cloud/test_settings_shown.py has since passed on Zed.

@@ -30,4 +30,4 @@ The report names each newer subnet that is left with no gateway or no IPv6 mode.
 **A shared gateway.** Those lists could not tell a subnet with no gateway from one that shares a sibling's. The `dnsmasq` source now reports each subnet's own gateway, DNS servers
 and routes, in `dhcp_options`, and the repair writes them. A newer IPv6 subnet still gets no gateway. No guest learns it from DHCP, and a router that has it stops the repair.
 
-**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.
+**In the lab.** The first run with the fix timed out on an overloaded machine, and reached no assertion. tests/real/cloud/test_settings_shown.py has since passed on Zed.

@@ -34,4 +34,4 @@ the keyboard's bus, HPET, serial ports, video memory and an emulated architectur
 Video memory beyond what the flavor is known to allow locks the VM, since nova would refuse to start it. Locking every hard rebooted VM on a volume cost too much.
 A keyboard on USB that the record has and the domain lacks is no difference: nova records that bus only after the first start.
 
-**Not confirmed in the lab.** The one run with the fix, on an overloaded machine, applied the repair and then timed out while neutron's switch agent started. It reached no assertion.
+**In the lab.** The first run with the fix timed out on an overloaded machine, and reached no assertion. tests/real/cloud/test_settings_shown.py has since passed on Zed.

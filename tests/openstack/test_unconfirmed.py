@@ -43,3 +43,13 @@ def test_a_dns_server_from_ovn_is_named_also_if_the_dump_had_another(tmp_path, r
     cloud = Tenants(tmp_path / "export")
     text = with_row(dump_text(), "dnsnameservers", f"'192.0.2.39','{IDS['blue4']}',0")
     assert f"Subnet {IDS['blue4']} gets DNS server" in repair(cloud, text, northbound=cloud.copy)[1]
+
+
+def test_a_volume_that_went_with_its_vm_is_named_while_that_is_kept(complete, repair):
+    vm = complete.vm("mover")
+    volume = complete.one("attachments", vm=vm)["volume"]
+    for table in ("vms", "ports", "attachments"):
+        complete.change(table, {"vm": vm}, state="absent", source="backup")
+    assert volume not in "".join(section(repair(complete)[1], "Kept as"))
+    complete.change("volumes", {"volume": volume}, state="absent", source="backup")
+    assert volume in "".join(section(repair(complete)[1], "Kept as"))

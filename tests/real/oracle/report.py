@@ -23,6 +23,7 @@ _COVERED = (
     ("Given a safe value", "has no source NAT", {"router": "external_gateway_info external_gateways"}),
     ("Kept as in the dump", "", dict.fromkeys(("port", "network", "subnet", "floatingip", "snapshot"), "extra dumped")),
     ("Kept as in the dump", "of the locked VM", {"server": "addresses"}),  # nova's copy of that port.
+    ("Kept as in the dump", "and no storage", {"volume": "extra"}),
     ("Kept as in the dump", "the rules of", {"security-group": "dumped"}),
     (
         "Ports whose host",

@@ -61,6 +61,8 @@ class Volumes:
         for row in self.rows.values():
             is_attached, is_held = row.id in attachments.attached, row.id in attachments.held
             is_missing = self._fact(row).absent and not is_attached
+            if self._fact(row).absent and is_attached:
+                self.work.note(Topic.UNCONFIRMED, f"volume {row.id}, which a VM's record has, and no storage")
             if is_missing and (not row.host or row.host in unread):
                 # An agent that was never pointed at this backend would also report none of its volumes.
                 self.work.note(Topic.LOST, f"Volume {row.id} is kept: no agent is known to read {row.host}.")
