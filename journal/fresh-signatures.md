@@ -42,6 +42,7 @@ from before this boot, or before any incident, is judged by the boot and its enr
 ## Later finds
 
 - `epoch renew` passed over a host that had obeyed before its reboot, and whose first report was still on its way. It now ends such sessions too (tests/ledger/test_renewal.py).
+- `epoch renew` on a store with no generation exited 3 if nothing needed signing, though the manual asks for it. It now exits 0 (tests/outsider/test_withdrawn_trust.py).
 - The copy in /run outlasts its folder. One of an earlier trial has another key and an earlier date, so it stops nothing. A drill's agents keep none.
   Tests may share keys and paths, so tests/conftest.py removes each test's copies before and after it.
 

@@ -124,3 +124,12 @@ def test_a_host_that_was_away_gives_up_the_old_signing_key_once_it_is_back(tmp_p
             cloud.start_agent("a")
             until(lambda: cloud.hosts_are("declined", "covered"))
         assert cloud.read(0, "hosts")[0]["status"] == "covered"
+
+
+def test_the_signing_key_is_replaced_in_a_store_that_has_nothing_to_sign(tmp_path):
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        replace_signing_key(cloud)
+        assert "nothing to" in (tmp_path / "cli.out").read_text()
+        cloud.cli("epoch", "advance", "--config", "signer/client.toml", codes=(3,))

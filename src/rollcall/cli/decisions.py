@@ -235,10 +235,10 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
     from rollcall.client.signing_anew import signed_anew
 
     key, status = operator_key(client.config), client.status(allow_stale=False)
-    if anew := signed_anew(client, key):
-        what = requests.Revoke(serials=[], anew=anew)
-        if not (status.generation or advance):
-            return _decide(client, what, why, json)
+    what = requests.Revoke(serials=[], anew=signed_anew(client, key))
+    if not (status.generation or advance):
+        return _decide(client, what, why, json)
+    if what.anew:
         client.decide(what, why)
     if not status.generation:
         next_step = "A standby needs none. If the database is lost, run `rollcall rebuild`."

@@ -152,6 +152,6 @@ def revoke(what: requests.Revoke, ruling: Ruling) -> Result:
     serials = sorted(set(map(canonical_serial, what.serials)))
     ruling.effects.append(effects.Revoked(serials, what.signed))
     ruling.effects += [effects.Revoked([], document) for document in what.anew]
-    done = [f"Revoked {', '.join(serials)}"] if serials or not what.anew else []
+    done = [f"Revoked {', '.join(serials)}"] if serials else []
     done += [f"Signed anew {len(what.anew)} of the revocations and changes of members"] if what.anew else []
-    return ". ".join(done), len(serials)
+    return ". ".join(done) or "There was nothing to revoke or to sign anew", len(serials)
