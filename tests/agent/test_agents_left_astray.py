@@ -2,6 +2,7 @@
 
 import pytest
 
+from rollcall.agent.core import lookout
 from rollcall.agent.core.effects import Dial
 from rollcall.gateway.core.effects import Tell
 from rollcall.model.protocol.agent import Hello, Reset
@@ -34,6 +35,36 @@ def test_an_agent_settles_at_a_new_standby_if_no_address_leads_to_its_store(othe
     hellos = len(agent.sent(Hello))
     world.run(150)
     assert len(agent.sent(Hello)) == hellos and not standby.of().quiet
+
+
+@pytest.mark.parametrize("fault", ["none", "own link", "other link", "other gateway"])
+@pytest.mark.parametrize("signs", ["new", "own", "lower", "neither"])
+def test_an_agent_that_left_an_observer_follows_whichever_store_signs_a_later_generation(signs, fault):
+    world, agent = fleet()
+    new = Store(0, "new")
+    others = [world.add_gateway(name, new) for name in ("new", "twin")]
+    world.gateway.paused, agent.addresses = True, ["new", "twin", "gw"]
+    agent.restart()
+    world.run(30)
+    world.gateway.paused = False
+    world.run(80)
+    assert agent.wires[0].gateway is world.gateway
+    if fault.endswith("link"):
+        agent.wires[0 if fault == "own link" else lookout.LINK].down.append(None)
+    for paused in (fault == "other gateway", False):
+        for gateway in others:
+            gateway.paused = paused
+        world.run(15)
+    if signs != "neither":
+        store, name = (world.store, "ours") if signs == "own" else (new, "new")
+        store.generation = Store(99 if signs == "lower" else 101, name).generation
+        store.grant()
+    world.run(80)
+    assert (agent.wires[0].gateway in others) == (signs == "new") and agent.core.lines[0].session.obeys
+    assert (lookout.LINK in agent.core.lines) == (signs in ("lower", "neither"))
+    hellos = len(agent.sent(Hello))
+    world.run(80)
+    assert len(agent.sent(Hello)) == hellos
 
 
 def test_an_agent_stays_with_its_own_store_once_that_stands_by():

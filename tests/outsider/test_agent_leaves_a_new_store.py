@@ -6,14 +6,13 @@ import shutil
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import ORDER, Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import rebuilt, setting_up
 from tests.outsider.test_host_that_awaited_a_signature import BACKUP, folders, view
 
 
-@pytest.mark.parametrize("returns", [False, bug(True, "agent-leaves-a-new-store")])
+@pytest.mark.parametrize("returns", [False, True])
 def test_the_new_stores_rebuild_fences_it(tmp_path, returns):
     first, second = folders(tmp_path)
     with rebuilt(first, {"a": ("hypervisor", {})}, BACKUP) as old, Cloud(second) as new:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from rollcall.agent import old_departures, place
 from rollcall.agent.connection import Connection, Route
+from rollcall.agent.core import lookout
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
 from rollcall.agent.core.fence import rehearse
@@ -126,6 +127,7 @@ class Agent:
             self._threads.keep_spare()
         rehearse()
         self._core.lines[self.add_link(self._gateways(), self._first_route)].former = self._former_gateways()
+        self._routes[lookout.LINK] = self._routes[0]
 
     def _gateways(self) -> list[str]:
         return self._directory.follow(self._config.gateways, "agents")
@@ -135,7 +137,7 @@ class Agent:
 
     def on_documents(self, connection: Connection, documents: list[Signed]) -> None:
         """An agent whose gateways have machines of their own has no use for the replicas' addresses."""
-        if self._defers(partial(self.on_documents, connection, documents)):
+        if connection.link == lookout.LINK or self._defers(partial(self.on_documents, connection, documents)):
             return
         if connection.peer.role == "replica" and self._directory.learn(documents) and (line := self._core.lines.get(0)):
             line.follow(self._gateways(), self._former_gateways())

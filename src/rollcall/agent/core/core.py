@@ -6,6 +6,7 @@ from random import Random
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.structs import replace
 
+from rollcall.agent.core import lookout
 from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.commands import Commands
 from rollcall.agent.core.effects import Effect, HangUp, Look, Now, Save, Send, StopDialling
@@ -53,6 +54,7 @@ class AgentCore:
         self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
         self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
         self.pending = self._commands.pending
+        self._lookout = lookout.Lookout()
         self._links = self._attempts = 0
         self._ticked_at = self._tidied_at = now.steady
         self._scan_at = now.steady
@@ -166,6 +168,8 @@ class AgentCore:
         line = self.lines[link]
         self._end_session(line, now)
         line.up(peer, now.steady)
+        if link == 0:  # Both might now lead to one store.
+            self.remove_link(lookout.LINK, now)
         self._hello(line, now)
 
     def dial_failed(self, link: int, now: Now, *, stalled: bool = False) -> None:
@@ -288,10 +292,27 @@ class AgentCore:
             case Decline(code):
                 self._send(line, self.fence.declining(welcome, code, line.asked))
                 line.declined(now.steady)
+            case Admit(is_astray=True) if line.number == lookout.LINK:
+                self._send(line, self.fence.declining(welcome, "other-store", line.asked))
+            case _ if line.number == lookout.LINK:
+                self._change_over(line.home, now)
             case AskAgain():
                 self._ask_again(line, now)
             case Admit() as admit:
                 self._admit(line, welcome, admit, now)
+
+    def _change_over(self, address: str, now: Now) -> None:
+        self.remove_link(lookout.LINK, now)
+        self._stop_dialling(first := self.lines[0])
+        self._hang_up(first, "a store that it had left has a generation now", now)
+        first.go_to(address, now.steady)
+
+    def _look_back(self, first: Line, admit: Admit, now: Now) -> None:
+        left = self._lookout.admitted(first.home, self.fence.generation, is_astray=admit.is_astray)
+        if not left:
+            self.remove_link(lookout.LINK, now)
+        elif lookout.LINK not in self.lines:
+            self.lines[lookout.LINK] = Line(lookout.LINK, left, self._random, now.steady)
 
     def _admit(self, line: Line, welcome: wire.Welcome, admit: Admit, now: Now) -> None:
         # A new generation may be how a store goes on after a rollback, in which it lost what it had acknowledged.
@@ -310,6 +331,8 @@ class AgentCore:
             self._commands.begin(session)
         line.session, line.leave_at = session, inf
         line.admitted(now.steady, is_astray=admit.is_astray)
+        if line.number == 0:
+            self._look_back(line, admit, now)
         self._scan_at = now.steady
 
     def _in_session(

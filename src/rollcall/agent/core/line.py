@@ -53,7 +53,8 @@ class Line:
         self._astray: set[str] = set()  # Addresses that have led to other stores than its own.
         self._random = random
         self._dials = self._failures = 0
-        self._address = self._home = ""  # Of the last dial, and of the last that worked.
+        self._address = self.home = ""  # Of the last dial, and of the last that worked.
+        self._wanted = ""  # For the next dial.
         self._up_at = inf
         self._dialled_at = self._turned_at = self._failing_since = now
         self._skipped_at = -inf  # When the ping that the gateway leaves out would have come.
@@ -67,15 +68,20 @@ class Line:
     def follow(self, addresses: list[str], former: list[str]) -> None:
         """The cluster's members have changed. A connection that is up stays."""
         self.addresses, self.former = self._random.sample(addresses, len(addresses)), former
-        self._home = self._home if self._home in addresses else ""
+        self.home = self.home if self.home in addresses else ""
+
+    def go_to(self, address: str, now: float) -> None:
+        self._wanted, self.dial_at = address, now
 
     def dial(self, now: float) -> Dial:
         self.is_dialling, self.dial_at, self._dialled_at = True, inf, now
         self._failing_since = self._failing_since if self._failures else now
         # When all restart, most dials are for its own gateway. Otherwise the first to be up would get every agent.
         restarting = self._failures >= len(self.addresses) and self._pause_s < LONGEST_PAUSE_S
-        if restarting and self._home and now < self._turned_at + STAY_S:
-            self._address = self._home
+        if self._wanted:
+            self._address, self._wanted = self._wanted, ""
+        elif restarting and self.home and now < self._turned_at + STAY_S:
+            self._address = self.home
         else:
             self._dials, self._turned_at = self._dials + 1, now
             addresses = self.addresses + self.former * (now > self._failing_since + LAST_RESORT_AFTER_S)
@@ -108,7 +114,7 @@ class Line:
     def up(self, peer: str, now: float) -> None:
         self.is_up, self.is_dialling, self.doubted, self.spoke = True, False, False, False
         self.peer, self._up_at, self._skipped_at, self.leave_at = peer, now, -inf, inf
-        self._home, self._failures = self._address, 0
+        self.home, self._failures = self._address, 0
         self.is_scouting, self.scout_at = False, inf
         self.gateways_clock, self.answered_as_of = RemoteClock(), inf
         # A TLS client finishes first, so the gateway's half of the handshake may still be queued.
@@ -159,11 +165,11 @@ class Line:
     def declined(self, now: float) -> None:
         """The Hello stands, as the operator may yet advance that store's epoch. But another gateway may be ours."""
         self.leave_at = min(self.leave_at, self._after_a_fault(now))
-        self._astray.add(self._home)
+        self._astray.add(self.home)
 
     def admitted(self, now: float, *, is_astray: bool) -> None:
         """`is_astray`: this store only observes, and the agent remembers another."""
-        self._astray = self._astray | {self._home} if is_astray else set()
+        self._astray = self._astray | {self.home} if is_astray else set()
         self.scout_at = min(self.scout_at, now + self._jitter(FAULT_PAUSE_S)) if is_astray else inf
 
     def _after_a_fault(self, now: float) -> float:
