@@ -15,4 +15,7 @@ is now right, and so is its control.
 **Cost.** One more synced file for each change of a host's reservations. A host that also loses its credentials, or cannot write
 beside them, still loses them.
 
+**A stale copy revives nothing.** A store that has the cancel has the copy dropped. One that lost the cancel holds the parts again, until a further cancel,
+but never says `reserved`. Both are in tests/ledger/test_reservations.py.
+
 **Still open.** The loss of both folders has an expected failure in tests/ledger/test_forgotten_reservations.py.

@@ -1,4 +1,4 @@
-"""The checker lets the log's position go back across a restore, and nowhere else."""
+"""The checker excuses what a restore or a restart must cost, and no more."""
 
 import pytest
 
@@ -13,3 +13,13 @@ def test_an_answer_that_was_on_its_way_at_the_kill_is_the_old_stores(tmp_path, f
     for at, index in ((first, 9), (second, 8)):
         s.read(at, {"vm": "plain"}, "live", host="a1", index=index)
     assert ("Reads never go back" in s.broken(tmp_path)) == is_wrong
+
+
+@pytest.mark.parametrize(("cut_at", "is_wrong"), [(None, True), (25, True), (49, False)])
+def test_a_random_uuid_is_owed_after_a_restart_unless_a_host_fell_silent_in_it(tmp_path, cut_at, is_wrong):
+    s = Sample()
+    s.events += [{"at": cut_at, "fault": "cut", "hosts": ["b2"]}] * bool(cut_at)
+    s.events.append({"at": 50, "fault": "kill_replica", "replica": "all"})
+    s.events.append({"at": 51, "fault": "start_replica", "replica": "all"})
+    s.provision(90, {"vm": "x", "subnet": "wide"}, "refused", reason="vm-id-unproven")
+    assert ("What the evidence allows was granted" in s.broken(tmp_path)) == is_wrong

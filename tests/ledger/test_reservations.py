@@ -215,6 +215,14 @@ def test_it_outlasts_a_restore(copy, id):
     assert provisions.answer(desk.world, request) == replace(answer, outcome="created", host="b")
 
 
+def test_a_stale_copy_of_a_cancelled_one_holds_its_parts_after_a_restore_but_lets_nobody_build():
+    request = reserve(lost := cloud())
+    assert cancel(lost, request) == "cancelled"
+    cold_start(desk := cloud(), notes=lost.notes)
+    assert told(desk, request) == "uncertain era-ended" and is_held(desk, "back")
+    assert cancel(desk, request) == "cancelled" and not is_held(desk, "back")
+
+
 def test_an_address_that_two_histories_reserved_is_held_until_both_end():
     lost, desk = cloud(), cloud()
     first, second = reserve(desk, request="first"), reserve(lost, "other", request="second")

@@ -29,7 +29,8 @@ def awaits_an_override(cloud, replica, unheard):
 
 def makes_nothing(answer):
     """Both answers are final."""
-    return answer["outcome"] == "refused" or (answer["problem"] or {}).get("code") == "vm-may-exist"
+    code = (answer["problem"] or {}).get("code")
+    return answer["outcome"] == "refused" or code in ("vm-may-exist", "request-id-unproven")
 
 
 def still_granted(cloud, load, replica):

@@ -10,7 +10,7 @@ from random import Random
 
 from tests.outsider.cloud import slow, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import provision, rebuilt
+from tests.outsider.small_cloud import rebuilt
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store
 
 pytestmark = slow
@@ -74,6 +74,15 @@ def strike(cloud, blow):
         cloud.start_agent(host)
 
 
+def last_word(cloud, wish):
+    def ask():
+        status, answer = cloud.post(0, "provision", vcpus=1, ram_mb=1, **wish)
+        is_never_served = status == 202 and answer["problem"]["code"] == "request-id-unproven"
+        return (status in (200, 409, 410) or (is_never_served and wish["request"].startswith("chosen"))) and answer
+
+    return until(ask)
+
+
 def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
     with rebuilt(tmp_path, MACHINES, {"subnets": SUBNETS}) as cloud:
         callers = Callers(cloud)
@@ -91,7 +100,7 @@ def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
         for each in running:
             each.result()
         cloud.cli("roster", "confirm")
-        finals = {wish["request"]: provision(cloud, vm="", **wish) for wish in callers.wishes}
+        finals = {wish["request"]: last_word(cloud, wish) for wish in callers.wishes}
         made = {act["rows"]["vms"][0]["name"]: (act["host"], act["rows"]["ips"][0]["ip"]) for act in creates(cloud)}
         assert len(creates(cloud)) == len(made) == len({ip for _, ip in made.values()})
         assert made.keys() == {id for id, final in finals.items() if final["outcome"] == "created"}
@@ -102,6 +111,6 @@ def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
                     has_been_created = True
                     assert (answer["host"], answer["ip"]) == made.get(id), answer
                 elif answer.get("outcome") in ("refused", "lapsed"):
-                    assert not has_been_created and (id.startswith("chosen") or id not in made), answer
+                    assert not has_been_created and id not in made, answer
         assert not cloud.tracebacks()
         print(f"{len(made)} VMs, {dict(Counter(final['outcome'] for final in finals.values()))}")
