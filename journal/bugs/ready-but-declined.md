@@ -8,10 +8,10 @@
 
 **Fix.** An agent's hello has a mark of its key. The rehearsal takes one with another mark than the replica's for silent, and `agents` names it. Drift still counts its reports.
 
+The hello also has the time of day. An agent with no memory whose clock is over a day off would not obey, so in the rehearsal it takes no commands.
+
 Having the standby show a signature was not possible: the nightly job has no signing key.
 
-**Cost.** 16 characters in each hello. An agent of 0.5.0 sends none, and is taken to have the right key.
+**Cost.** Two more fields in each hello. An agent of 0.5.0 sends neither, and passes. A clock counts as it was when its agent connected.
 
-**Test.** `test_readiness_names_a_registrar_that_would_bind_nothing` in tests/outsider/test_untrue_commands.py.
-
-**Still open.** An agent with no memory whose clock is over a day off would not obey the rebuild, and `readiness` passes it. The hello could carry the time of day. That test has the expected failure.
+**Test.** `test_readiness_names_a_registrar_that_would_bind_nothing` in tests/outsider/test_untrue_commands.py, and for clocks tests/standby/test_readiness.py.

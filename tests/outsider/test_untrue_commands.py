@@ -6,7 +6,6 @@ import json
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, rebuilt, setting_up
@@ -39,7 +38,7 @@ def with_a_wrong_clock(agent):
 SAID = {with_another_key: "another signing key", with_no_act: "no way to bind", with_a_wrong_clock: "its clock"}
 
 
-@pytest.mark.parametrize("spoil", [with_another_key, with_no_act, bug(with_a_wrong_clock, "ready-but-declined")])
+@pytest.mark.parametrize("spoil", SAID)
 def test_readiness_names_a_registrar_that_would_bind_nothing(tmp_path, spoil):
     subnets = {"subnets": [SUBNET | {"registrar": "registrar"}]}
     with Cloud(tmp_path) as cloud, setting_up():

@@ -7,6 +7,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.model.protocol import agent, gateway
 from rollcall.model.standby import Bounds
 from rollcall.replica.queries import lists, readiness
 from rollcall.replica.queries.scopes import Scopes
@@ -122,3 +123,17 @@ def test_only_a_standby_is_asked_or_sampled():
     assert not desk.state.standby.samples
     with pytest.raises(Refused, match="does not stand by"):
         ask(desk)
+
+
+@pytest.mark.parametrize(
+    ("off_h", "generation", "obeys"), [(23, 0, True), (25, 0, False), (-25, 0, False), (25, 7, True)]
+)
+def test_an_agent_with_no_memory_needs_a_clock_within_a_day(off_h, generation, obeys):
+    desk = cloud(WEB, on_a=WEB)
+    desk.cut("b")
+    desk.connections["b"] = 9999
+    hello = agent.Hello("b", "boot-b", 9999, generation, 0, unix=int(desk.now + off_h * 3600))
+    desk.send(gateway.Opened(9999, hello, "serial-b"))
+    desk.report("b")
+    desk.roll_call()
+    assert (ask(desk).forecast.wrong_clocks, "agents" in results(desk)) == ([] if obeys else ["b"], not obeys)

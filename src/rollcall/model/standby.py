@@ -67,6 +67,7 @@ class Forecast(View, kw_only=True):
     silent: int  # Hosts with no agent that would report,
     silent_hosts: list[str]  # and at most 100 of them.
     declining: list[str] = field(default_factory=list)  # At most 100 whose agent has another signing key.
+    wrong_clocks: list[str] = field(default_factory=list)  # At most 100 that their clock would keep from obeying.
 
     @property
     def share(self) -> float:

@@ -404,8 +404,10 @@ class AgentCore:
         line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
         index = memory.position.index if memory else 0
         generation, store = self.fence.generation, self.fence.signed_for
-        key = key_mark(self.fence.operator)
-        self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store, key))
+        key, unix = key_mark(self.fence.operator), max(int(now.unix), 1)
+        self._send(
+            line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store, key, unix)
+        )
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.
             line.attempt = 0

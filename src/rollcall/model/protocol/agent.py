@@ -45,6 +45,7 @@ class Hello(Message, frozen=True):
     place: str = ""  # Where it runs. A restart has the same, and a copy on another machine does not.
     store: str = ""  # That `generation` was signed for, if it has kept the signature.
     key: str = ""  # The `key_mark` of the operator's key that it trusts.
+    unix: int = 0  # Its time of day.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):

@@ -3,7 +3,7 @@
 No entry does this. It is for a copy that is then thrown away, such as a forked child's.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
@@ -13,18 +13,27 @@ from rollcall.model.signed import Signed
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet.state import Connection
 from rollcall.replica.ledger import order
 
 
 def with_another_key(facts: Facts, key: str) -> list[str]:
     """The hosts whose agents would decline a generation that is signed with the key of this mark."""
-    hellos = (each.hello for gateway in facts.state.fleet.gateways.values() for each in gateway.connections.values())
-    return sorted({hello.host for hello in hellos if key and hello.key not in ("", key)})
+    return sorted({each.hello.host for each in _connections(facts) if key and each.hello.key not in ("", key)})
+
+
+def with_a_wrong_clock(facts: Facts) -> list[str]:
+    """The hosts whose agents remember no generation, and would take a fresh signature for an old one."""
+    return sorted(facts.state.fleet.wrong_clocks.keys() & {each.hello.host for each in _connections(facts)})
+
+
+def _connections(facts: Facts) -> Iterator[Connection]:
+    return (each for gateway in facts.state.fleet.gateways.values() for each in gateway.connections.values())
 
 
 def rebuild(facts: Facts, declining: Collection[str]) -> None:
     """Each other reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
-    state = facts.state
+    state, unproven = facts.state, set(with_a_wrong_clock(facts))
     answering = [source for source in state.fleet.sources.values() if source.reachable and source.host not in declining]
     state.index += 1
     standby = replace(state.standby)
@@ -34,7 +43,8 @@ def rebuild(facts: Facts, declining: Collection[str]) -> None:
     state.index += 1
     for source in answering:
         row = state.map.reported_hosts.get(source.id)
-        source.session, source.baseline, source.obeys = state.index - 1, state.index, not source.unfit
+        source.session, source.baseline = state.index - 1, state.index
+        source.obeys = not source.unfit and source.host not in unproven
         source.legacy = attribute(row, UNHOLDABLE).split() if row else []
         facts.changed(source)
     state.index += 1

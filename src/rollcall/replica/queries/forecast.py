@@ -53,7 +53,7 @@ def _play(world: World, ruling: Ruling) -> None:
 
 def forecast(world: World, key: str) -> Forecast:
     """`key` is the mark of the operator's."""
-    declining = rehearsal.with_another_key(world, key)
+    declining, wrong_clocks = rehearsal.with_another_key(world, key), rehearsal.with_a_wrong_clock(world)
     steps, topology, states, deleted = rehearse(world, set(declining)), world.topology, {}, 0
     grounds = Grounds(world)
     for table in JUDGED:
@@ -81,6 +81,7 @@ def forecast(world: World, key: str) -> Forecast:
         silent=len(silent),
         silent_hosts=silent[:MOST_LISTED],
         declining=declining[:MOST_LISTED],
+        wrong_clocks=wrong_clocks[:MOST_LISTED],
     )
 
 

@@ -75,13 +75,14 @@ def _subnets(found: Forecast, bounds: Bounds) -> Check:
 def _agents(found: Forecast) -> Check:
     advice = {
         "Each has another signing key, and would decline the rebuild. Enrol it again.": found.declining,
+        "Each would not obey, as its clock is over a day off. Set it, and restart the agent.": found.wrong_clocks,
         "Mend each, or `rollcall retire` one that is gone for good.": sorted(
             {*found.silent_hosts} - {*found.declining}
         ),
     }
     return Check(
         name="agents",
-        result="warning" if found.silent else "ok",
+        result="warning" if found.silent or found.wrong_clocks else "ok",
         detail=f"{found.silent:,} of {found.hosts:,} {'would' if found.declining else 'do'} not report",
         evidence=[
             f"{', '.join(hosts[:SHOWN])}{', ...' * (len(hosts) > SHOWN)}. {text}"

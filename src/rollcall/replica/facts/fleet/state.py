@@ -190,3 +190,4 @@ class Fleet(msgspec.Struct):
     seal_call: int = 0  # The last round that was called for a seal.
     removed_index: int = 0  # When something last left a host.
     changed_index: int = 0  # When any row last changed.
+    wrong_clocks: dict[str, None] = {}  # Hosts whose last hello had no generation, and a time over a day off.
