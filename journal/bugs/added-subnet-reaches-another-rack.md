@@ -10,6 +10,7 @@
 
 **Tests.** tests/ledger/test_added_subnets_racks.py.
 
-**Cost.** Such a rack must be renamed. **Not covered:** a rack `A` that appears later, and the same text in a backup or a report.
+**Cost.** Such a rack must be renamed.
 
-**Still open.** The rack that appears later has an expected failure in tests/ledger/test_rack_that_appears_later.py.
+**A second shape.** That missed a rack `A` that appears later, and the same text in a backup or a report. Now no VM goes to a rack whose name
+is only a part of another's in the row. Proofs still wait for both racks. tests/ledger/test_rack_that_appears_later.py failed before.

@@ -43,7 +43,7 @@ INCIDENT = {
 OTHERS = {
     "an incident's own course, which its start and its end set": {
         "epoch": "signed generation has_settled",
-        "standby": "since cut arrivals trial interrupted",
+        "standby": "since cut arrivals trial interrupted released",
         "evidence": "proved",
         "handback": "closed is_late release",
     },

@@ -20,6 +20,13 @@ class Subnet(NamedTuple):
     def name(self) -> str:
         return self.row.subnet
 
+    def surely_reaches(self, rack: str) -> bool:
+        """Its name is more than a part of another rack's in the row."""
+        longer, text = [each for each in self.racks if each != rack and f" {rack} " in f" {each} "], self.row.racks
+        for each in longer:
+            text = f" {text} ".replace(f" {each} ", "  ")
+        return rack in self.racks and (not longer or f" {rack} " in text)
+
 
 def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], name: str) -> Subnet | None:
     if reported := known.reported_subnets.get(name):

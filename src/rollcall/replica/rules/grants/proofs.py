@@ -509,7 +509,7 @@ def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
 def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle | None:
     """The subnet must reach every rack that the host is said to be in."""
     rivals = world.cover.rival_racks(host) if rack else {}
-    reached = [each in subnet.racks for each in (rack, *rivals)]
+    reached = [subnet.surely_reaches(each) for each in (rack, *rivals)]
     if all(reached):
         return None
     if not any(reached):
