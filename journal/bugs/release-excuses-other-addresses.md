@@ -1,6 +1,6 @@
 # A release in one subnet excuses a backup that lacks another's reserved addresses
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** One subnet had 60 addresses in use and one `reserved`. Another had 100 `reserved`. `release --subnet` of the first freed that one address.
 After the hand-back, a nightly backup had only the 60, of 161. The standby took it. After the next rebuild an address of the second subnet read `absent`,
@@ -11,6 +11,8 @@ and a new VM was `created` with it. If the release names the one address, the ba
 **Cause.** It is another shape of [first-backup-drops-reserved-addresses](first-backup-drops-reserved-addresses.md). `_released` in `ledger/standby.py` counts
 every row of a released subnet, also those in use. `_shrinkage` takes that count off the rows that no agent reported, which are other rows.
 
-**A fix to try.** Count only the released rows that no agent has reported. Do the same for addresses and attachments that were released by name.
+**Fix.** Only released rows of the backup that no agent has reported are counted.
 
-**Test.** tests/outsider/test_release_excuses_other_addresses.py.
+**Cost.** The return to standby reads each such row once. Not measured.
+
+**Test.** tests/outsider/test_release_excuses_other_addresses.py, which failed before.

@@ -7,13 +7,12 @@ from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import SUBNET, in_backup, provision, rebuilt, roll_call, setting_up, state
 from tests.outsider.test_standby_refuses_what_was_handed_back import guests
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/release-excuses-other-addresses.md")
 STALE, KEPT = "10.1.0.9", "10.2.0.10"
 QUIET = row("subnets", "quiet", "m", "10.2.0.0/24", "", "")
 IDLE = [row("ips", "quiet", f"10.2.0.{number}", f"idle-{number}", "", "false") for number in range(10, 110)]
 
 
-@pytest.mark.parametrize("named", [[STALE], pytest.param([], marks=BUG)], ids=["the address", "its subnet"])
+@pytest.mark.parametrize("named", [[STALE], []], ids=["the address", "its subnet"])
 def test_a_release_excuses_only_what_it_freed(tmp_path, named):
     short = {"subnets": [SUBNET, QUIET]} | in_backup(guests(60))
     whole = short | {"ips": short["ips"] + IDLE}

@@ -4,10 +4,13 @@ from itertools import pairwise
 
 import numpy as np
 
+from rollcall.model.tables import Key
 from rollcall.model.views import Sample
+from rollcall.replica.columns.column import view
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
+from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.standby import Aside
 from rollcall.replica.ledger import backup, hosts, resources
 
@@ -39,14 +42,24 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
                 renaming.rejoin_subnets(facts)
 
 
+def _unreported(facts: Facts, table: str) -> list[Key]:
+    keys = view(facts.backup.columns.keys[table])
+    rows = np.flatnonzero(~within(keys, view(facts.claims.columns.keys[table])))
+    return facts.backup.columns.rows(table, rows, 2) if len(rows) else []
+
+
 def _released(facts: Facts) -> dict[str, int]:
-    operator, ips = facts.state.operator, 0
-    if operator.releases and len(facts.backup.columns.keys["ips"]):
-        subnets, places = facts.backup.columns.values("ips", 0)
-        ips = int(np.array([name in operator.releases for name in subnets])[places].sum())
-        ips -= sum(map(len, operator.spared.values()))
-    ips += sum(subnet not in operator.releases for subnet, _ in operator.released)
-    return {"ips": max(ips, 0), "attachments": len(operator.released_attachments)}
+    """Of the backup's rows that no agent has reported."""
+    operator, found = facts.state.operator, {}
+    if operator.releases or operator.released:
+        found["ips"] = sum(
+            (subnet, ip) in operator.released
+            or (subnet in operator.releases and ip not in operator.spared.get(subnet, ()))
+            for subnet, ip in _unreported(facts, "ips")
+        )
+    if operator.released_attachments:
+        found["attachments"] = len(operator.released_attachments.keys() & _unreported(facts, "attachments"))
+    return found
 
 
 def add_sample(facts: Facts, entry: entries.Sampled) -> None:
