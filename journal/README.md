@@ -10,6 +10,18 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 
 | Entry | Question |
 | --- | --- |
+| **Causes of several bugs** | |
+| [doubts-that-stay](doubts-that-stay.md) | Three doubts on real machines that safety needs |
+| [failures-by-chance](failures-by-chance.md) | Why did CI fail by chance, and what ends that? |
+| [fresh-signatures](fresh-signatures.md) | How does a host that may have forgotten the new store refuse the old one? |
+| [half-released-cloud](half-released-cloud.md) | A database that is right for held daemons |
+| [holders](holders.md) | How does every action learn of every hazard? |
+| [list-what-is-harmless](list-what-is-harmless.md) | A source lists what is harmless, and not what matters |
+| [outcomes](outcomes.md) | What an action's outcome rests on |
+| [releasing-machines](releasing-machines.md) | The hand-back releases machines |
+| [unwatched-time](unwatched-time.md) | What does a scan vouch for, and when is a change a repeat? |
+| [verifying-both-ways](verifying-both-ways.md) | What `verify` compares |
+| [what-ends-with-an-incident](what-ends-with-an-incident.md) | What ends with an incident |
 | [contradictions](contradictions.md) | Where the manual contradicted itself or the product, which side was wrong? |
 | **The rules of evidence** | |
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? **Partly replaced** by the entries below |

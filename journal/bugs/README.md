@@ -8,14 +8,18 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [added-subnet-cannot-return](added-subnet-cannot-return.md)
 - [address-of-a-lost-flight](address-of-a-lost-flight.md)
 - [advance-before-a-power-cut](advance-before-a-power-cut.md)
+- [agent-leaves-a-new-store](agent-leaves-a-new-store.md)
 - [agent-restart-forgets-a-detach](agent-restart-forgets-a-detach.md)
 - [attested-host-vm-made-again](attested-host-vm-made-again.md)
 - [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
 - [client-misses-a-revocation](client-misses-a-revocation.md)
 - [client-misses-revocation](client-misses-revocation.md)
+- [compare-passes-lost-kept-back](compare-passes-lost-kept-back.md)
+- [compare-passes-lost-limits](compare-passes-lost-limits.md)
 - [created-on-the-wrong-host](created-on-the-wrong-host.md)
 - [created-told-before-saved](created-told-before-saved.md)
 - [credited-despite-a-volume](credited-despite-a-volume.md)
+- [deleted-half-made-vm-is-created](deleted-half-made-vm-is-created.md)
 - [derived-id-passes-for-random](derived-id-passes-for-random.md)
 - [done-step-is-pending-again](done-step-is-pending-again.md)
 - [early-advance-revives-refused](early-advance-revives-refused.md)
@@ -30,6 +34,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
 - [leads-about-restores](leads-about-restores.md)
 - [long-roster-leaves-no-secret](long-roster-leaves-no-secret.md)
+- [lost-create-is-left-out](lost-create-is-left-out.md)
 - [lost-history-passes-for-empty](lost-history-passes-for-empty.md)
 - [lost-request-vm-moved](lost-request-vm-moved.md)
 - [lost-request-with-other-terms](lost-request-with-other-terms.md)
@@ -37,6 +42,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lost-vm-with-another-port](lost-vm-with-another-port.md)
 - [lost-vm-without-its-volume](lost-vm-without-its-volume.md)
 - [needless-doubt-after-power-cut](needless-doubt-after-power-cut.md)
+- [no-record-of-an-id-is-left](no-record-of-an-id-is-left.md)
 - [old-memory-creates-twice](old-memory-creates-twice.md)
 - [old-standby-keeps-agents](old-standby-keeps-agents.md)
 - [older-vm-trimmed](older-vm-trimmed.md)
@@ -47,16 +53,19 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [refused-after-its-vm-was-deleted](refused-after-its-vm-was-deleted.md)
 - [requests-outlive-their-era](requests-outlive-their-era.md)
 - [reservation-copy-erased-with-memory](reservation-copy-erased-with-memory.md)
+- [reservation-in-a-lost-subnet](reservation-in-a-lost-subnet.md)
 - [reservation-lost-with-its-host](reservation-lost-with-its-host.md)
 - [restore-credits-another-request](restore-credits-another-request.md)
 - [restore-forgets-a-delete](restore-forgets-a-delete.md)
 - [restore-forgets-a-hold](restore-forgets-a-hold.md)
+- [restore-forgets-a-revocation](restore-forgets-a-revocation.md)
 - [restore-forgets-a-start](restore-forgets-a-start.md)
 - [restore-forgets-members](restore-forgets-members.md)
 - [restore-loses-a-departure](restore-loses-a-departure.md)
 - [restore-refuses-made-vm](restore-refuses-made-vm.md)
 - [restored-from-observing](restored-from-observing.md)
 - [restored-from-standby](restored-from-standby.md)
+- [restored-standby-drops-a-reservation](restored-standby-drops-a-reservation.md)
 - [restored-store-makes-a-vm-again](restored-store-makes-a-vm-again.md)
 - [restored-store-went-on](restored-store-went-on.md)
 - [retry-after-a-bind](retry-after-a-bind.md)
@@ -69,9 +78,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rival-of-a-retry](rival-of-a-retry.md)
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
+- [traceless-create-in-a-power-cut](traceless-create-in-a-power-cut.md)
 - [traceless-create-lapses](traceless-create-lapses.md)
+- [uncertain-bind-is-forgotten](uncertain-bind-is-forgotten.md)
+- [unheard-half-made-vm-is-created](unheard-half-made-vm-is-created.md)
 - [unnoticed-restore](unnoticed-restore.md)
 - [vm-made-again-beside-a-registrar](vm-made-again-beside-a-registrar.md)
+- [waiting-host-does-not-stop-a-replaced-store](waiting-host-does-not-stop-a-replaced-store.md)
+- [waiting-host-leaves-no-witness](waiting-host-leaves-no-witness.md)
 - [wiped-host-hides-a-restore](wiped-host-hides-a-restore.md)
 
 ## A migration's start or end was missed or mismatched
@@ -100,6 +114,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [midway-is-lost](midway-is-lost.md)
 - [move-hides-conflict](move-hides-conflict.md)
 - [moves-that-never-end](moves-that-never-end.md)
+- [old-deletion-explains-a-migration](old-deletion-explains-a-migration.md)
 - [passes-for-a-deletion](passes-for-a-deletion.md)
 - [paused-vm-reads-migrating](paused-vm-reads-migrating.md)
 - [refused-though-its-vm-migrated](refused-though-its-vm-migrated.md)
@@ -120,6 +135,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [stale-leftover-note](stale-leftover-note.md)
 - [start-beside-an-unseen-address](start-beside-an-unseen-address.md)
 - [stopped-arrival-passes-for-a-copy](stopped-arrival-passes-for-a-copy.md)
+- [unwatched-arrival-then-a-move](unwatched-arrival-then-a-move.md)
 - [usurped-flight-never-ends](usurped-flight-never-ends.md)
 - [visit-during-a-long-action](visit-during-a-long-action.md)
 - [visit-during-a-pause-in-a-scan](visit-during-a-pause-in-a-scan.md)
@@ -147,6 +163,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [heard-address-is-released](heard-address-is-released.md)
 - [host-held-unreported](host-held-unreported.md)
 - [hosts-not-awaited](hosts-not-awaited.md)
+- [hosts-own-address-closes-every-subnet](hosts-own-address-closes-every-subnet.md)
 - [left-out-vms-lose-their-holds](left-out-vms-lose-their-holds.md)
 - [lost-log-creates-twice](lost-log-creates-twice.md)
 - [multiattach-from-the-backup](multiattach-from-the-backup.md)
@@ -161,6 +178,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [pools-forgotten](pools-forgotten.md)
 - [queue-offers-anothers-vm](queue-offers-anothers-vm.md)
 - [rack-decision-takes-moved-host](rack-decision-takes-moved-host.md)
+- [ready-but-declined](ready-but-declined.md)
+- [ready-but-no-address](ready-but-no-address.md)
 - [refused-after-it-was-built](refused-after-it-was-built.md)
 - [retire-leaves-request-uncertain](retire-leaves-request-uncertain.md)
 - [retired-registrar-closed-its-subnets](retired-registrar-closed-its-subnets.md)
@@ -196,6 +215,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## One address or resource went by several names
 
 - [added-subnet-reaches-another-rack](added-subnet-reaches-another-rack.md)
+- [address-misses-its-subnet](address-misses-its-subnet.md)
 - [address-spellings](address-spellings.md)
 - [any-subnet](any-subnet.md)
 - [binding-of-a-held-address-removed](binding-of-a-held-address-removed.md)
@@ -203,6 +223,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [dnsmasq-binds-cards](dnsmasq-binds-cards.md)
 - [export-ends-a-likeness](export-ends-a-likeness.md)
 - [held-address-reads-absent](held-address-reads-absent.md)
+- [hold-hides-an-addresses-port](hold-hides-an-addresses-port.md)
+- [hosts-holds-miss-the-backups-subnet](hosts-holds-miss-the-backups-subnet.md)
 - [leftovers-miss-a-holder](leftovers-miss-a-holder.md)
 - [local-volume-reads-absent](local-volume-reads-absent.md)
 - [mapped-range-never-ends](mapped-range-never-ends.md)
@@ -225,7 +247,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resolve-in-overlapping-subnets](resolve-in-overlapping-subnets.md)
 - [resolve-lapses-half-way](resolve-lapses-half-way.md)
 - [resolve-unbinds-under-another-id](resolve-unbinds-under-another-id.md)
+- [restarted-card-loses-its-address](restarted-card-loses-its-address.md)
 - [router-pair](router-pair.md)
+- [second-subnets-address-reads-absent](second-subnets-address-reads-absent.md)
 - [serial-hides-a-path](serial-hides-a-path.md)
 - [serial-hides-a-volume](serial-hides-a-volume.md)
 - [stale-binding-is-not-stale](stale-binding-is-not-stale.md)
@@ -243,9 +267,12 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## An agent misread its machine, or acted wrongly on it
 
 - [addresses-a-definition-names](addresses-a-definition-names.md)
+- [built-card-keeps-its-first-mac](built-card-keeps-its-first-mac.md)
 - [built-guest-passes-for-filtered](built-guest-passes-for-filtered.md)
+- [built-vm-resumes-stale-memory](built-vm-resumes-stale-memory.md)
 - [built-vms-disk-changes-its-image](built-vms-disk-changes-its-image.md)
 - [built-vms-second-address](built-vms-second-address.md)
+- [cache-keeps-a-former-address](cache-keeps-a-former-address.md)
 - [card-moved-to-an-unnamed-bridge](card-moved-to-an-unnamed-bridge.md)
 - [contained-router-addresses](contained-router-addresses.md)
 - [container-link-hides-base](container-link-hides-base.md)
@@ -284,9 +311,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [image-with-a-suffix](image-with-a-suffix.md)
 - [images-misjudged](images-misjudged.md)
 - [ipv4-filter-vouches-for-ipv6](ipv4-filter-vouches-for-ipv6.md)
+- [large-pool-is-read-slowly](large-pool-is-read-slowly.md)
 - [libvirt-gateway-given-out](libvirt-gateway-given-out.md)
+- [link-down-asks-for-a-new-place](link-down-asks-for-a-new-place.md)
+- [link-down-rewires-its-card](link-down-rewires-its-card.md)
 - [link-to-a-file-server](link-to-a-file-server.md)
 - [metadata-address-reads-live](metadata-address-reads-live.md)
+- [misspelt-doubt-is-dropped](misspelt-doubt-is-dropped.md)
+- [misspelt-unfiltered-is-dropped](misspelt-unfiltered-is-dropped.md)
 - [moved-card-keeps-its-network](moved-card-keeps-its-network.md)
 - [named-overlay](named-overlay.md)
 - [neighbour-on-bridge](neighbour-on-bridge.md)
@@ -309,6 +341,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [ovn-named-addresses](ovn-named-addresses.md)
 - [ovn-open-port-counts-as-filtered](ovn-open-port-counts-as-filtered.md)
 - [partition-taken-for-a-volume](partition-taken-for-a-volume.md)
+- [placed-away-from-its-dhcp-server](placed-away-from-its-dhcp-server.md)
 - [placed-where-refused](placed-where-refused.md)
 - [placed-without-the-bridge](placed-without-the-bridge.md)
 - [plain-guest-closes-subnets](plain-guest-closes-subnets.md)
@@ -323,8 +356,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [reserved-address-is-leased](reserved-address-is-leased.md)
 - [running-data-file](running-data-file.md)
 - [script-prints-a-table-twice](script-prints-a-table-twice.md)
+- [scripts-kept-back-is-dropped](scripts-kept-back-is-dropped.md)
+- [second-dhcp-server-leases-it](second-dhcp-server-leases-it.md)
 - [shared-volume-locks-out-its-vm](shared-volume-locks-out-its-vm.md)
 - [stale-bindings-of-plain-guests](stale-bindings-of-plain-guests.md)
+- [stop-doubles-an-edited-device](stop-doubles-an-edited-device.md)
+- [stop-loses-hot-plugged-devices](stop-loses-hot-plugged-devices.md)
+- [stop-undoes-a-live-change](stop-undoes-a-live-change.md)
 - [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)
 - [stopped-overlay](stopped-overlay.md)
 - [stopped-vm-keeps-old-address](stopped-vm-keeps-old-address.md)
@@ -352,6 +390,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backend-guessed-by-majority](backend-guessed-by-majority.md)
 - [cache-loses-dhcp-and-floating-ips](cache-loses-dhcp-and-floating-ips.md)
 - [cdrom-volume-made-read-only](cdrom-volume-made-read-only.md)
+- [custom-resource-is-given-twice](custom-resource-is-given-twice.md)
 - [dark-hosts-port-regains-a-rule](dark-hosts-port-regains-a-rule.md)
 - [deleted-members-range-returns](deleted-members-range-returns.md)
 - [detached-volume-returns](detached-volume-returns.md)
@@ -361,13 +400,17 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
 - [flavors-topology-outlasts-a-resize](flavors-topology-outlasts-a-resize.md)
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
+- [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [hybrid-firewall-hides-pairs](hybrid-firewall-hides-pairs.md)
 - [hypervisors-dhcp-loses-its-address](hypervisors-dhcp-loses-its-address.md)
+- [lifted-lock-keeps-its-reason](lifted-lock-keeps-its-reason.md)
 - [link-local-hop-refused](link-local-hop-refused.md)
 - [locked-vms-port-is-unnamed](locked-vms-port-is-unnamed.md)
+- [members-pair-outlasts-the-second-repair](members-pair-outlasts-the-second-repair.md)
 - [moved-router-is-torn-down](moved-router-is-torn-down.md)
+- [network-daemons-released-unwatched](network-daemons-released-unwatched.md)
 - [newer-floating-range-is-lost](newer-floating-range-is-lost.md)
 - [newer-hypervisor-is-cut-off](newer-hypervisor-is-cut-off.md)
 - [newer-routers](newer-routers.md)
@@ -422,7 +465,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
 - [source-nat-comes-back](source-nat-comes-back.md)
 - [stale-attachment-holds-volume](stale-attachment-holds-volume.md)
+- [stopped-vm-gets-an-open-group](stopped-vm-gets-an-open-group.md)
 - [subnet-pool-gives-a-prefix-twice](subnet-pool-gives-a-prefix-twice.md)
+- [tenants-route-keeps-back-a-subnet](tenants-route-keeps-back-a-subnet.md)
 - [two-gateways-pass-for-one](two-gateways-pass-for-one.md)
 - [unchanged-ipip-rule-refused](unchanged-ipip-rule-refused.md)
 - [unread-firewall-reopens](unread-firewall-reopens.md)
@@ -430,6 +475,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unseen-port-is-given-again](unseen-port-is-given-again.md)
 - [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
 - [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
+- [unseen-vms-network-is-deleted](unseen-vms-network-is-deleted.md)
 - [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)
 - [verify-passes-a-started-vm](verify-passes-a-started-vm.md)
 - [volume-group-destroys-a-volume](volume-group-destroys-a-volume.md)
@@ -438,6 +484,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## A backup, export or comparison dropped or misread data
 
+- [audit-drops-records](audit-drops-records.md)
 - [backup-from-the-future](backup-from-the-future.md)
 - [backup-hides-its-limits](backup-hides-its-limits.md)
 - [backup-of-hosts-replaces-an-export](backup-of-hosts-replaces-an-export.md)
@@ -475,9 +522,12 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [export-loses-kept-back](export-loses-kept-back.md)
 - [export-loses-volume-paths](export-loses-volume-paths.md)
 - [feed-deletion-loses-its-addresses](feed-deletion-loses-its-addresses.md)
+- [feed-gives-an-address-to-two-vms](feed-gives-an-address-to-two-vms.md)
+- [first-backup-drops-reserved-addresses](first-backup-drops-reserved-addresses.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
 - [formula-after-a-semicolon](formula-after-a-semicolon.md)
 - [kept-back-misspelt](kept-back-misspelt.md)
+- [late-unexport-cuts-off-a-new-vm](late-unexport-cuts-off-a-new-vm.md)
 - [left-host-stays-held](left-host-stays-held.md)
 - [long-id-blocks-postgres-export](long-id-blocks-postgres-export.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
@@ -487,13 +537,17 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [pools-none-capitalised](pools-none-capitalised.md)
 - [quotes-swallow-rows](quotes-swallow-rows.md)
 - [range-of-gateways](range-of-gateways.md)
+- [readers-disagree-on-what-is-held](readers-disagree-on-what-is-held.md)
 - [rebuild-drops-standbys-backup](rebuild-drops-standbys-backup.md)
 - [refused-foreign-backup-replaces-good-one](refused-foreign-backup-replaces-good-one.md)
+- [release-excuses-other-addresses](release-excuses-other-addresses.md)
 - [reserved-address-has-no-port](reserved-address-has-no-port.md)
 - [reserved-vm-loses-its-owner](reserved-vm-loses-its-owner.md)
+- [restart-hides-drift](restart-hides-drift.md)
 - [restore-fails-on-view-with-function](restore-fails-on-view-with-function.md)
 - [restore-takes-a-partial-dump](restore-takes-a-partial-dump.md)
 - [retire-omits-a-newer-backup](retire-omits-a-newer-backup.md)
+- [second-export-loses-owners](second-export-loses-owners.md)
 - [shared-address-holders](shared-address-holders.md)
 - [sites-table-passes-for-an-export](sites-table-passes-for-an-export.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
@@ -539,6 +593,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
 - [leftovers-plan-can-never-run](leftovers-plan-can-never-run.md)
+- [lying-agent](lying-agent.md)
 - [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
 - [old-request-makes-its-vm](old-request-makes-its-vm.md)
@@ -546,6 +601,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [own-neighbour-entry-bars-a-start](own-neighbour-entry-bars-a-start.md)
 - [own-volume-refused-beside-anothers](own-volume-refused-beside-anothers.md)
 - [part-of-a-plan-was-taken](part-of-a-plan-was-taken.md)
+- [payload-is-logged](payload-is-logged.md)
 - [permit-is-taken-twice](permit-is-taken-twice.md)
 - [plans-acted-on-their-draft](plans-acted-on-their-draft.md)
 - [provision-after-the-repair](provision-after-the-repair.md)
@@ -554,6 +610,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
 - [refused-cancel-frees-a-reservation](refused-cancel-frees-a-reservation.md)
 - [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
+- [repeat-outruns-a-ruling](repeat-outruns-a-ruling.md)
 - [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
 - [reserved-beside-a-moving-rival](reserved-beside-a-moving-rival.md)
 - [reserved-repeat-without-grounds](reserved-repeat-without-grounds.md)
@@ -563,6 +620,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resolve-unbinds-first](resolve-unbinds-first.md)
 - [retired-host-takes-new-vms](retired-host-takes-new-vms.md)
 - [retirement-outlives-the-incident](retirement-outlives-the-incident.md)
+- [revoked-token-leaves-certificates](revoked-token-leaves-certificates.md)
 - [roster-and-order-apart](roster-and-order-apart.md)
 - [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)
 - [single-volume-twice-reads-live](single-volume-twice-reads-live.md)
@@ -575,9 +633,11 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [start-takes-running-guests-address](start-takes-running-guests-address.md)
 - [start-writes-anothers-base](start-writes-anothers-base.md)
 - [step-removes-the-last-copy](step-removes-the-last-copy.md)
+- [stolen-replica-enrols-agents](stolen-replica-enrols-agents.md)
 - [trimmed-attachment-stays-moving](trimmed-attachment-stays-moving.md)
 - [two-starts-share-an-address](two-starts-share-an-address.md)
 - [uncertain-link-up-is-forgotten](uncertain-link-up-is-forgotten.md)
+- [unheard-revocation](unheard-revocation.md)
 - [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
 - [watch-misses-a-second-role](watch-misses-a-second-role.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
@@ -593,7 +653,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
 - [upgrade-during-an-action](upgrade-during-an-action.md)
+- [upgrade-forgets-a-create](upgrade-forgets-a-create.md)
 - [upgrade-forgets-a-start](upgrade-forgets-a-start.md)
+- [upgrade-forgets-hosts-left-held](upgrade-forgets-hosts-left-held.md)
 - [upgrade-forgets-retired-uncabled](upgrade-forgets-retired-uncabled.md)
 - [upgrade-forgot-readmitted-hosts](upgrade-forgot-readmitted-hosts.md)
 - [upgrade-is-no-cold-start](upgrade-is-no-cold-start.md)
@@ -607,6 +669,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [upgraded-request-is-refused](upgraded-request-is-refused.md)
 - [upgraded-request-makes-second-vm](upgraded-request-makes-second-vm.md)
 - [upgraded-roster-loses-hosts](upgraded-roster-loses-hosts.md)
+- [upgraded-standby-splits](upgraded-standby-splits.md)
 
 ## The log or a lease mishandled a failure, delay or clock
 
@@ -614,6 +677,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [cold-start-left-one-out](cold-start-left-one-out.md)
 - [create-never-begins-on-a-slow-link](create-never-begins-on-a-slow-link.md)
 - [deaf-holder](deaf-holder.md)
+- [doctor-blames-replicas-for-a-slow-resolver](doctor-blames-replicas-for-a-slow-resolver.md)
 - [doctor-gives-up-on-a-lagging-replica](doctor-gives-up-on-a-lagging-replica.md)
 - [elections-renew-dead-leases](elections-renew-dead-leases.md)
 - [failed-snapshot-is-not-retried](failed-snapshot-is-not-retried.md)
@@ -624,6 +688,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [giving-up-a-move](giving-up-a-move.md)
 - [hung-log-says-working](hung-log-says-working.md)
 - [hung-longest-log-blocks-rejoin](hung-longest-log-blocks-rejoin.md)
+- [hung-stderr-hangs-its-process](hung-stderr-hangs-its-process.md)
+- [hung-voter-keeps-its-vote](hung-voter-keeps-its-vote.md)
 - [late-host-stays-reachable](late-host-stays-reachable.md)
 - [late-link](late-link.md)
 - [log-line-ended-the-process](log-line-ended-the-process.md)
@@ -635,12 +701,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [new-key-hides-earlier-members](new-key-hides-earlier-members.md)
 - [old-disk-undoes-restore](old-disk-undoes-restore.md)
 - [old-sites-members-outlive-enrolment](old-sites-members-outlive-enrolment.md)
+- [outages-of-the-store](outages-of-the-store.md)
 - [override-ignores-spare](override-ignores-spare.md)
 - [override-never-wins-on-slow-links](override-never-wins-on-slow-links.md)
 - [override-outruns-clock](override-outruns-clock.md)
 - [ovn-pauses-at-the-export](ovn-pauses-at-the-export.md)
 - [own-work-ages-answers](own-work-ages-answers.md)
 - [power-cut-empties-the-keys](power-cut-empties-the-keys.md)
+- [power-cut-undoes-override](power-cut-undoes-override.md)
 - [refused-removal-lands-later](refused-removal-lands-later.md)
 - [repeated-revocation-keeps-old-signature](repeated-revocation-keeps-old-signature.md)
 - [replacement-never-rejoins](replacement-never-rejoins.md)
@@ -652,6 +720,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [short-terms-keep-leases](short-terms-keep-leases.md)
 - [sick-agent-blocked-the-cloud](sick-agent-blocked-the-cloud.md)
 - [sick-replica-stopped-the-rest](sick-replica-stopped-the-rest.md)
+- [slow-clock-doubts-a-new-rebuild](slow-clock-doubts-a-new-rebuild.md)
 - [slow-resolver](slow-resolver.md)
 - [slow-scans-hide-a-change](slow-scans-hide-a-change.md)
 - [small-files-not-synced](small-files-not-synced.md)
@@ -686,17 +755,18 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## Slips in commands, code or tests, and unknown causes
 
 - [advice-that-is-refused](advice-that-is-refused.md)
+- [another-vlans-members-are-admitted](another-vlans-members-are-admitted.md)
 - [api-takes-unchecked-input](api-takes-unchecked-input.md)
 - [apply-calls-rules](apply-calls-rules.md)
 - [bundle-keeps-anothers-certificate](bundle-keeps-anothers-certificate.md)
 - [call-waited-for-a-rebuild](call-waited-for-a-rebuild.md)
 - [checker-blames-an-open-provision](checker-blames-an-open-provision.md)
-- [checks-that-do-not-look](checks-that-do-not-look.md)
 - [choices-ignore-an-assignment](choices-ignore-an-assignment.md)
 - [console-keeps-a-silent-host-live](console-keeps-a-silent-host-live.md)
 - [console-keeps-old-answers](console-keeps-old-answers.md)
 - [cursor-displaced-by-finished](cursor-displaced-by-finished.md)
 - [decision-with-503-takes-effect](decision-with-503-takes-effect.md)
+- [doctor-misses-a-damaged-log](doctor-misses-a-damaged-log.md)
 - [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
 - [drill-kills-a-stranger](drill-kills-a-stranger.md)
 - [follow-quits-in-an-outage](follow-quits-in-an-outage.md)
@@ -725,4 +795,5 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-command-drops-its-options](second-command-drops-its-options.md)
 - [second-hand-back-erases-reports](second-hand-back-erases-reports.md)
 - [two-stories-for-the-operator](two-stories-for-the-operator.md)
+- [volume-of-a-gone-vm-is-not-named](volume-of-a-gone-vm-is-not-named.md)
 - [volume-of-another-project](volume-of-another-project.md)
