@@ -52,3 +52,9 @@ def test_a_new_vms_card_does_not_become_the_deleted_ones_port():
 def test_nor_does_a_new_card_of_an_older_vm():
     desk = cloud(merged(listed(1), listed(2)), a=guest(2, "a", card(2) + card(1)))
     assert (match(desk).count, desk.read("port", "port-1")) == (0, "unknown unconfirmed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/match-all-joins-a-newer-vm.md")
+def test_a_newer_vm_that_differs_in_nothing_recorded_gets_no_owner():
+    desk = cloud(listed(1, "101"), a=guest(2, "a", card(1)))
+    assert match(desk).count == 0

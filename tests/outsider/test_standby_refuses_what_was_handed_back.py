@@ -22,3 +22,15 @@ def test_the_standby_takes_the_database_that_was_handed_back(tmp_path, listed):
             write_tables(tmp_path / "reloaded", {"hosts": cloud.hosts} | subnets | in_backup(guests(5)))
             cloud.cli("handback", "--backup", "reloaded", "--watch", 0)
         cloud.cli("standby", "--backup", "reloaded")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/standby-refuses-what-was-handed-back.md")
+def test_also_if_the_last_vm_had_gone(tmp_path):
+    subnets = {"subnets": [SUBNET]}
+    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, subnets | in_backup(guests(1))) as cloud:
+        with setting_up():
+            until(lambda: state(cloud, "vm", "g0") == "absent")
+            cloud.cli("release", "--all")
+            write_tables(tmp_path / "reloaded", {"hosts": cloud.hosts} | subnets)
+            cloud.cli("handback", "--backup", "reloaded", "--watch", 0)
+        cloud.cli("standby", "--backup", "reloaded")
