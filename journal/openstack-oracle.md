@@ -14,8 +14,6 @@ Every field that the APIs list is compared with its lost value. Then all is edit
 | What counts as named? | The id under a heading that warns | The id anywhere: every newer VM is under "Added", which would excuse all its fields |
 | What may a seed call? | What the repair restores | What it refuses, such as a newer router under Open vSwitch. Then any refusal is a find |
 
-A warning about one field still excuses the others of that resource. The comparison of domains and flows has no such excuse.
-
 ## What the first runs found
 
 | Find | Rule now |
@@ -99,6 +97,34 @@ Seeds from 200 on, each on the code of its moment. A multiple of 3 has a dark ho
 We stopped 235 and 238 to make room. Under OVN the only fault was the cell. Under Open vSwitch most were in telling which group a list of addresses is.
 If a list has no member that the dump knows, each address still gets a rule, and the oracle would fail. Guessing the default group could admit strangers.
 
+## Strict, and through the hand-back
+
+| Was | Now |
+| --- | --- |
+| One warning with a resource's id excused all its fields | tests/real/oracle/report.py says which fields each kind of line covers |
+| Locks were harmless | Only a lock that an owner set after the dump may be lost |
+| Locked VMs were neither rebooted nor migrated | They are unlocked and used too. Only a device that the lock names may differ |
+| All daemons started at once | Both repairs end in `rollcall handback --repair`, also under OVN |
+| The flows were read once before the loss | They are read until two readings agree, some rounds of the agents apart |
+| No QoS | Seeds from 2000 on draw limits under OVN. Earlier ones draw as before |
+
+Each seed ran on the code of its moment, five at a time on six shared cores, and took 684 to 1,473 s. "Table" means that the report did name the difference, and report.py lacked that line.
+With the line added, the saved listings were judged again.
+
+| Seed and cloud | First run | Second run |
+| --- | --- | --- |
+| 700 2026.2-ovs, 110 2026.2-ovs-cells, 113 2026.1-ovn | Clean | |
+| 108 zed-ovs | Repair: [a lifted lock kept its reason](bugs/lifted-lock-keeps-its-reason.md). Table | Not run |
+| 222 2026.1-ovs-cells | The same, and [nova kept a former address](bugs/cache-keeps-a-former-address.md) | Clean |
+| 701 2026.2-ovn | Repair: a newer network's new tunnel number was unnamed, and is named now. Oracle: it told an unset flag from a cleared one. Table | Not run |
+| 702 2026.1-ovs | Repair: [a rule for a pair outlasted the second repair](bugs/members-pair-outlasts-the-second-repair.md). Table | Clean |
+| 216 2025.1-ovs | Agent: [it read another VLAN's members](bugs/another-vlans-members-are-admitted.md). Table | **Fails:** [a group of newer members is not known](bugs/group-of-newer-members-is-not-known.md) |
+| 234 2025.2-ovs | The same, and [a gone member's pair returned](bugs/gone-members-pair-returns-on-a-dark-host.md) | Clean |
+| 2001 2026.2-ovn | Table only | Not run |
+| 2006 2025.1-ovs | Repair: [a gone volume was unnamed](bugs/volume-of-a-gone-vm-is-not-named.md) | Not run |
+
+In all of these runs both hand-backs passed, every VM came back from its reboot and migration with the same domain, and a new VM booted on every host. No other fresh seed was run.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
@@ -117,7 +143,7 @@ neutron's API took 102, nova's services about 150 and Rollcall's replicas 50. A 
 
 ## What it does not cover
 
-Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No call makes QoS or trunks, or comes between
-the two repairs. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
+Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No call makes trunks, or comes between
+the two repairs. There is one network node, and no machine has two agents. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
 
 Over half of the seeds under Open vSwitch found a fault in the repair, so more probably will too. Its file is not called `test_…`, and so is not in CI.

@@ -10,4 +10,4 @@ And only the pairs of ports that the dump has in a group counted as held.
 
 **Fix.** Any listed member that no port has gets a group apart. Every reported port's pairs count. **Cost.** One more group for each such pair.
 
-**Tests.** The last two in tests/openstack/test_lists_of_members.py.
+**Tests.** In tests/openstack/test_lists_of_members.py.

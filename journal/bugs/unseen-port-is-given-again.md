@@ -14,4 +14,4 @@
 
 **Tests.** tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.
 
-**Rerun.** The tester's script is right on real services. Its control was not run again.
+**Rerun.** The tester's script is right on real services. So is its control.

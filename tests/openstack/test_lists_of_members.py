@@ -145,3 +145,11 @@ def test_a_newer_ports_pair_is_not_taken_for_a_deleted_member(complete, repair):
     complete.change("ports", {"owner": ""}, firewall=rules)
     complete.change("ports", {"port": port["port"]}, unclaimed=f"{pair},{port['mac']},flows")
     assert f"A host lists {pair}" not in repair(complete)[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/group-of-newer-members-is-not-known.md")
+def test_a_group_whose_members_are_all_newer_gets_no_rule_that_would_outlast_one(complete, repair):
+    port, own = port_of(complete, "diskless"), ipv4(complete, "diskless")["ip"]
+    complete.list_members(without=port)
+    complete.change("ports", {"port": port}, firewall=f"egress,4,,,, egress,6,,,, ingress,4,,,,@self+{own}")
+    assert not statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", f"'{own}/32'")
