@@ -12,7 +12,7 @@ from tests.outsider.small_cloud import provision, roll_call, setting_up
 from tests.outsider.test_copy_on_another_disk import UNSHARE
 from tests.outsider.test_expiry_ends_links import clocked
 
-BOOT = 'mount --bind boot-id /proc/sys/kernel/random/boot_id && exec "$@"'
+BOOT = 'mount -t tmpfs tmpfs /run && mount --bind boot-id /proc/sys/kernel/random/boot_id && exec "$@"'
 
 
 def reboot(cloud, host):
