@@ -68,6 +68,14 @@ def test_a_create_holds_its_room():
     assert desk.provision("web", host="a").outcome == "created"
 
 
+def test_to_abandon_an_address_says_nothing_of_another_subnets():
+    other = Order("2", "bind", IP, rows(ips=[{"subnet": "t", "ip": IP, "port": "q", "host": "sw"}]))
+    (desk := tell(cloud("sw"), "bind")).report("sw", pending=for_report(of_order(other)))
+    desk.decide(requests.Abandon(vm=f"t/{IP}"))
+    assert f"rollcall abandon s/{IP}" in desk.provision("web", ip=IP).problem.next_step
+    assert len(records.uncertain(desk.world)) == 1
+
+
 def test_to_abandon_one_order_says_nothing_of_the_next():
     (desk := tell(cloud(), "export")).decide(requests.Abandon(vm="v"))
     assert not records.uncertain(tell(desk, "export").world)

@@ -11,8 +11,6 @@ from tests.outsider.estate import row
 from tests.outsider.small_cloud import SUBNET, VOLUME, roll_call, setting_up
 from tests.outsider.test_pending_steps_of_plans import Planning
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-unexport-is-forgotten.md")
-
 
 class Queueing(Cloud):
     plan = Planning.plan
@@ -24,7 +22,7 @@ class Queueing(Cloud):
         super().start_agent(host, source)
 
 
-@pytest.mark.parametrize("first_lands", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("first_lands", [False, True])
 def test_a_step_that_was_uncertain_twice_stays_pending(tmp_path, first_lands):
     with Queueing(tmp_path) as cloud:
         with setting_up():

@@ -15,6 +15,7 @@ class Excuses:
     def __init__(self, sim):
         self.sim, self._struck, self._lost_sessions = sim, set(), set()
         self._unrecorded = set()  # Each host that lost its disk, with each request from before that.
+        self._restores, self._restored = 0, set()  # The requests from before the last.
 
     @property
     def _store(self):
@@ -30,6 +31,7 @@ class Excuses:
     def disk_lost(self, host):
         """The store goes on ordering in the old session until it learns of the new one."""
         self._struck |= {task.order.id for task in self._open(host)}
+        self._struck |= {task.order.id for task in self._store.unheard(host) if task.intent == "saved"}
         self._unrecorded |= {(host, id) for id in self.sim.promises.receipts.sent}
         self._lost_sessions |= {(host, session) for session in self._store.sessions(host)}
 
@@ -37,12 +39,14 @@ class Excuses:
         self._struck.add(order.id)
 
     def follow(self):
+        if (restores := len(self.sim.promises.histories) - 1) > self._restores:
+            self._restores, self._restored = restores, set(self.sim.promises.receipts.sent)
         for host, session in self._lost_sessions:
             self._struck |= {task.order.id for task in self._open(host) if task.session == session}
 
     def explain(self, job):
         may_be_half_made = job.phase is Phase.ENDED and job.request.request in self.sim.promises.receipts.made
-        was_begun = job.phase is Phase.ENDED and job.had_leave
+        was_begun = job.phase is Phase.ENDED and job.had_leave and job.request.request in self._restored
         if was_begun and (job.host, job.request.request) in self._unrecorded:  # A restore took the saved outcome.
             return True
         return may_be_half_made or any(order.id in self._struck for _, order in job.orders)

@@ -167,6 +167,9 @@ class Witness:
     def tasks(self, host):
         return [task for source in self._sources(host) for task in source.tasks]
 
+    def unheard(self, host):
+        return [task for source in self._sources(host) for task in source.unheard]
+
     def sessions(self, host):
         return [source.session for source in self._sources(host)]
 

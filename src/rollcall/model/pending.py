@@ -1,20 +1,20 @@
 """Actions that have begun, and may yet take effect. An agent and the store end one by the same rule."""
 
 from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from rollcall.model.actions import RESULTS, shows_result
 from rollcall.model.made_up import as_reported, attribute
 from rollcall.model.protocol.agent import Order
 from rollcall.model.rows import VolumeRow, may_hide_clients
-from rollcall.model.signed import ON_DAEMONS, Approval, contents
+from rollcall.model.signed import ON_DAEMONS, Approval, Creating, contents
 from rollcall.model.tables import COLUMNS, Row, Tables, pack_attributes, row_key, unpack_attributes
 
 # Every action that has a result in rows, with the tables of those. Each scan tells anew which daemons run.
 CHANGED = {action: tuple(tables) for action, tables in RESULTS.items()}
 # These change a registrar's or a storage node's record. No plan may be there to repeat one, so it can be abandoned.
 ON_RECORDS = ("bind", "unbind", "export", "unexport")
-_OWNER, _BROKEN = "pending_for", "pending_broken"  # Attributes of a note's row.
+_OWNER, _BROKEN, _REPEAT = "pending_for", "pending_broken", "pending_repeat"  # Attributes of a note's row.
 
 
 class Pending(NamedTuple):
@@ -33,6 +33,11 @@ class Pending(NamedTuple):
         return self.row[1 if self.table == "ips" else 0]
 
     @property
+    def name(self) -> str:
+        """For `abandon`. Two subnets may have one address."""
+        return "/".join(self.row[:2]) if self.table == "ips" else self.resource
+
+    @property
     def owner(self) -> str:
         """A create's first port, which no other request has. For a repeat, or on a record, its order's id."""
         return attribute(self.row, _OWNER)
@@ -44,10 +49,10 @@ class Pending(NamedTuple):
 
     def as_repeat(self, order: str, earlier: Iterable["Pending"]) -> "Pending":
         """Marked if a step like it is pending. Both may be queued, so one result ends only the earlier."""
-        if self.action in ("create", *ON_RECORDS):
+        if self.action in get_args(Creating):
             return self
         is_second = any(each.action == self.action and each.is_about(self.table, self.row) for each in earlier)
-        return self._replace(row=_with(self.row, {_OWNER: order})) if is_second else self
+        return self._replace(row=_with(self.row, {_OWNER: order, _REPEAT: "true"})) if is_second else self
 
     @property
     def broken(self) -> int:
@@ -68,7 +73,7 @@ class Pending(NamedTuple):
 
         `volumes` are that host's rows of an export's volume. Where exports need not show, nothing rests on their lack.
         """
-        if self.can_be_abandoned and self.action not in ON_RECORDS:
+        if attribute(self.row, _REPEAT):
             return True
         if here := [row for row in rows if self.is_about(self.table, row)]:
             return not shows_result(self.action, self.table, here)

@@ -36,12 +36,12 @@ def on_records(facts: Facts, table: str = "") -> list[Pending]:
 
 def abandonable(facts: Facts) -> set[str]:
     found = (each for source in sources(facts) for each in source.pending)
-    return {_renamed(facts, each).resource for each in found if each.can_be_abandoned}
+    return {_renamed(facts, each).name for each in found if each.can_be_abandoned}
 
 
-def abandon(facts: Facts, resource: str) -> None:
+def abandon(facts: Facts, name: str) -> None:
     for source in sources(facts):
-        named = [each for each in source.pending if _renamed(facts, each).resource == resource]
+        named = [each for each in source.pending if _renamed(facts, each).name == name]
         source.abandoned += (each for each in named if each.can_be_abandoned)
         source.pending = [each for each in source.pending if each not in source.abandoned]
 

@@ -45,7 +45,7 @@ def objection(action: Pending) -> str:
 
 
 def remedy(action: Pending) -> str:
-    return f"Choose another. Once you know that it will not, run `{command('abandon', action.resource)}`."
+    return f"Choose another. Once you know that it will not, run `{command('abandon', action.name)}`."
 
 
 def uncertain(world: World) -> list[str]:
