@@ -21,3 +21,5 @@ which may be the other's. So each port gets its agent's `device_id`. This comes 
 
 **Cost.** neutron does not fail over from a network node that is silent at the repair, until that node reports, or is retired for a second repair.
 It may also give such a node new routers. With l2population, a silent host that others have tunnels to keeps all Open vSwitch agents held until the operator signs for it.
+
+**Controls.** Those of the four scripts are right on real services.

@@ -10,4 +10,4 @@
 
 **Test.** tests/real/machines/test_verify_both_ways.py.
 
-**Rerun.** The tester's script is right on real services. Its control was not run again.
+**Rerun.** The tester's script is right on real services. So is its control. `verify` has since come to refuse a repair that is older than a plan, so both now start the VM with `virsh`.

@@ -215,3 +215,9 @@ def test_a_newer_vm_that_names_an_image_and_runs_from_a_volume_is_locked(complet
     assert vm not in locked(repair(complete)[1])
     complete.change("vms", {"vm": vm}, image=complete.one("vms", name="pioneer")["image"])
     assert vm in locked(repair(complete)[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-share-returns.md")
+def test_a_subnet_pool_is_not_shared_on_the_dumps_word(complete, repair):
+    text = with_row(dump_text(), "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'")
+    assert statements(repair(complete, text)[0], "`subnetpoolrbacs`", "'pooled'")
