@@ -78,6 +78,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rival-of-a-retry](rival-of-a-retry.md)
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
+- [second-unexport-is-forgotten](second-unexport-is-forgotten.md)
+- [status-mistakes-the-restored](status-mistakes-the-restored.md)
 - [traceless-create-in-a-power-cut](traceless-create-in-a-power-cut.md)
 - [traceless-create-lapses](traceless-create-lapses.md)
 - [uncertain-bind-is-forgotten](uncertain-bind-is-forgotten.md)
@@ -553,6 +555,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
 - [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
 - [stale-export-replaces-newer](stale-export-replaces-newer.md)
+- [standby-loses-only-records](standby-loses-only-records.md)
 - [standby-refuses-what-was-handed-back](standby-refuses-what-was-handed-back.md)
 - [standby-takes-backup-without-addresses](standby-takes-backup-without-addresses.md)
 - [standby-takes-backup-without-subnets](standby-takes-backup-without-subnets.md)
@@ -770,6 +773,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
 - [drill-kills-a-stranger](drill-kills-a-stranger.md)
 - [follow-quits-in-an-outage](follow-quits-in-an-outage.md)
+- [group-of-newer-members-is-not-known](group-of-newer-members-is-not-known.md)
 - [lab-privsep-deadlock](lab-privsep-deadlock.md)
 - [ledger-closed-by-the-rules](ledger-closed-by-the-rules.md)
 - [leftovers-behind-a-foreign-one](leftovers-behind-a-foreign-one.md)

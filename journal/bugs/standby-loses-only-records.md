@@ -1,6 +1,6 @@
 # A standby still takes backups that drop the only record of what is in use
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** No host saw addresses. A cloud was rebuilt and handed back. The next nightly backup lacked a running VM's address,
 and the standby took it. After the next rebuild, a new VM was created with that address. One night later, the same backup is refused.
@@ -17,7 +17,9 @@ No address is given out twice.
 **Cause.** `take` in `decide/operator/standby.py` checks only if there are `arrivals`, and an incident empties them. In `facts/backup/only_records.py`,
 `_subnets` looks only at the new backup's addresses, and `_volumes` compares ids without `claims.names`. `_lost` excuses a row for any claim, however long ago it ended.
 
-**A fix to try.** Check whenever the store has a whole backup, and excuse what the incident released. Count reported addresses, and both ids of a volume.
-Let an ended claim excuse a row only if no later backup still listed it.
+**Fix.** A standby checks whenever it has a whole backup. Reported addresses keep a subnet, and a volume counts under both ids.
+A row that ended with no cause excuses nothing once a later backup has listed it.
 
-**Test.** tests/outsider/test_standby_loses_only_records.py.
+**Cost.** If the incident released a running VM's last address, the first backup needs `--trust-backup`.
+
+**Test.** tests/outsider/test_standby_loses_only_records.py. Its four cases failed before.

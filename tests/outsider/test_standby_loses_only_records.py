@@ -5,12 +5,11 @@ import uuid
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, provision, rebuilt, roll_call, setting_up, state
 
-NAME, IP = "standby-loses-only-records", "10.1.0.5"
+IP = "10.1.0.5"
 WEB, OTHER = guest("web", "a", IP), guest("other", "a", "10.2.0.5", subnet="t")
 OTHER["ports"][0]["mac"] = "02:00:00:00:00:02"
 SECOND = SUBNET | {"subnet": "t", "cidr": "10.2.0.0/24"}
@@ -36,7 +35,7 @@ def standing_by(folder, reported, backup):
         yield cloud
 
 
-@pytest.mark.parametrize("good_nights", [1, bug(0, NAME)])
+@pytest.mark.parametrize("good_nights", [1, 0])
 def test_the_first_backup_after_a_hand_back_costs_no_running_vm_its_address(tmp_path, good_nights):
     with rebuilt(tmp_path, {"a": ("hypervisor", BOTH | {"ips": []})}, WHOLE) as cloud, setting_up():
         cloud.cli("handback", "--backup", "backup", "--watch", 0)
@@ -48,14 +47,14 @@ def test_the_first_backup_after_a_hand_back_costs_no_running_vm_its_address(tmp_
     assert answer["outcome"] == "refused"
 
 
-@pytest.mark.parametrize("lost", ["the subnet", bug("its addresses too", NAME)])
+@pytest.mark.parametrize("lost", ["the subnet", "its addresses too"])
 def test_a_subnet_in_which_an_agent_reports_an_address_stays(tmp_path, lost):
     with standing_by(tmp_path, BOTH, WHOLE) as cloud:
         is_taken = night(cloud, (WHOLE if lost == "the subnet" else POORER) | {"subnets": [SECOND]})
     assert not is_taken
 
 
-@pytest.mark.parametrize("stored_as", ["data", bug("moved", NAME)])
+@pytest.mark.parametrize("stored_as", ["data", "moved"])
 def test_an_attached_volume_stays(tmp_path, stored_as):
     spare, data = {"volume": "spare"}, {"volume": "data", "project": "p", "backend_id": stored_as}
     used = {"attachments": [{"volume": stored_as, "vm": "web", "host": "a"}]}
@@ -64,7 +63,7 @@ def test_an_attached_volume_stays(tmp_path, stored_as):
     assert not is_taken
 
 
-@pytest.mark.parametrize("was_seen", [False, bug(True, NAME)])
+@pytest.mark.parametrize("was_seen", [False, True])
 def test_an_address_that_its_host_no_longer_sees_stays(tmp_path, was_seen):
     with standing_by(tmp_path, BOTH if was_seen else BOTH | {"ips": OTHER["ips"]}, WHOLE) as cloud:
         with cloud.editing("a") as tables:

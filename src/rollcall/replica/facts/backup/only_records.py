@@ -10,12 +10,15 @@ from typing import Any
 
 import numpy as np
 
+from rollcall.model.made_up import attribute
 from rollcall.model.rows import TYPED, IpRow
 from rollcall.model.tables import COLUMNS, row_key
 from rollcall.replica.columns.column import Hashes, view
+from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows.chains import Flags, within
+from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
 
 _SHOWN = 5
@@ -36,12 +39,18 @@ def _standing(facts: Facts, new: Columns, table: str) -> Hashes:
     return np.concatenate([new.hashes(table, 0), reported])
 
 
+def _outdates(facts: Facts, claim: Claim) -> bool:
+    """A host may only have lost sight of what a later backup still has."""
+    end, arrivals = claim.ending, facts.state.standby.arrivals
+    return not end or bool(end.why) or end.log_index > (arrivals[-1] if arrivals else facts.state.backup).index
+
+
 def _lost(facts: Facts, new: Columns, table: str, among: Flags) -> Iterator[Any]:
     old, claims = facts.backup.columns, facts.claims
     keys, reported = view(old.keys[table]), view(claims.columns.keys[table])[view(claims.status[table]) == CURRENT]
     numbers = np.flatnonzero(among & ~within(keys, view(new.keys[table])) & ~within(keys, reported))
     for row in sorted(old.rows(table, numbers)):  # Replicas may number the rows differently.
-        if not claims.find(table, row_key(table, row)):
+        if not any(_outdates(facts, each) for each in claims.find(table, row_key(table, row))):
             yield TYPED[table](row)
 
 
@@ -64,10 +73,13 @@ def _is_replaced(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
 
 
 def _volumes(facts: Facts, new: Columns) -> Iterator[str]:
-    attached = within(_hashes(facts.backup.columns, "volumes", "volume"), _standing(facts, new, "attachments"))
-    return (f"It lacks volume {row.volume}, which is attached." for row in _lost(facts, new, "volumes", attached))
+    lost = list(_lost(facts, new, "volumes", np.ones(len(facts.backup.columns.keys["volumes"]), np.bool_)))
+    attached = set(_standing(facts, new, "attachments").tolist() if lost else ())
+    for row in lost:
+        if not attached.isdisjoint(hash_keys([(row.volume,), (attribute(row, "backend_id") or row.volume,)]).tolist()):
+            yield f"It lacks volume {row.volume}, which is attached."
 
 
 def _subnets(facts: Facts, new: Columns) -> Iterator[str]:
-    used = within(_hashes(facts.backup.columns, "subnets", "subnet"), _hashes(new, "ips", "subnet"))
-    return (f"It lacks subnet {row.subnet}, but has addresses in it." for row in _lost(facts, new, "subnets", used))
+    used = within(_hashes(facts.backup.columns, "subnets", "subnet"), _standing(facts, new, "ips"))
+    return (f"It lacks subnet {row.subnet}, which has addresses." for row in _lost(facts, new, "subnets", used))
