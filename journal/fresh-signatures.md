@@ -56,6 +56,8 @@ The new store treats such a host as silent, so it gives out nothing that the hos
 
 A machine that is resumed from a snapshot of its memory is in the same position.
 
+A second reader (a model) found this sound, given promise 6. But an expiry that a person renews would bound the harm, so to do without one is a choice of availability.
+
 ## The tester's script
 
 It keeps two installations side by side, each with its own folder, site and machine file, and starts the first again with no boot. To that agent it is a mere restart, so

@@ -556,6 +556,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
 - [stale-export-replaces-newer](stale-export-replaces-newer.md)
 - [standby-loses-only-records](standby-loses-only-records.md)
+- [standby-refuses-an-ordinary-night](standby-refuses-an-ordinary-night.md)
 - [standby-refuses-what-was-handed-back](standby-refuses-what-was-handed-back.md)
 - [standby-takes-backup-without-addresses](standby-takes-backup-without-addresses.md)
 - [standby-takes-backup-without-subnets](standby-takes-backup-without-subnets.md)

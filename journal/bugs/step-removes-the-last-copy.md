@@ -10,6 +10,7 @@
 
 **What is left.** A deletion by hand within about a second and a round trip before the action begins. No order of questions closes that, since whoever deletes asks no agent.
 The same deletion just after the step leaves no copy either. Asking leave after the agent's scan would only move the window to the agent's own machine, and was not built.
+A second reader (a model) found that sound for one immediate delete. Untried: a reversible stop, a new roll call, and only then the delete.
 
 **Cost.** Up to one more roll call for each step of a conflict's plan, and a scan of the kept host each second while it runs. Not measured.
 
