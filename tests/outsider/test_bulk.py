@@ -212,6 +212,8 @@ def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
             made = {cells["vm"] for cells in map(dict, first["vms"]) if cells["source"] != "backup"}
             assert before <= made == {cells["vm"] for cells in map(dict, first["ports"])}
             pending = [cells["state"] for cells in map(dict, first["ips"]) if not cells["source"].startswith("agent")]
+            reserved = (cells for cells in map(dict, first["ips"]) if cells["state"] == "reserved")
+            assert all(cells["source"].startswith("provision:") for cells in reserved)
             assert len(first["ips"]) - len(pending) == len(made)
             assert {*pending} <= {"reserved", "unknown"} and len(pending) <= len(cloud.replicas)  # One a caller.
             assert len(names_in(first)) == len(vms)
