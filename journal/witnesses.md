@@ -43,6 +43,7 @@ An id with an era, and a derived VM id, wait for none of this.
 - **A request id with no era waits for every hypervisor, in a first rebuild too.** 0.5.0 took a registrar's word there. But an earlier store may have reached only the dark hosts.
 - **After a loss such ids are never served again,** in later incidents too. A host that dies in a power cut, or loses its agent's disk in one, counts as a loss.
   In the simulator's `restores` seeds 100 to 123, 27 of 28 plain requests with chosen ids were granted before, and 9 are now. Of those with an era, 29 of 104 were not granted, and now 31 of 105.
+  With the chosen ids that stay uncertain, about 38% of all plain requests are not granted there, against 23% before.
 - A random UUID is refused beside a host that fell silent in a cold start, or in the seconds before. So it is beside any dark hypervisor, in a store that replaces one which agents remember.
 - If every witness is silent, a host that comes back gets no VM with a caller's id, until one of them is back or all are retired.
 - A host that comes back costs each agent one sync. A chosen id costs one at each agent that is next called, and its refusal a call of three hosts.
@@ -63,7 +64,7 @@ Some checks required the wrong answers, and were replaced.
 
 | Check | Required | Now |
 | --- | --- | --- |
-| The simulator's progress | Every chosen id ends | Unless the store was restored, or restarted in a run that lost an agent's disk |
+| The simulator's progress | Every chosen id ends | Unless the store was restored, replaced another, or lost a host or an agent's disk around a cold start |
 | Its ceilings | Their shares had the grants of chosen ids after restores below the line | Those requests stay there, under the same ceilings, and have a figure of their own |
 | The drill's checker | A random UUID is granted after any restart | Unless a host that was in service may not have vouched, and a hypervisor may be silent |
 | Tests of the ledger, and some on processes | A chosen id is served after a loss, or beside a dark host | `uncertain`. Where the id was not their subject, it has an era, or the VM's is derived |

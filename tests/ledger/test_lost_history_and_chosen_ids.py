@@ -226,6 +226,11 @@ def test_to_retire_the_host_that_did_not_vouch_frees_random_uuids():
     assert ask(desk, "era", "uuid") == YES
 
 
+def test_but_it_ends_the_hope_for_chosen_ids():
+    (desk := unnoticed_restore()).decide(requests.Retire(hosts=["d"]))
+    assert ask(desk, "chosen", "derived") == NEVER
+
+
 def answer_a_call(desk, host):
     desk.commit(entries.CallRound([host]))
     desk.send(gateway.Answered(desk.source(host).called, [desk.connections[host]]))

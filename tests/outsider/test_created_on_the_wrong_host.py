@@ -4,7 +4,7 @@ import uuid
 
 from tests.outsider.cloud import own_name, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, request_id, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 SWITCH = own_name("sw")
@@ -38,10 +38,13 @@ def test_a_request_that_was_granted_before_a_cold_start_goes_to_no_other_host(tm
             settle(cloud, 2)
             first = provision(cloud, **wish)
             assert first["outcome"] == "lapsed", first
+            anew = wish | {"request": request_id(cloud)}
+            assert provision(cloud, **anew)["host"] == "b"
             cloud.start_agent("a")
             restart_the_store(cloud, (lambda *_: None) if CONTROL else restore)
             until(lambda: CONTROL or cloud.get(0, "status")[1].get("phase") == "rolled-back")
             cloud.advance()
             settle(cloud, 3)
-            second = provision(cloud, **wish)
-        assert second["outcome"] == "lapsed" and not any(cloud.tables(host).get("vms") for host in "ab")
+            second, told = provision(cloud, **wish), provision(cloud, **anew)
+        assert second["outcome"] == "lapsed" and (told["outcome"], told["host"]) == ("created", "b")
+        assert [host for host in "ab" if cloud.tables(host).get("vms")] == ["b"]

@@ -9,7 +9,6 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import provision, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-other-store-goes-unnoticed.md")
 MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
 
 
@@ -26,7 +25,7 @@ def replace_the_store(cloud):
     cloud.rebuild({"subnets": [SUBNET]})
 
 
-@pytest.mark.parametrize("replaced_one_before", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("replaced_one_before", [False, True])
 def test_a_uuid_that_another_store_gave_is_not_given_again(tmp_path, replaced_one_before):
     with Cloud(tmp_path) as cloud:
         with setting_up():

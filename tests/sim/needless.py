@@ -20,7 +20,7 @@ FIGURES = {
     "unknown reads within a gap": "reads of gone VMs within a gap",
     # Nor can any serve these once a history may be lost. They count as plain requests, but not as not granted.
     "chosen ids left uncertain": "plain requests with a chosen id",
-    # What a caller meets, within a gap or not.
+    # Final answers other than a grant, within a gap or not. A caller also meets the chosen ids left uncertain.
     "all plain requests not granted": "all plain requests",
     "all plain requests not granted, with no host silent": "all plain requests, with no host silent",
     "all unknown reads": "all reads of VMs at rest",

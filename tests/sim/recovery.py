@@ -52,7 +52,7 @@ class Recovery:
         """A chosen id is never served once a history is lost, or the disk of an agent that could rule that out."""
         promises = self.sim.promises
         has_restarted = sum(entry.kind == "cold" for entry in promises.history.log.values()) > 1
-        may_be_lost = promises.history.parent or (has_restarted and (promises.has_lost_a_disk or self.sim.destroyed))
+        may_be_lost = promises.history.parent or promises.has_lost_a_witness or (has_restarted and self.sim.destroyed)
         may_be_lost = may_be_lost or promises.has_a_forerunner
         return self._is_undecidable(request) or (may_be_lost and not era_of(request.request))
 

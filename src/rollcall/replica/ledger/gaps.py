@@ -31,7 +31,7 @@ def note_hello(facts: Facts, hello: Hello) -> None:
         is_own = hello.generation < inquiry.generations[0] or hello.generation in inquiry.generations
         if hello.store == state.store and not is_own:
             note_loss(facts, inquiry.has_old_words)
-    if hello.store not in ("", state.store) and not gaps.may_have_lost:
+    if hello.store not in ("", state.store) and gaps.unsearched != gaps.cold:
         gaps.may_hide_grants = True
         gaps.assume_a_loss()
         state.raise_barrier()

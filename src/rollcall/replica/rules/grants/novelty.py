@@ -44,6 +44,8 @@ def of_chosen_ids(world: World) -> Doubt | None:
     gaps = world.state.gaps
     if gaps.may_have_lost or gaps.rolled_back or world.state.evidence.lost:
         return Doubt()
+    if not all(map(world.topology.sources.get, gaps.to_vouch)):  # One is retired.
+        return Doubt()
     return Doubt(tuple(gaps.to_vouch)) if gaps.to_vouch else None
 
 
