@@ -27,7 +27,7 @@ has synced a later position. Until then it gets no VM whose request has a caller
 
 Take any copy of the state, and let M be its witnesses and its connected hosts. A history that goes on from it can create on a host of M, which syncs first. To create elsewhere,
 or to tell a refusal, it needs a witness to sync. The first host outside M to become a witness needed one of M. So some agent of M has a position that the copy lacks.
-After a cold start each host of M must therefore *vouch*: its position is from before that start, and it accepts the store. An advance does not end that wait.
+After a cold start each host of M must therefore *vouch*: its position is of this history and from before that start, and it accepts the store. An advance does not end that wait.
 
 | The store knows | A random UUID as `vm` | A request id with no era |
 | --- | --- | --- |
@@ -57,7 +57,7 @@ A store that is resumed from a snapshot of its memory has no cold start, and thi
 
 ## Tests
 
-tests/ledger/test_lost_history_and_chosen_ids.py crosses three kinds of request id and three of VM id with 14 histories. The simulator now holds a chosen id to every answer
+tests/ledger/test_lost_history_and_chosen_ids.py crosses three kinds of request id and three of VM id with 15 histories. The simulator now holds a chosen id to every answer
 that any history gave it, and lets no `created` change.
 
 Some checks required the wrong answers, and were replaced.

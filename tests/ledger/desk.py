@@ -20,6 +20,7 @@ from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import readings
@@ -157,7 +158,8 @@ class Desk:
         number = self.connections[name or host] = next(self._numbers)
         reports = (each.last_report for each in self.world.topology.sources.get(host, ()))
         generation = max((last.generation for last in reports if last and remembers), default=0)
-        hello = agent.Hello(host, boot or f"boot-{host}", number, generation, remembers)
+        mark = agent.Position(remembers, nonce_at(self.state, remembers)).mark
+        hello = agent.Hello(host, boot or f"boot-{host}", number, generation, remembers, mark=mark)
         self.send(gateway.Opened(number, hello, f"serial-{host}"))
 
     def source(self, name):

@@ -114,6 +114,14 @@ def restore_and_an_early_advance():
     return desk
 
 
+def override_onto_a_longer_log_and_an_early_advance():
+    kept = obeyed(desk := serving(), 100)
+    advance(cold_start(desk, ""))
+    for host in "abc":
+        greet(desk, host, replace(kept, position=replace(kept.position, nonce=b"of a later term")))
+    return desk
+
+
 def remembering(store):
     new_term(desk := with_a_registrar("abcd"), "cold")
     for host in "abc":
@@ -174,6 +182,7 @@ HISTORIES = {
     noticed_restore_or_override: (NO, NEVER),
     snapshot_restore: (NO, NEVER),
     restore_and_an_early_advance: (NO, NEVER),
+    override_onto_a_longer_log_and_an_early_advance: (NO, NEVER),
     restore_from_before_the_rebuild: (NO, NEVER),
     new_store: (NO, NEVER),
 }

@@ -48,9 +48,9 @@ def obeyed(desk, number, store=""):
 
 def greet(desk, host, memory):
     fence, number = Fence(memory, KEY.public_key()), 1000 + desk.state.index
-    index = memory.position.index if memory else 0
+    index, mark = (memory.position.index, memory.position.mark) if memory else (0, b"")
     desk.connections[host] = number
-    hello = agent.Hello(host, f"boot-{host}", number, fence.generation, index, store=fence.signed_for)
+    hello = agent.Hello(host, f"boot-{host}", number, fence.generation, index, store=fence.signed_for, mark=mark)
     desk.send(gateway.Opened(number, hello, f"serial-{host}"))
     desk.report(host)
 

@@ -12,7 +12,6 @@ from tests.outsider.small_cloud import SUBNET, decide, provision, request_id, ro
 from tests.outsider.test_override import awaits_an_override, override
 from tests.outsider.test_override_on_slow_links import SlowLinks
 
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/longer-log-hides-a-loss.md")
 ORDER = {"request": "order-77", "vcpus": 1, "ram_mb": 1, "subnet": "new"}
 
 
@@ -32,7 +31,7 @@ def cut_off_while_busy(cloud, links, leader, callers):
     links.delay_s = 0
 
 
-@pytest.mark.parametrize("callers", [0, pytest.param(300, marks=BUG)])
+@pytest.mark.parametrize("callers", [0, 300])
 def test_a_refused_request_makes_no_vm(tmp_path, callers):
     with Cloud(tmp_path) as cloud, SlowLinks(cloud) as links:
         with setting_up():

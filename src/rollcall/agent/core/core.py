@@ -402,11 +402,11 @@ class AgentCore:
         self._attempts += 1
         memory = self.fence.memory
         line.attempt, line.asked, line.welcomed, line.hello_at = self._attempts, memory, 0, inf
-        index = memory.position.index if memory else 0
+        index, mark = (memory.position.index, memory.position.mark) if memory else (0, b"")
         generation, store = self.fence.generation, self.fence.signed_for
         key, unix = key_mark(self.fence.operator), max(int(now.unix), 1)
         self._send(
-            line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store, key, unix)
+            line, wire.Hello(self.host, self.boot, line.attempt, generation, index, self.place, store, key, unix, mark)
         )
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.

@@ -1,5 +1,6 @@
 """Agent <-> gateway. An agent may hold several links at once; each has its own session."""
 
+import hashlib
 from typing import NamedTuple
 
 import msgspec
@@ -33,6 +34,11 @@ class Position(msgspec.Struct, frozen=True, array_like=True):
     nonce: bytes = b""
     receipt: bytes = b""  # Only as an agent is told it: proof that the store said so.
 
+    @property
+    def mark(self) -> bytes:
+        """Tells its history without giving the nonce away, which a store must know by itself."""
+        return hashlib.sha256(b"position " + self.nonce).digest()[:8]
+
 
 class Hello(Message, frozen=True):
     """Asks for a session. Sent again on the same link after `Reset`, blindness or lost events."""
@@ -46,6 +52,7 @@ class Hello(Message, frozen=True):
     store: str = ""  # That `generation` was signed for, if it has kept the signature.
     key: str = ""  # The `key_mark` of the operator's key that it trusts.
     unix: int = 0  # Its time of day.
+    mark: bytes = b""  # Of the position that it remembers.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ from before the cold start, and accepts the store.
 
 from collections.abc import Iterator
 
-from rollcall.model.protocol.agent import Hello
+from rollcall.model.protocol.agent import Hello, Position
 from rollcall.model.request_ids import era_of
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
@@ -105,13 +105,16 @@ def begin_era(facts: Facts) -> None:
     }
 
 
-def note_hello(facts: Facts, hello: Hello) -> None:
-    """An agent whose disk is empty, or from an earlier generation, would accept any history."""
+def note_hello(facts: Facts, hello: Hello, own: Position) -> None:
+    """An agent whose disk is empty, or from an earlier generation, would accept any history.
+
+    `own` is this history's position at its index. Only within one generation does an agent compare that itself."""
     gaps = facts.state.gaps
     if not (before := gaps.to_vouch.get(hello.host)) or before == _HAS_SPOKEN:
         return
     reports = (each.last_report for each in facts.topology.sources.get(hello.host, ()))
-    if 0 < hello.index < before and all(last.generation <= hello.generation for last in reports if last):
+    is_ours = hello.mark == own.mark if hello.mark else hello.generation == facts.state.epoch.generation
+    if is_ours and 0 < hello.index < before and all(last.generation <= hello.generation for last in reports if last):
         gaps.to_vouch[hello.host] = _HAS_SPOKEN
     else:
         gaps.assume_a_loss()

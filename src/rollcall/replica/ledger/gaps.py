@@ -4,9 +4,10 @@ Only a history with a generation serves requests. A state that has none may be a
 Each agent that such a history reached remembers a generation which this one never signed.
 """
 
-from rollcall.model.protocol.agent import Hello
+from rollcall.model.protocol.agent import Hello, Position
 from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.sessions import nonce_at
 
 
 def note_advance(facts: Facts, generation: int) -> None:
@@ -25,7 +26,7 @@ def note_advance(facts: Facts, generation: int) -> None:
 
 def note_hello(facts: Facts, hello: Hello) -> None:
     state, gaps, inquiry = facts.state, facts.state.gaps, facts.state.gaps.inquiry
-    witnesses.note_hello(facts, hello)
+    witnesses.note_hello(facts, hello, Position(hello.index, nonce_at(state, hello.index)))
     if inquiry:
         inquiry.unheard.discard(hello.host)
         is_own = hello.generation < inquiry.generations[0] or hello.generation in inquiry.generations
