@@ -34,6 +34,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
 - [leads-about-restores](leads-about-restores.md)
 - [long-roster-leaves-no-secret](long-roster-leaves-no-secret.md)
+- [longer-log-hides-a-loss](longer-log-hides-a-loss.md)
 - [lost-create-is-left-out](lost-create-is-left-out.md)
 - [lost-history-passes-for-empty](lost-history-passes-for-empty.md)
 - [lost-request-vm-moved](lost-request-vm-moved.md)
@@ -78,6 +79,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rival-of-a-retry](rival-of-a-retry.md)
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
+- [second-other-store-goes-unnoticed](second-other-store-goes-unnoticed.md)
 - [second-unexport-is-forgotten](second-unexport-is-forgotten.md)
 - [status-mistakes-the-restored](status-mistakes-the-restored.md)
 - [traceless-create-in-a-power-cut](traceless-create-in-a-power-cut.md)
