@@ -93,3 +93,14 @@ The eleven of real-clouds and the three of outages were right, with their contro
 | Those that apply a repair | They first set `@rollcall_verified`, as `verified.sql` does | An unverified repair now stops. So these check the repair, and not `verify` |
 | guards/rig.py | Its stand-in for Python also takes `-c` | With no ceph.conf on the host, the probe is passed as text, for a container |
 | ledger/rig.py | It waits a second after `queue-full` | Sixty tries with no pause ended before the queue had drained |
+
+## Before 0.6.0
+
+On 9ceb08be, with adapted rigs, all 196 older scripts were right. So were 190 of the 192 newer ones outside the OpenStack part. Controls were not run with them, and few logs were read.
+
+- `replaced_store_is_obeyed` [still shows its bug](fresh-signatures.md#the-testers-script).
+- `checker_blames_an_open_provision` exits with 2. It needs a scope that an open provision keeps `open`, which [an export no longer has](bugs/readers-disagree-on-what-is-held.md). Its drill had no violation.
+
+The independent load ran on 10da3ab9, with its checker unchanged, on seeds 3001 to 3010: 399,729 requests and 419 faults. Seed 3006 ended early, by an error in the load itself.
+Nothing was given twice. On the other nine, some requests had no outcome at the end, nearly all of them with ids that have no era. Three left a deleted VM `moving`.
+On one, a request read `lapsed` after a lost history, although it had made a VM that was since deleted.
