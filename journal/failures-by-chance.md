@@ -44,3 +44,9 @@ These three were not measured apart. A network namespace for each worker was lef
 With about a quarter of a core for each drill, three estates still failed, since their subject is what a store does within some seconds:
 `flapping`'s last provision met a backlog, two replicas with bad disks had not rejoined before a third was killed, and a cut leader was not replaced before the cut healed.
 Their limits were left alone.
+
+## A kill that catches a create
+
+tests/outsider/test_requests_through_restores.py once waited in vain for a request's last word. A replay of that run's log showed that its agent had noted the create as begun,
+and the test kills every agent at a moment that it does not choose. The store rightly said `uncertain`, and asked for `abandon`, which the test's operator never ran.
+It now does, but only for a create that no machine carried out, and for one on each host. No second reader has checked that.

@@ -365,6 +365,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [shared-volume-locks-out-its-vm](shared-volume-locks-out-its-vm.md)
 - [stale-bindings-of-plain-guests](stale-bindings-of-plain-guests.md)
 - [stop-doubles-an-edited-device](stop-doubles-an-edited-device.md)
+- [stop-drops-a-namesake-disk](stop-drops-a-namesake-disk.md)
 - [stop-loses-hot-plugged-devices](stop-loses-hot-plugged-devices.md)
 - [stop-undoes-a-live-change](stop-undoes-a-live-change.md)
 - [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)

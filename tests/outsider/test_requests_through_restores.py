@@ -1,6 +1,7 @@
 """Callers provision and repeat, while the store is copied, restored and loses its power. The machines' notes decide."""
 
 import os
+import re
 import shutil
 import threading
 import uuid
@@ -74,9 +75,19 @@ def strike(cloud, blow):
         cloud.start_agent(host)
 
 
-def last_word(cloud, wish):
+def last_word(cloud, wish, caught):
+    """An agent that is killed between its note of a create and the script leaves a doubt that only an operator ends.
+
+    Each is killed once, so each may be `caught` once.
+    """
+
     def ask():
         status, answer = cloud.post(0, "provision", vcpus=1, ram_mb=1, **wish)
+        if status == 202 and (begun := re.match(r"(\w+) has begun to create VM (\S+),", answer["problem"]["message"])):
+            host, vm = begun.groups()
+            if all(act["rows"]["vms"][0]["vm"] != vm for act in creates(cloud)):
+                assert caught.setdefault(host, vm) == vm, answer
+                cloud.cli("abandon", vm)
         is_never_served = status == 202 and answer["problem"]["code"] == "request-id-unproven"
         return (status in (200, 409, 410) or (is_never_served and wish["request"].startswith("chosen"))) and answer
 
@@ -100,7 +111,8 @@ def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
         for each in running:
             each.result()
         cloud.cli("roster", "confirm")
-        finals = {wish["request"]: last_word(cloud, wish) for wish in callers.wishes}
+        caught = {}
+        finals = {wish["request"]: last_word(cloud, wish, caught) for wish in callers.wishes}
         made = {act["rows"]["vms"][0]["name"]: (act["host"], act["rows"]["ips"][0]["ip"]) for act in creates(cloud)}
         assert len(creates(cloud)) == len(made) == len({ip for _, ip in made.values()})
         assert made.keys() == {id for id, final in finals.items() if final["outcome"] == "created"}
