@@ -10,7 +10,9 @@ a VM for the old store, on an address that the new one had given out. A host tha
 | Its disk went back to an image, or was installed again | That takes a boot, and its memory names the boot in which it last saw a fresh signature | The boot |
 | Its files were restored with no boot | A copy of the generation in /run, under the path of its credentials | That generation's. If one key signed both, the older number is declined |
 | /run was emptied with no boot, as by a container's restart | Its memory names the date of that folder too | The new folder |
-| It is new | `credentials/enrolled-1` has the time at which the operator made its token or folder | That time |
+| It is new | `credentials/enrolled-1` has the time at which it joined, by the earlier of its own clock and the replica's. For `enroll agents`, when the folder was written | That time |
+| Its container is from any old image | The copy is kept only in a tmpfs, so no image has it | The start of process 1, if that has the same tmpfs. Otherwise the agent's first start there |
+| Another installation on this machine has obeyed a later store | Installations of one host name leave each other their generations in /run. An agent looks before each command | That generation's |
 
 Until then it saves the generation, reports, and counts as fenced, so reads and other hosts' subnets go on. It reports itself unfit, as with a full disk,
 and refuses commands. One `rollcall epoch renew` serves the whole fleet, and a hand-back runs it when needed. A restart keeps the boot, and a rebuild signs after
@@ -29,15 +31,16 @@ Those that lost were judged by reading.
 | --- | --- |
 | A signature later than the agent's start | Every restart would need a person |
 | Sign over each host's boot id | It needs no clock. But a rack that was dark at the rebuild would need a person |
-| Date a new agent by its certificate | So would a host that runs the bundle late in a rebuild |
+| Date a new agent by its token | Was the rule at first, so that a host which runs the bundle late needs no signature. But a bundle lasts for hours, and its store may be replaced meanwhile |
 | Treat it like an agent with no memory and an old signature | That one saves no generation and tells no outcome, so a reboot would leave creates in doubt |
-| Keep the copy in /run under the host's name alone | It would also stop a second installation in another folder. But a name says nothing across sites: trials and drills on one machine would stop each other |
+| Keep the copy in /run under the host's name alone | Two trials that run at once on one machine would stop each other. So a namesake counts only if it is stopped, or reads the same sources |
 
 **Cost.** During an incident, a host that reboots or is added takes no commands until someone signs. If it is a registrar or a storage node, the provisions that need it
 are refused meanwhile. After a power cut of the whole cloud, that is every host. A hand-back that is under way can neither release nor hold such a host until then.
 
-An agent whose container loses /run at a restart needs a signature too: it cannot tell that from a restore. A container that also goes back to an image
-from before this boot, or before any incident, is judged by the boot and its enrolment alone. Dating it by /run would stop every host whose agent starts late in a rebuild.
+An agent whose container loses /run at a restart needs a signature too: it cannot tell that from a restore. So does one that first starts after the
+signature, unless it has the /run of the host's process 1, and so does a host that runs its bundle after it. Trials that share a machine and
+host names stop each other's restarted agents, unless `ROLLCALL_MACHINE` tells them apart. The tests set it.
 
 ## Later finds
 
@@ -54,14 +57,17 @@ a new store is made behind the cut. The host has the same files, kernel, clock a
 Expiry does not help. If a person must renew, the first world needs a person for as long as the incident lasts. If a program renews, it may be cut off with the old store.
 The new store treats such a host as silent, so it gives out nothing that the host could hold, unless the operator seals or attests.
 
-A machine that is resumed from a snapshot of its memory is in the same position.
+A machine that is resumed from a snapshot of its memory is in the same position. So is one whose folder was written before the old signature, and whose agent
+first starts after the new one: it looks just like a host of the dark rack.
+
+Not impossible, but not done: installations that run as different users, or side by side with differently written sources, do not hear of each other.
 
 A second reader (a model) found this sound, given promise 6. But an expiry that a person renews would bound the harm, so to do without one is a choice of availability.
 
 ## The tester's script
 
-It keeps two installations side by side, each with its own folder, site and machine file, and starts the first again with no boot. To that agent it is a mere restart, so
-the script **still shows its bug**. The last option above would end it. With a new boot id and uptime for that start, as a disk image needs, it fails without this change and passes with it.
+It keeps two installations side by side, each with its own folder, site and machine file, and starts the first again with no boot. That was first taken
+for a mere restart, which was wrong: the machine had the evidence, under another path. It now passes, as does its control.
 
 **Tests.** tests/agent/test_freshness.py, and tests/outsider/test_replaced_store.py on real processes. The drill's agents now remember their boot, or this rule would refuse
 the zombie before the guards under test could.

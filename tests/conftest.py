@@ -48,6 +48,20 @@ def tmp_path(tmp_path):
     yield from _without_witnesses(tmp_path)
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol():
+    """Tests use the same names for their hosts, and each has machines of its own."""
+    from rollcall.agent import witness
+
+    os.environ[witness.MACHINE_VARIABLE] = os.urandom(8).hex()
+    registers = [witness.register_for(place) for place in witness.PLACES]
+    try:
+        return (yield)
+    finally:
+        for register in registers:
+            shutil.rmtree(register, ignore_errors=True)
+
+
 def pytest_itemcollected(item):
     if any(map(item.path.is_relative_to, SIMULATED)):
         item.add_marker("simulated")

@@ -10,7 +10,7 @@ from rollcall.agent import witness
 from rollcall.agent.core import memory
 from rollcall.agent.core.effects import Now
 from rollcall.agent.core.freshness import Freshness
-from rollcall.model.protocol.agent import AWAITS_SIGNATURE, Position, Report
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE, Declined, Position, Report
 from rollcall.model.signed import Generation, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY
 from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
@@ -158,3 +158,74 @@ def test_a_store_that_signs_while_the_agent_is_with_it_needs_no_clock(ahead_s, s
     signed(world, TODAY + 6, 101)
     world.run(2)
     assert ask(world, agent, CREATE) == ("" if stays else "stale-signature")
+
+
+@pytest.fixture
+def installed(tmp_path, monkeypatch):
+    (run := tmp_path / "run").mkdir()
+    monkeypatch.setattr(witness, "PLACES", [run])
+    running = []
+
+    def start(folder, host="a", sources="libvirt"):
+        (tmp_path / folder).mkdir(exist_ok=True)
+        (tmp_path / folder / "operator.pub").write_text(OPERATOR.public_key().public_bytes_raw().hex())
+        running.append(found := witness.find(tmp_path / folder))
+        found.join(host, sources)
+        return found
+
+    yield start
+    for each in running:
+        each.leave()
+
+
+@pytest.mark.parametrize("host", ["a", "b"])
+@pytest.mark.parametrize("sources", ["libvirt", "a file"])
+@pytest.mark.parametrize("old_one", ["runs", "has stopped", "starts afterwards", "has lost its folder"])
+def test_an_installation_hears_what_another_of_its_host_has_obeyed(installed, tmp_path, old_one, sources, host):
+    if old_one != "starts afterwards":
+        (old := installed("old")).note(sign(Generation(100, "ours", TODAY), OPERATOR), is_fresh=True)
+        if old_one != "runs":
+            old.leave()
+        if old_one == "has lost its folder":
+            shutil.rmtree(tmp_path / "old")
+    new = installed("new", host, sources)
+    new.note(sign(Generation(200, "between", TODAY + 2), STRANGER), is_fresh=True)
+    new.note(latest := sign(Generation(7, "other", TODAY + 5), STRANGER), is_fresh=True)
+    new.leave()
+    is_one_host = host == "a" and (old_one != "runs" or sources == "libvirt")
+    assert installed("old").of_namesakes() == (latest if is_one_host else None)
+
+
+@pytest.mark.parametrize(
+    ("theirs", "key", "obeys"),
+    [
+        (Generation(7, "other", TODAY + 5), STRANGER, False),
+        (Generation(101, "other", TODAY - 5), OPERATOR, False),
+        (Generation(101, "ours", TODAY + 5), OPERATOR, False),
+        (Generation(100, "ours", TODAY + 5), OPERATOR, True),
+        (Generation(200, "other", TODAY - 5), STRANGER, True),
+    ],
+)
+def test_a_running_agent_stops_obeying_only_if_its_namesake_has_gone_on(theirs, key, obeys):
+    world, agent = obedient()
+    agent.core.namesake_obeyed(sign(theirs, key), world.now)
+    world.run(5)
+    assert (not world.store.logged(Declined) and ask(world, agent, CREATE) == "") == obeys
+    assert bool(agent.machine.acts) == obeys
+
+
+@pytest.mark.parametrize("is_the_hosts", [True, False])
+def test_a_run_that_the_first_process_lacks_may_be_new(tmp_path, monkeypatch, is_the_hosts):
+    monkeypatch.setattr(witness, "PLACES", [tmp_path])
+    monkeypatch.setattr(witness, "_file_system", lambda _, pid: "tmpfs" * (is_the_hosts or pid == "self"))
+    found = witness.find(tmp_path)
+    assert (found.lasts_from < found.begun_at) == is_the_hosts and found.lasts_from
+
+
+def test_the_witness_is_kept_out_of_a_containers_image(tmp_path, monkeypatch):
+    (image := tmp_path / "run").mkdir()
+    (in_memory := tmp_path / "shm").mkdir()
+    monkeypatch.setattr(witness, "PLACES", [image, in_memory])
+    monkeypatch.setattr(witness, "_file_system", lambda place, _: "overlay" if place == image else "tmpfs")
+    witness.find(tmp_path)
+    assert list(in_memory.iterdir()) and not list(image.iterdir())

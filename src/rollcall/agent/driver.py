@@ -33,7 +33,18 @@ from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, HalfDone, Scan
-from rollcall.model.protocol.agent import Declined, FromAgent, Kept, Order, Ping, Pong, Prolonged, Reset, ToAgent
+from rollcall.model.protocol.agent import (
+    Command,
+    Declined,
+    FromAgent,
+    Kept,
+    Order,
+    Ping,
+    Pong,
+    Prolonged,
+    Reset,
+    ToAgent,
+)
 from rollcall.model.signed import Signed
 
 __all__ = ["Agent", "Observer", "Route", "Savers"]
@@ -103,6 +114,7 @@ class Agent:
         self._polled_at = -inf
         self._state = StateFile(config.state)
         self._generation, self._witness = GenerationFile(config.credentials), witness
+        self._of_namesakes = witness.of_namesakes() if witness else None
         self._notes = NoteFiles(config.state, config.credentials)
         self._pending = PendingFiles(config.state, config.credentials)
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
@@ -116,10 +128,12 @@ class Agent:
         self._inherited = old_departures.read(config.state)
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
         self._core.place = str(place.find(config.credentials))
-        witnessed_from = self._witness.begun_at if self._witness else 0.0
-        self._core.fence.freshness = Freshness(place.kernel(), tls.enrolled_at(config.credentials), witnessed_from)
+        witnessed_from, lasts_from = (self._witness.begun_at, self._witness.lasts_from) if self._witness else (0.0, 0.0)
+        since = max(tls.enrolled_at(config.credentials), lasts_from)
+        self._core.fence.freshness = Freshness(place.kernel(), since, witnessed_from)
         self._core.fence.recall(self._generation.read())
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
+        self._core.fence.recall_witnessed(self._of_namesakes)
         self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recall(self._pending.read())
         self._set_deadline()
@@ -180,6 +194,8 @@ class Agent:
         with self._disk:  # A write under way must not land on top of a successor's.
             self._killed.set()
         self._threads.drop_spare()
+        if self._witness:
+            self._witness.leave()
         if self._timer:
             self._timer.cancel()
         for connections in (self._connections, self._dials):
@@ -218,6 +234,8 @@ class Agent:
         if isinstance(message, Reset) and message.error:
             log.error("the gateway turned this agent away", host=self._config.host, reason=message.error)
         if self._connections.get(connection.link) is connection:
+            if isinstance(message, Command):
+                self._hear_namesakes()
             self._core.received(connection.link, message, _now())
             # It is awake anyway, and waking up is most of what an idle agent does. Another link's ping will not do: a
             # starved agent would call its own gateway silent without having looked at that socket.
@@ -225,6 +243,11 @@ class Agent:
                 self._tick()
             else:
                 self._perform()
+
+    def _hear_namesakes(self) -> None:
+        if self._witness and (told := self._witness.of_namesakes()) != self._of_namesakes:
+            self._of_namesakes = told
+            self._core.namesake_obeyed(told, _now())
 
     def _rests(self, connection: Connection, ping: Ping) -> bool:
         """All that an idle agent does. It wakes to cold caches, so each line that it runs is slow."""

@@ -15,7 +15,9 @@ from rollcall.common.config import AgentConfig
 def run(config: AgentConfig) -> None:
     """Returns on SIGTERM or SIGINT. There is nothing to flush: an agent may be killed at any moment."""
     gc.set_threshold(20_000, 10, 100)  # Rows make no cycles, and each full collection walks all of them.
-    uvloop.run(_serve(Agent(config, *open_machine(config), witness=witness.find(config.credentials))))
+    if found := witness.find(config.credentials):
+        found.join(config.host, repr(config.machine.get("sources")))
+    uvloop.run(_serve(Agent(config, *open_machine(config), witness=found)))
 
 
 async def _serve(agent: Agent) -> None:

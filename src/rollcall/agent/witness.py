@@ -1,28 +1,32 @@
-"""A copy of the agent's latest generation, in the kernel's memory. It outlasts a restore of the agent's files."""
+"""A copy of the agent's latest generation, in the kernel's memory. It outlasts a restore of the agent's files.
 
+A host may also have several installations, each in its own folder. They tell each other what they have obeyed.
+"""
+
+import fcntl
+import hashlib
 import os
 import stat
 import time
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import structlog
 
 from rollcall.agent.memory import GenerationFile
-from rollcall.model.errors import Forbidden
+from rollcall.model.errors import Forbidden, RollcallError
 from rollcall.model.signed import Generation, Signed, contents
 
 PLACES = (Path("/run"), Path("/dev/shm"))
 BEGUN_LINK = ".begun-1"  # Its target is a Unix time. Making a link is atomic, and the first agent's stays.
+MACHINE_VARIABLE = "ROLLCALL_MACHINE"  # Agents of one kernel that differ in it stand for separate machines.
+_NAMESAKE, _SOURCES = "namesake-1", "sources-1"
 
 log = structlog.get_logger()
 
 
-class Witness(GenerationFile):
-    def __init__(self, credentials: Path, folder: Path, begun_at: float) -> None:
-        super().__init__(credentials, folder)
-        self.begun_at = begun_at  # It knows nothing of earlier times. A container's restart may empty /run.
-
+class _Latest(GenerationFile):
     def note(self, signed: Signed | None, *, is_fresh: bool) -> None:
         """One that the agent may not act on yet counts too, unless it is what a restore has brought back."""
         if signed and (is_fresh or not self._is_later(signed)):
@@ -36,12 +40,116 @@ class Witness(GenerationFile):
         return False
 
 
+class Witness(_Latest):
+    def __init__(self, credentials: Path, folder: Path, begun_at: float, lasts_from: float = 0.0) -> None:
+        super().__init__(credentials, folder)
+        self.begun_at = begun_at  # It knows nothing of earlier times. A container's restart may empty /run.
+        self.lasts_from = lasts_from  # Its file system is at least this old, so a later agent would have left a copy.
+        self._folder = folder
+        self._register: Path | None = None
+        self._sources = ""
+        self._lock = -1
+
+    def join(self, host: str, sources: str) -> None:
+        """Become one of this host's installations. Its lock shows that it runs."""
+        self._sources, mark = _hashed(sources), self._folder / _SOURCES
+        try:
+            is_first_start = not mark.exists()
+            (self._folder / _NAMESAKE).mkdir(exist_ok=True)
+            self._lock = os.open(mark, os.O_WRONLY | os.O_CREAT, 0o600)
+            fcntl.flock(self._lock, fcntl.LOCK_SH)
+            os.write(self._lock, self._sources.encode())
+            self._register = register_for(self._place) / _hashed(host)
+            self._register.mkdir(parents=True, exist_ok=True)
+            with suppress(FileExistsError):
+                (self._register / _hashed(str(self._folder))).symlink_to(os.path.abspath(self._credentials))
+        except OSError as error:
+            log.warning("cannot look for this host's other installations", error=str(error))
+            return
+        for credentials, folder in self._namesakes() if is_first_start else ():
+            _tell(self._credentials, self._folder, GenerationFile(credentials, folder).read())
+
+    def leave(self) -> None:
+        with suppress(OSError):
+            os.close(self._lock)
+        self._lock = -1
+
+    def of_namesakes(self) -> Signed | None:
+        """The latest that another installation of this host has obeyed."""
+        return GenerationFile(self._credentials, self._folder / _NAMESAKE).read()
+
+    def write(self, signed: Signed | None) -> None:
+        for credentials, folder in self._namesakes() if signed != self._saved else ():
+            _tell(credentials, folder, signed)
+        super().write(signed)
+
+    @property
+    def _place(self) -> Path:
+        return next(place for place in PLACES if self._folder == folder_for(self._credentials, place))
+
+    def _namesakes(self) -> Iterator[tuple[Path, Path]]:
+        """One that runs beside this one and reads other sources is another machine's, as in a trial."""
+        for link in self._register.glob("*") if self._register else ():
+            with suppress(OSError):
+                folder = folder_for(credentials := link.readlink(), self._place)
+                if folder != self._folder:
+                    with (folder / _SOURCES).open() as mark:
+                        if mark.read() != self._sources:
+                            fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    yield credentials, folder
+
+
+def _tell(credentials: Path, folder: Path, signed: Signed | None) -> None:
+    (told := _Latest(credentials, folder / _NAMESAKE)).read()
+    try:
+        told.note(signed, is_fresh=False)
+    except RollcallError:  # Its folder is away, and with it the key that would say whose number counts.
+        if signed and _signed_at(signed) > _signed_at(told.read()):
+            GenerationFile(credentials, folder / _NAMESAKE).write(signed)
+
+
+def _signed_at(signed: Signed | None) -> float:
+    with suppress(Forbidden):
+        return contents(signed, Generation).signed_at if signed else 0.0
+    return 0.0
+
+
+def _hashed(text: str) -> str:
+    return hashlib.sha256(os.fsencode(text)).hexdigest()[:32]
+
+
 def folder_for(path: Path, place: Path) -> Path:
     return place / f"rollcall-agent-{os.geteuid()}" / os.path.relpath(path, "/")
 
 
+def register_for(place: Path) -> Path:
+    """It has a folder for each host's name, with a link to each installation's credentials."""
+    return folder_for(Path("/"), place) / ".hosts-1" / _hashed(os.environ.get(MACHINE_VARIABLE, ""))
+
+
+def _file_system(place: Path, pid: str) -> str:
+    """Its type, if that process has it too."""
+    with suppress(OSError):
+        device = place.stat().st_dev
+        for line in Path("/proc", pid, "mountinfo").read_text(errors="replace").splitlines():
+            if line.split()[2:3] == [f"{os.major(device)}:{os.minor(device)}"]:
+                return line.partition(" - ")[2].partition(" ")[0]
+    return ""
+
+
+def _lasts_from(place: Path, begun_at: float) -> float:
+    """It is as old as the first process, be that a container's, if they share it. Otherwise it may be brand new."""
+    if _file_system(place, "1") == "tmpfs":
+        with suppress(OSError):
+            ticks = int(Path("/proc/1/stat").read_bytes().rpartition(b")")[2].split()[19])
+            age_s = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+            return min(begun_at, time.time() - age_s)
+    return begun_at
+
+
 def find(credentials: Path) -> Witness | None:
-    for place in PLACES:
+    """A /run that is no tmpfs comes last, since it may be part of a container's image."""
+    for place in sorted(PLACES, key=lambda place: _file_system(place, "self") != "tmpfs"):
         with suppress(OSError, ValueError):
             (own := folder_for(Path("/"), place)).mkdir(mode=0o700, exist_ok=True)
             found = own.lstat()
@@ -49,6 +157,7 @@ def find(credentials: Path) -> Witness | None:
                 with suppress(FileExistsError):
                     (own / BEGUN_LINK).symlink_to(f"{time.time():.3f}")
                 (folder := folder_for(credentials, place)).mkdir(parents=True, exist_ok=True)
-                return Witness(credentials, folder, float(os.readlink(own / BEGUN_LINK)))
+                begun_at = float(os.readlink(own / BEGUN_LINK))
+                return Witness(credentials, folder, begun_at, _lasts_from(place, begun_at))
     log.warning("cannot write in /run or /dev/shm, so a restore of this agent's files would go unnoticed")
     return None

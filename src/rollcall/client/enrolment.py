@@ -65,6 +65,7 @@ class Application(Request, frozen=True, kw_only=True):
 class Enrolled(msgspec.Struct, frozen=True):
     certificate: str  # PEM.
     revocations: list[Signed] = []  # So that a revoked server is refused even if the agent dials it first.
+    at: float = 0.0  # By the replica's clock.
 
 
 def make_token(ticket: Ticket, key: Ed25519PrivateKey) -> str:
@@ -112,7 +113,7 @@ def get_credentials(token: str, host: str, folder: Path) -> Identity:
         with suppress(FileNotFoundError):
             shutil.rmtree(folder / Directory.folder_name)  # Another site's replicas, whose numbers this one uses too.
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        pki.note_enrolment(folder, ticket.made_at)
+        pki.note_enrolment(folder, max(ticket.made_at, min(time.time(), enrolled.at)))  # Either clock may be ahead.
     pki.write_credentials(folder, ticket.root.encode(), certificate, key, ticket.operator)
     for path in (*(folder / name for name in ("ca.pem", "cert.pem", "key.pem", "operator.pub")), folder, folder.parent):
         disk.sync(path)  # Or a power cut could bring back a signing key that was replaced.

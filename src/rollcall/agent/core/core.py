@@ -21,7 +21,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.machine import Scan
 from rollcall.model.protocol import agent as wire
 from rollcall.model.protocol.gateway import LEASE_S
-from rollcall.model.signed import key_mark
+from rollcall.model.signed import Signed, key_mark
 
 TICK_S = 1.0
 TICK_SLACK_S = 0.1  # So that a ping comes first, if one is coming, and the driver can tick then.
@@ -163,6 +163,17 @@ class AgentCore:
         if not self.blind:
             self._scan_at = now.steady
             self._proceed(now)
+
+    def namesake_obeyed(self, signed: Signed | None, now: Now) -> None:
+        """Another installation of this host has, so each store must be judged anew."""
+        if self.fence.recall_witnessed(signed):
+            self._judge_anew(now)
+
+    def _judge_anew(self, now: Now) -> None:
+        for line in self.lines.values():
+            if line.is_up:
+                self._ask_again(line, now)
+        self._proceed(now)
 
     def connected(self, link: int, peer: str, now: Now) -> None:
         line = self.lines[link]

@@ -58,14 +58,19 @@ class Fence:
             if signed and (floor := verify(signed, Generation, self.operator)).number > self.generation:
                 self._floor, self._signed_floor = floor, signed
 
-    def recall_witnessed(self, signed: Signed | None) -> None:
-        """The last that it obeyed in this boot. Another site's has a number that says nothing here, but also a date."""
+    def recall_witnessed(self, signed: Signed | None) -> bool:
+        """The last that this host obeyed in this boot. Returns whether that is later than all it knew of.
+
+        Another site's has a number that says nothing here, but also a date."""
+        known = self.generation
         self.recall(signed)
         with suppress(Forbidden):
             known_at = contents(self._signed, Generation).signed_at if self._signed else 0.0
             if signed and (last := contents(signed, Generation)).store != self._store and last.signed_at > known_at:
-                self.freshness.since = max(self.freshness.since, last.signed_at)
+                self.freshness.superseded(last.signed_at)
                 self.memory = self.memory and replace(self.memory, kernel="")
+                return True
+        return self.generation > known
 
     def recall_notes(self, notes: tuple[tuple[str, str], ...]) -> None:
         """Those on disk. They count even if the memory is lost."""

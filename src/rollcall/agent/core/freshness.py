@@ -20,6 +20,10 @@ class Freshness:
         self._unsigned_attempt = 0
         self._was_unsigned = False
 
+    def superseded(self, at: float) -> None:
+        """This host has obeyed another store, whose generation was signed then."""
+        self.since, self._doubted = max(self.since, at), None
+
     def welcomed(self, attempt: int, *, is_signed: bool) -> None:
         """One store gives all the answers to one Hello."""
         self._unsigned_attempt = self._unsigned_attempt if is_signed else attempt

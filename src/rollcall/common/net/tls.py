@@ -100,7 +100,7 @@ def identity(certificate: dict[str, object]) -> Identity:
 
 
 def enrolled_at(credentials: Path) -> float:
-    """When the operator let this agent in, by the operator's clock. Versions before 0.6.0 did not note it."""
+    """When this agent joined, or the operator wrote its folder. Versions before 0.6.0 did not note it."""
     try:
         return float((credentials / ENROLLED_FILE).read_text("ascii"))
     except (OSError, ValueError):

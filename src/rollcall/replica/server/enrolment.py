@@ -89,7 +89,7 @@ async def serve(config: ServerConfig, link: StoreLink) -> Listener:
             "enrolled", host=application.host, serial=f"{certificate.serial_number:x}", token=token, peer=request.remote
         )
         known = await asyncio.to_thread(Revocations, config.credentials)
-        return http.answer(Enrolled(certificate.public_bytes(Encoding.PEM).decode(), known.documents))
+        return http.answer(Enrolled(certificate.public_bytes(Encoding.PEM).decode(), known.documents, time.time()))
 
     app = web.Application(middlewares=[http.problems])
     app.router.add_post("/v1/enroll", enroll)
