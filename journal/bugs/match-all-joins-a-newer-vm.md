@@ -15,8 +15,12 @@
 | Host, CPUs, memory | If only a MAC or only a name is shared |
 | A port's VM | Always. Before, `match ID --new` and then `match --all` gave the new card the deleted port's id |
 
+That first fix still joined the tester's own case if the backup had no UUID: a MAC made from the address, on the same host, at the same size. We had called that undecidable.
+But the backup shows whether a MAC ends with its port's address. Such a MAC now counts as no trait. A random one is mistaken for that once in 17 million.
+
 **Cost.** Each such pair needs a `match` of its own. With no UUIDs or domains' names in the backup, that is every VM that has moved or grown. With a panel's own UUIDs that no XML names, it is every VM. A `uuid` column avoids both.
 
-**What is left.** With no UUID and no domain's name on record, a newer VM with the same MAC, host and size looks just like the old one. Nothing in the store tells them apart.
+**What is left.** With no UUID and no domain's name on record, a newer VM with the same MAC, host and size looks just like the old one. That takes a cloud which reuses MACs by a table or a hash,
+and nothing in the store tells it from one with random MACs. Doubting every MAC would leave `match --all` nothing to join in just the clouds that need it.
 
-**Test.** tests/ledger/test_heir_of_a_mac.py. 15 of its 18 cases failed before.
+**Test.** tests/ledger/test_heir_of_a_mac.py. 15 of its first 18 cases failed before the first fix, and the six with a derived MAC before the second.

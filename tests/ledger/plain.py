@@ -28,7 +28,7 @@ def uuid(number):
 
 
 def mac(number):
-    return f"52:54:00:00:00:{number:02x}"
+    return f"52:54:00:7e:00:{number:02x}"
 
 
 def card(number, pinned=False, interface=""):

@@ -30,6 +30,30 @@ def test_what_may_be_a_newer_vm_is_left_to_a_person(backup_first, case):
     assert (states(desk, "vm", project="acme"), states(desk, "port")) == ({id: "live"}, {"port-1": "live"})
 
 
+def beside(derived, **backup):
+    """The backup's VM has 10.0.0.1, and a guest has its MAC."""
+    devices = card(1).replace(mac(1), derived.lower().replace("-", ":"))
+    return cloud(listed(1, "101", {"mac": derived}, **backup), a=guest(1, "a", devices))
+
+
+@pytest.mark.parametrize("derived", ["02:00:0a:00:00:01", "52:54:00:00:00:01", "02-42-0A-00-00-01"])
+@pytest.mark.parametrize("more", [{}, {"name": "i-1", "ram_mb": "128"}])
+def test_a_mac_that_was_made_from_the_address_says_nothing_of_the_vm(derived, more):
+    desk = beside(derived, **more)
+    assert match(desk).count == 0
+    assert offered(desk) == [f"rollcall match {uuid(1)} 101", "rollcall match --all --new"]
+    assert "any VM with that address would have that MAC" in queue(desk.world)[0].evidence[0]
+    match(desk, reported=uuid(1), listed="101")
+    match(desk)
+    assert (states(desk, "vm", project="acme"), states(desk, "port")) == ({"101": "live"}, {"port-1": "live"})
+
+
+@pytest.mark.parametrize(("its_mac", "more"), [("02:00:0a:00:00:02", {}), ("02:00:0a:00:00:01", {"name": "i-1"})])
+def test_any_other_mac_or_a_name_beside_it_is_enough(its_mac, more):
+    match(desk := beside(its_mac, **more))
+    assert states(desk, "vm") == {"101": "live"}
+
+
 def test_the_queue_shows_both():
     (item,) = queue(cloud(listed(1, "101", host="b", vcpus="8"), a=guest(1, "a")).world)
     assert "they share their MAC, but differ in their host (b and a), vcpus (8 and 1)" in item.evidence[0]

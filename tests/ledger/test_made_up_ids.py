@@ -89,7 +89,7 @@ def test_an_address_that_fits_no_range_of_its_network_may_be_on_any(backup_first
 
 
 def test_a_mac_is_compared_however_it_is_spelled():
-    desk = cloud(listed(171, port={"mac": "52-54-00-00-00-AB"}), a=guest(171, "a"))
+    desk = cloud(listed(171, port={"mac": "52-54-00-7E-00-AB"}), a=guest(171, "a"))
     assert states(desk, "port") == {"port-171": "live"}
 
 

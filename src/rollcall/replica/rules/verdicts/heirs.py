@@ -1,6 +1,7 @@
 """Signs that a lookalike is a newer VM or port, which has only inherited a MAC, a name or a port."""
 
 from collections.abc import Iterator, Sequence
+from ipaddress import IPv4Address
 
 from rollcall.model.made_up import attribute, digits
 from rollcall.model.rows import PortRow, VmRow
@@ -20,6 +21,11 @@ def differences(table: str, listed: Sequence[Row], reported: Sequence[Row], shar
         else:  # A port that has gone to another VM looks just like a new one with its MAC.
             traits.add(("VM", PortRow._make(old).vm, PortRow._make(new).vm))
     return tuple(f"{name} ({was} and {now})" for name, was, now in sorted(traits) if was and now and was != now)
+
+
+def is_made_from(mac: str, ip: str) -> bool:
+    """Some clouds end each MAC with its IPv4 address, so that the two go to the next VM together."""
+    return ":" not in ip and digits(mac).endswith(IPv4Address(ip).packed[1:].hex())
 
 
 def _of_vms(old: VmRow, new: VmRow, shared: frozenset[str]) -> Iterator[_Trait]:

@@ -27,7 +27,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.chains import Flags, under, within
 from rollcall.replica.facts.rows.reported import FORGOTTEN
-from rollcall.replica.rules.verdicts.heirs import differences
+from rollcall.replica.rules.verdicts.heirs import differences, is_made_from
 
 TABLES = {"vms": "vm", "ports": "port"}
 _MAY_LIVE_ON = ("", "migrated")  # How a row ends if its VM or card need not be gone.
@@ -40,6 +40,11 @@ class Pair(NamedTuple):
     reported: str
     shared: frozenset[str]  # What they have in common. Empty if the backup has nothing to tell its VM by.
     differences: tuple[str, ...] = ()  # Signs that they are two. With any, only a word on this pair joins them.
+    has_derived_mac: bool = False  # It came with the address, and so says nothing of the VM.
+
+    @property
+    def telling(self) -> frozenset[str]:
+        return self.shared - {"MAC"} if self.has_derived_mac else self.shared
 
 
 class _Sign(NamedTuple):
@@ -193,10 +198,17 @@ class Lookalikes:
         for reported in there:
             claims = self._claims.current(table, (reported,)) or self._claims.find(table, (reported,))
             sides = self._backup.find(table, (listed,)), [claim.row for claim in claims]
-            common = frozenset(shared[reported])
-            yield Pair(table, listed, reported, common, differences(table, *sides, common))
+            is_derived = table == "vms" and "MAC" in shared[reported] and self._has_derived_mac(listed)
+            pair = Pair(table, listed, reported, frozenset(shared[reported]), has_derived_mac=is_derived)
+            yield pair._replace(differences=differences(table, *sides, pair.telling))
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
+
+    def _has_derived_mac(self, vm: str) -> bool:
+        children = self._backup.children
+        return any(
+            is_made_from(port.mac, row.ip) for port in children("ports", vm) for row in children("ips", port.port)
+        )
 
     def unjoined_vms(self) -> Iterator[str]:
         return (vm for vm in self._unjoined_vms if self._is_there("vms", vm))
@@ -266,7 +278,7 @@ def _clear(pairs: list[Pair]) -> list[Pair]:
     def is_best(pair: Pair) -> bool:
         return all(max(best[side].items()) == (len(pair.shared), 1) for side in _sides(pair))
 
-    return [pair for pair in pairs if pair.shared and not pair.differences and is_best(pair)]
+    return [pair for pair in pairs if pair.telling and not pair.differences and is_best(pair)]
 
 
 def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
@@ -276,4 +288,5 @@ def _sides(pair: Pair) -> list[tuple[str, bool, str]]:
 def describe(pair: Pair) -> str:
     why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
     why += f", but differ in their {', '.join(pair.differences)}" * bool(pair.differences)
+    why += "; any VM with that address would have that MAC" * pair.has_derived_mac
     return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"
