@@ -48,6 +48,22 @@ class Follower:
             if reader.vms != listing(world):
                 raise Violation("feed", f"at {world.state.index} it gives {reader.vms}, and a listing {listing(world)}")
 
+    def see_a_deletion(self):
+        """A seed's own story need have none. One in the recovered cloud must be told."""
+        sim = self.sim
+        for vm, box in [each for each in sim.plane.settled_vms() if self._has_had_one_place(each[0])][:1]:
+            self._await_another("feeds compared")
+            sim.plane.delete(vm, box)
+            self._await_another("told deleted")
+
+    def _has_had_one_place(self, vm):
+        truth = self.sim.truth
+        return len(truth.lives["vms", (vm,)].holders) == 1 and not truth.ends.get(vm)
+
+    def _await_another(self, counted):
+        before = self.sim.counts[counted]
+        self.sim.wait(f"the feed: {counted}", lambda: self.sim.counts[counted] > before)
+
     def _check_deletions(self, committed):
         """Against the truth, as soon as each can be read."""
         answers = self.sim.promises.answers
@@ -64,15 +80,15 @@ class Follower:
 def run(seed, profile):
     chaos = Chaos(seed, PROFILES[profile])
     chaos.limits += [(history, "KEPT_ROWS", 100_000)] * (seed % 2)
-    Follower(chaos.sim, seed)
-    return chaos.run().counts
+    follower = Follower(chaos.sim, seed)
+    chaos.run()
+    follower.see_a_deletion()
+    return chaos.sim.counts
 
 
 @pytest.mark.parametrize("profile", ["medium", "losses", "corners", "restores"])
 def test_a_listing_and_the_feed_equal_a_later_listing(profile):
     counts = sum((run(seed, profile) for seed in range(4)), Counter())
-    for seed in range(4, 12):  # Any change of timing changes their stories, which may then have no deletion to tell.
-        counts += Counter() if counts["told deleted"] else run(seed, profile)
     assert counts["feeds compared"] and counts["told unknown"] and counts["told deleted"]
     assert counts["history-replaced"] or profile != "restores"
 
