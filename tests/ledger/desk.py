@@ -75,6 +75,7 @@ class Desk:
         self._roster = roster
         self.world, self.log, self.now = World(), [], 0.0
         self._listed_at = 0.0
+        self.copies = {}  # By host: its notes of other hosts' reservations.
         self.connections, self._numbers = {}, count(1)
         self._planner = Planner(Random(1), self.now)
         self._rulings, self._sweeper = self._planner._rulings, self._planner._sweeper
@@ -224,6 +225,17 @@ class Desk:
                 for task in [task for task in source.tasks if obey and task.session == source.session]:
                     added = {table: listed for table, listed in task.order.rows.items() if table != "volumes"}
                     self.report(name, added, outcomes=[agent.Outcome(task.order.id, True)])
+            self.keep_copies()
+
+    def keep_copies(self):
+        for name in self.connections if self.state.requests.to_note else ():
+            source, kept = self.source(name), self.copies.setdefault(name, {})
+            if not source.baseline:
+                continue
+            ids = {*kept, *(each.request.request for each in self.world.reserved.kept_by.get(source.host, ()))}
+            if notes := {id: note for id, note in self.state.requests.to_note.get(source.id, {}).items() if id in ids}:
+                kept.update(notes)
+                self.report(name, notes=notes, obeys=source.obeys, legacy=source.legacy, holding=source.holding)
 
     def ask(self, name, **terms):
         request = wanted(name, **{"request": f"{self.state.gaps.era}-{next(self._numbers)}"} | terms)

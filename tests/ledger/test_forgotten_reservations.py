@@ -1,26 +1,90 @@
-"""What a restored store cannot learn again of a reservation."""
+"""What a restored store learns again of a reservation, although its host has no copy."""
+
+import json
 
 import pytest
 
+from rollcall.model import requests
+from rollcall.replica.queries import reservations
 from tests.ledger import test_reserved_on_plain_libvirt as plain
-from tests.ledger.test_reservations import RIVALS, cloud, cold_start, reserve
-from tests.open_bugs import bug
+from tests.ledger.test_grants import come_back, new_term
+from tests.ledger.test_reservations import RIVALS, cancel, cloud, cold_start, is_held, notes_due, reserve, told
+from tests.ledger.test_several_parts import HOSTS
 
 
-@pytest.mark.parametrize("has_copy", [True, bug(False, "reservation-lost-with-its-host")])
-def test_its_address_stays_held(has_copy):
-    """Its host has no copy once it has lost both its folders."""
-    reserve(lost := cloud())
-    cold_start(desk := cloud(), **({"notes": lost.notes} if has_copy else {}))
-    assert desk.provision("rival", **RIVALS["back"]).outcome != "created"
+@pytest.mark.parametrize("keeper", [0, 1])
+@pytest.mark.parametrize("fate", ["emptied", requests.Attest, requests.Retire])
+def test_its_parts_stay_held_while_any_keeper_has_its_copy(fate, keeper):
+    request = reserve(lost := cloud())
+    keeper = lost.state.requests.reservations[request.request].keepers[keeper]
+    new_term(desk := cloud(), "cold")
+    come_back(desk, *sorted(HOSTS.keys() - {"a", keeper}))
+    desk.connect(keeper)
+    desk.report(keeper, notes=lost.copies[keeper])
+    if fate == "emptied":
+        come_back(desk, "a")
+    else:
+        desk.decide(fate(hosts=["a"]))
+    desk.restart()
+    desk.run(1)
+    assert all(is_held(desk, part) for part in RIVALS)
+    assert [each.host for each in reservations.listing(desk.world)] == ["a"]
 
 
-@pytest.mark.parametrize("has_copy", [True, bug(False, "reserved-vm-loses-its-owner")])
-def test_its_vm_keeps_its_owner(has_copy):
-    """Its host drops the copy once the VM is reported."""
-    port, notes = plain.reserved(plain.cloud({}))
-    desk = plain.cloud({}, b=plain.guest(9, "b", plain.card(9).replace(plain.mac(9), port.mac)))
-    if has_copy:
-        desk.report("a", notes=notes, made_up=True)
+def test_a_copy_of_the_first_format_counts():
+    request = reserve(lost := cloud())
+    _, fields = json.loads(lost.notes[request.request])
+    del fields["keepers"]
+    cold_start(desk := cloud(), notes={request.request: json.dumps([1, fields])})
+    assert all(is_held(desk, part) for part in RIVALS)
+
+
+def test_a_keeper_is_in_another_rack_and_drops_its_copy_with_the_reservation():
+    request = reserve(desk := cloud())
+    assert desk.copies["b"][request.request]
+    assert cancel(desk, request) == "cancelled"
+    assert not any(note for kept in desk.copies.values() for note in kept.values())
+
+
+@pytest.mark.parametrize("silent", [0, 1, 2, 3])
+def test_the_caller_waits_for_a_second_copy_but_for_no_silent_host(silent):
+    desk = cloud()
+    desk.keep_copies = lambda: None
+    request = reserve(desk, subnet="t", ip="", ports=(), volume="")
+    assert told(desk, request) == "uncertain unanswered"
+    held = desk.state.requests.reservations[request.request]
+    for host in [*held.keepers, *HOSTS.keys() - {"a", *held.keepers}][:silent]:
+        desk.cut(host)
+    del desk.keep_copies
+    desk.run(2)
+    assert held.is_noted and any(desk.copies.values()) == (silent < 3)
+
+
+def built_on_plain_libvirt():
+    """Returns its rows on a host, and the notes of b, where it runs."""
+    port, _ = plain.reserved(lost := plain.cloud({}))
+
+    def guest(host):
+        return plain.guest(9, host, plain.card(9).replace(plain.mac(9), port.mac))
+
+    lost.report("b", guest("b"), made_up=True)
+    return guest, notes_due(lost, "b")
+
+
+@pytest.mark.parametrize("now_on", "ab")
+def test_its_vm_keeps_its_owner_wherever_it_goes(now_on):
+    guest, notes = built_on_plain_libvirt()
+    desk = plain.cloud({}, **{now_on: guest(now_on)})
+    desk.report("b", notes=notes, made_up=True)
     desk.run(3)
     assert plain.fields(desk, "vm", plain.uuid(9)).get("project") == "acme"
+    moved = {"a": notes, "b": dict.fromkeys(notes, "")}
+    assert all(notes_due(desk, host) == (moved[host] if now_on == "a" else {}) for host in "ab")
+
+
+@pytest.mark.parametrize("damage", [("acme", "ac\\u0000me"), ("[2,", "[3,"), ("]", ""), ("acme", "x" * 100_000)])
+def test_a_damaged_note_of_an_owner_is_dropped(damage):
+    guest, notes = built_on_plain_libvirt()
+    desk = plain.cloud({}, b=guest("b"))
+    desk.report("b", notes={name: note.replace(*damage) for name, note in notes.items()}, made_up=True)
+    assert not desk.state.requests.given and notes_due(desk, "b") == dict.fromkeys(notes, "") != {}

@@ -247,7 +247,7 @@ def test_it_is_not_confirmed_once_another_vm_has_taken_a_part():
 
 @pytest.mark.parametrize(
     "damage",
-    [("[1,", "[2,"), (f'["{FRONT}",', "["), (FRONT, "junk"), ('"era', '"x'), ('"who"', '"x":' + "[" * 50_000)],
+    [("[2,", "[3,"), (f'["{FRONT}",', "["), (FRONT, "junk"), ('"era', '"x'), ('"who"', '"x":' + "[" * 50_000)],
     ids=range(5),
 )
 def test_a_damaged_copy_is_dropped(damage):

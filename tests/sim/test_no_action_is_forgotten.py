@@ -13,6 +13,7 @@ from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.replica.queries import handback
 from tests.sim.agents import change_of
+from tests.open_bugs import bug
 from tests.sim.estates import guest
 from tests.sim.restores import copy_of_store
 from tests.sim.stage import refusal, restart
@@ -156,6 +157,18 @@ def test_nothing_rests_on_its_not_happening(action, agent, store):
     assert [sim.read("ip", IP, subnet).split()[0] for subnet in case.kept] == ["reserved"] * len(case.kept)
     back = handback.progress(sim.world)
     assert back.unsettled == ["first"] if action == "create" else f"{case.host} may yet {action}" in back.uncertain[0]
+
+
+@pytest.mark.parametrize(
+    "action", [bug(each, "every-record-of-a-step-is-lost") if each in ("create", *ON_RECORDS) else each for each in CASES]
+)
+def test_nor_when_every_record_of_it_is_lost(action):
+    case, (sim, copy, _) = CASES[action], begun(action, has_ended=True)
+    sim.agents[case.host].swap_disk(None)
+    restart(sim, case.host)
+    restore(sim, copy)
+    for rival, _ in case.rivals:
+        assert told(sim, rival) != "done"
 
 
 @pytest.mark.parametrize("end", ["shows", "is abandoned"])

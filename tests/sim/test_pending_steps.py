@@ -98,15 +98,34 @@ def test_no_rival_starts_while_that_host_is_silent_nor_once_it_has_told_and_lost
     assert HELD_UP in ending(sim, goal("start", "w", "hv2"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/every-record-of-a-step-is-lost.md")
-def test_no_rival_starts_when_the_store_and_the_agent_have_both_lost_the_first():
-    sim, copy = rivals()
+def forget_all(sim, copy, when):
+    """The agent may have met the lost history again, and so have a memory."""
+    sim.agents["hv1"].swap_disk(None)
+    if when == "meanwhile":
+        sim.cut("hv1")
+    restart(sim, "hv1")
+    sim.clock.run(15 * (when == "long before"))
+    restore(sim, copy)
+    sim.heal()
+    sim.clock.run(20)
+
+
+@pytest.mark.parametrize("when", ["long before", "just before", "meanwhile"])
+@pytest.mark.parametrize("rival", "vw")
+def test_no_rival_starts_when_the_store_and_the_agent_have_both_lost_the_first(rival, when):
+    sim, copy = rivals(rival)
     stall(sim)
     ending(sim, goal("start", "v", "hv1"))
-    sim.agents["hv1"].swap_disk(None)
-    restart(sim, "hv1")
-    restore(sim, copy)
-    assert ending(sim, goal("start", "w", "hv2")) != "done"
+    forget_all(sim, copy, when)
+    assert "rollcall abandon hv1" in ending(sim, goal("start", rival, "hv2"))
+    sim.decide(requests.Abandon(vm="hv1"))
+    assert ending(sim, goal("start", rival, "hv2")) == "done"
+
+
+def test_a_host_that_has_forgotten_holds_up_only_its_rivals():
+    sim, copy = copied(guest("v", "hv1", power="stopped"), guest("w", "hv2", power="stopped"))
+    forget_all(sim, copy, "meanwhile")
+    assert [ending(sim, goal("start", *each)) for each in (("v", "hv1"), ("w", "hv2"))] == ["done", "done"]
 
 
 def test_an_order_of_the_lost_history_that_arrives_late_does_nothing():
@@ -177,13 +196,16 @@ def test_a_start_that_was_uncertain_twice_may_land_twice():
         ("detach", Ref(kind="volume", id="v1"), "w", {"volume": "v1"}),
     ],
 )
-def test_no_plan_keeps_a_side_that_may_yet_go(action, ref, other, held):
+@pytest.mark.parametrize("has_memory", [True, False])
+def test_no_plan_keeps_a_side_that_may_yet_go(action, ref, other, held, has_memory):
     sim, copy = copied(guest("v", "hv1", **held), guest(other, "hv2", **held))
     sides = {"vm": ("hv2", "hv1"), "ip": ("w-port", "v-port"), "volume": ("w", "v")}[ref.kind]
     is_reversible = action in ("stop", "link-down")
     first, opposite = (Goal(goal="resolve", ref=ref, keep=side, reversible=is_reversible) for side in sides)
     stall(sim)
     assert "may yet take effect" in ending(sim, first)
+    if not has_memory:
+        sim.agents["hv1"].swap_disk(None)
     restart(sim, "hv1")
     restore(sim, copy)
     assert "may yet remove the side that was to stay" in ending(sim, opposite)

@@ -43,6 +43,7 @@ class Gaps(msgspec.Struct):
     sync_from: int = msgspec.field(default=0, name="last_return")
     # Where each era since the rebuild ended, and under "" the rebuild's own. Only there can a lost history branch off.
     ended: dict[str, int] = {}
+    forgetful: set[str] = set()  # Hosts that may have a lost history's step under way, and keep no record of it.
     # The rest is of `witnesses`.
     witnesses: set[str] = set()
     untold: dict[str, int] = {}  # Chosen ids that ended with no VM, and where, until a witness has synced since.

@@ -39,6 +39,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
         sessions.keep_leases(facts, holders)
         clock.tick(state, holders)
         waits.tick(state)
+        reservations.tick(facts)
 
 
 def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:

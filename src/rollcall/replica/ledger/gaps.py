@@ -4,10 +4,11 @@ Only a history with a generation serves requests. A state that has none may be a
 Each agent that such a history reached remembers a generation which this one never signed.
 """
 
-from rollcall.model.protocol.agent import Hello, Position
+from rollcall.model.protocol.agent import Hello, Position, Report
 from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
+from rollcall.replica.facts.fleet.state import Source
 
 
 def note_advance(facts: Facts, generation: int) -> None:
@@ -38,10 +39,18 @@ def note_hello(facts: Facts, hello: Hello) -> None:
         state.raise_barrier()
 
 
+def note_baseline(facts: Facts, source: Source, report: Report) -> None:
+    """Before it is saved. An agent whose memory is younger than its last report before the cold start cannot tell what
+    a lost history had it do in between."""
+    state, last = facts.state, source.last_report
+    if state.in_incident and last and last.generation and last.log_index < min(state.gaps.cold, report.creates_from):
+        state.gaps.forgetful.add(source.host)
+
+
 def end_incident(facts: Facts) -> None:
     """No agent syncs a position until the next."""
     gaps, evidence = facts.state.gaps, facts.state.evidence
-    gaps.witnesses, gaps.untold = set(), {}
+    gaps.witnesses, gaps.untold, gaps.forgetful = set(), {}, set()
     if evidence.proved > gaps.unsearched:
         gaps.unsearched = 0
     elif evidence.lost > evidence.given_up:  # Only this shows a loss under 0.5.0.

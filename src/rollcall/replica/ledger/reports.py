@@ -13,7 +13,7 @@ from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
-from rollcall.replica.ledger import tasks
+from rollcall.replica.ledger import gaps, tasks
 
 
 def save(facts: Facts, connection: Connection, source: Source, report: Report) -> None:
@@ -53,6 +53,8 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     if "vms" in doubts and "vms" not in facts.topology.unsure.get(source.host, ()):
         source.windows = []
         waits.note_end(state)
+    if is_baseline:
+        gaps.note_baseline(facts, source, report)
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing

@@ -30,4 +30,7 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
         ruling.effects.append(effects.MachinesAbandoned(name))
         ruling.effects += (effects.Abandoned(*each, record.index) for record in records for each in record.travellers)
         return f"Gave up waiting for the machine that reported as {name} before", 1
+    if name in state.gaps.forgetful:
+        ruling.effects.append(effects.ActionsAbandoned(name))
+        return f"Gave up waiting for any step that {name} has forgotten", 1
     raise Refused(f"VM {name} is not between hosts.", code="not-moving")

@@ -33,6 +33,10 @@ def confirm(facts: Facts, request: Provision, ips: list[str]) -> None:
     _save(facts, request.vm, [_new(request, next(own, request.project or request.volume_project), ips)])
 
 
+def recall(facts: Facts, vm: str, said: Given) -> None:
+    _save(facts, vm, [said])
+
+
 def drop(facts: Facts, request: Provision) -> None:
     _save(facts, request.vm, _rivals(facts, request))
 

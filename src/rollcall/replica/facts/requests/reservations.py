@@ -1,25 +1,18 @@
-"""Recording reservations, and keeping a copy of each on its host.
+"""Recording reservations, and learning them again from the agents' copies.
 
 No machine shows a VM that is yet to be built. So a store that has lost its history learns of them from those copies,
-which come with each host's first report, and a caller hears `reserved` only once the copy is on disk.
+which come with each host's first report, and a caller hears `reserved` only once they are on disk. See `notes`.
 """
 
-from typing import Literal
-
-import msgspec
 from msgspec.structs import replace
 
-from rollcall.model.errors import BadInput
 from rollcall.model.protocol.agent import MAX_NOTES, Report
-from rollcall.model.tables import check_text, make_row
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.requests import given, outcomes, terms
+from rollcall.replica.facts.requests import given, notes, outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase, Reservation
-
-_NOTE = msgspec.json.Decoder(tuple[Literal[1], Reservation])  # Its format comes first.
 
 
 def make(facts: Facts, job: Job, project: str) -> None:
@@ -28,8 +21,7 @@ def make(facts: Facts, job: Job, project: str) -> None:
     del state.requests.jobs[job.request.vm]
     parts = job.ips, job.proofs, job.addresses, job.volume_ids
     made = Reservation(job.request, job.host, *parts, job.who, job.left, state.at, state.index, state.gaps.era)
-    _begin(facts, replace(made, project=project), "Reserved")
-    _send_notes(facts, job.host)
+    _begin(facts, replace(made, project=project, keepers=notes.choose_keepers(facts, job.host)), "Reserved")
 
 
 def _begin(facts: Facts, held: Reservation, verb: str) -> None:
@@ -38,6 +30,7 @@ def _begin(facts: Facts, held: Reservation, verb: str) -> None:
     facts.reserved.add(held)
     given.add(facts, held)
     _audit(facts, held, held.who, f"{verb} {outcomes.describe(held.request, held.host, held.ips)}")
+    notes.send(facts, held.host, *held.keepers)
 
 
 def _audit(facts: Facts, held: Reservation, who: str, what: str) -> None:
@@ -45,62 +38,69 @@ def _audit(facts: Facts, held: Reservation, who: str, what: str) -> None:
     facts.audit(AuditRecord(index=state.index, at=state.at, kind="provision", who=who, what=what, why=why))
 
 
-def _send_notes(facts: Facts, host: str) -> None:
-    known, due = facts.state.requests, {each.request.request: each for each in facts.reserved.on_host.get(host, ())}
-    for source in facts.topology.sources.get(host, ()):
-        kept = set(known.noted.get(source.id, ()))
-        known.to_note.pop(source.id, None)
-        if changes := sorted(kept ^ due.keys()):
-            notes = {id: msgspec.json.encode((1, due[id])).decode() if id in due else "" for id in changes}
-            known.to_note[source.id] = notes
-        facts.notify(source.gateway, source.connection)
-
-
 def take_notes(facts: Facts, source: Source, report: Report) -> None:
-    known = facts.state.requests
-    if not (
-        report.notes or (report.sequence == 1 and (source.id in known.noted or source.host in facts.reserved.on_host))
-    ):
+    known, host = facts.state.requests, source.host
+    has_any = source.id in known.noted or host in facts.reserved.on_host or host in facts.reserved.kept_by
+    has_other_vms = known.given and report.made_up and (report.sequence == 1 or report.added or report.removed)
+    if not (report.notes or (report.sequence == 1 and has_any) or has_other_vms):
         return
     before = known.noted.pop(source.id, []) * (report.sequence > 1)
     if kept := sorted(id for id in {*before, *report.notes} if report.notes.get(id) != "")[:MAX_NOTES]:
         known.noted[source.id] = kept
     for id in filter(report.notes.get, kept):
-        if id not in known.reservations:
-            _recover(facts, source.host, id, report.notes[id])
-        if (held := known.reservations.get(id)) and held.host == source.host and not held.is_noted:
-            held.is_noted = True
-            facts.effects.finished.append(id)
-    _send_notes(facts, source.host)
+        if id.startswith(notes.OF_A_VM):
+            _recover_owner(facts, host, id.removeprefix(notes.OF_A_VM), report.notes[id])
+        elif id not in known.reservations:
+            _recover(facts, host, id, report.notes[id])
+        if held := known.reservations.get(id):
+            _confirm_if_saved(facts, held)
+    notes.send(facts, host)
 
 
-def _read(id: str, note: str) -> Reservation | None:
-    """None if it is damaged. Every replica applies what an agent sends, so that is checked like a row."""
-    try:
-        _, held = _NOTE.decode(note)
-        addresses = [make_row("ips", {"subnet": subnet, "ip": ip})[:2] for subnet, ip in held.addresses]
-        for text in (*held.ips, *held.volume_ids, held.who, held.project, held.request.name):
-            check_text(text)
-    except (msgspec.DecodeError, BadInput):
-        return None
-    is_whole = 0 < len(held.request.all_ports) == len(held.ips) == len(held.proofs) and addresses == held.addresses
-    return held if is_whole and held.request.request == id and held.request.vm else None
+def _confirm_if_saved(facts: Facts, held: Reservation) -> None:
+    if not held.is_noted and notes.is_saved(facts, held):
+        held.is_noted = True
+        facts.reserved.unsaved.discard(held.request.request)
+        facts.effects.finished.append(held.request.request)
+
+
+def tick(facts: Facts) -> None:
+    """No caller waits for keepers that have fallen silent."""
+    for held in map(facts.state.requests.reservations.__getitem__, sorted(facts.reserved.unsaved)):
+        if notes.has_lost_its_keepers(facts, held):
+            facts.reserved.remove(held)
+            former, held.keepers = held.keepers, notes.choose_keepers(facts, held.host)
+            facts.reserved.add(held)
+            notes.send(facts, *former, *held.keepers)
+            _confirm_if_saved(facts, held)
+
+
+def _recover_owner(facts: Facts, host: str, vm: str, note: str) -> None:
+    """Unless this history knows better. The VM may have left that host since."""
+    known = facts.state.requests
+    if vm in known.given or vm in known.created or not (said := notes.read_given(note)):
+        return
+    if said.request not in known.refused and len(known.given) < given.MAX_GIVEN:
+        given.recall(facts, vm, said)
+        notes.send(facts, *sorted({each.source.host for each in facts.claims.current("vms", (vm,))} - {host}))
 
 
 def _recover(facts: Facts, host: str, id: str, note: str) -> None:
     """Unless this history has ended its request, or has granted it afresh."""
-    if not (held := _read(id, note)):
+    if not (held := notes.read_reservation(id, note)):
         return
     state, known, request = facts.state, facts.state.requests, held.request
     is_over = id in known.created_terms or id in known.refused or terms.is_forgotten(state, request)
-    if is_over or len(facts.reserved.on_host.get(host, ())) >= 2 * MAX_NOTES:
+    if is_over or len(facts.reserved.copies_on(host)) >= 2 * MAX_NOTES:
         return
     for job in [job for job in known.jobs.values() if id in job.ids] if id in known.open_terms else ():
         if job.phase not in (Phase.WAITING, Phase.ENDED):
             return
         outcomes.dismiss(facts, job)
     state.raise_barrier()
-    afresh = replace(held, host=host, index=state.index, era="", is_noted=False, built=False, cancelled=0)
+    if host not in (held.host, *held.keepers):  # Its agent has been enrolled under another name.
+        held.host = host
+    afresh = replace(held, index=state.index, era="", is_noted=False, built=False, cancelled=0)
     _begin(facts, afresh, "Recovered from its host the reservation of")
 
 
@@ -138,4 +138,4 @@ def record(facts: Facts, effect: effects.OfReservations) -> None:
         if held.addresses or held.volume_ids:
             return facts.reserved.add(held)
     del known.reservations[effect.request]
-    return _send_notes(facts, held.host)
+    return notes.send(facts, held.host, *held.keepers)

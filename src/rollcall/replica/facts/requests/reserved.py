@@ -21,11 +21,16 @@ class Reserved:
         self.hosts: dict[str, list[Holder]] = {}
         self.for_vm: dict[str, list[Reservation]] = {}
         self.on_host: dict[str, list[Reservation]] = {}  # Unlike `hosts`, with those that hold no room.
+        self.kept_by: dict[str, list[Reservation]] = {}  # By each further keeper.
+        self.unsaved: set[str] = set()  # The requests whose copies are still awaited.
         for job in requests.jobs.values():
             if job.orders:
                 self.add(job)
         for reservation in requests.reservations.values():
             self.add(reservation)
+
+    def copies_on(self, host: str) -> list[Reservation]:
+        return self.on_host.get(host, []) + self.kept_by.get(host, [])
 
     def add(self, holder: Holder) -> None:
         for subnet, ip in holder.addresses:
@@ -38,6 +43,10 @@ class Reserved:
         if isinstance(holder, Reservation):
             self.for_vm.setdefault(holder.request.vm, []).append(holder)
             self.on_host.setdefault(holder.host, []).append(holder)
+            for keeper in holder.keepers:
+                self.kept_by.setdefault(keeper, []).append(holder)
+            if not holder.is_noted:
+                self.unsaved.add(holder.request.request)
 
     def remove(self, holder: Holder) -> None:
         """If it was added. Do this before changing what it holds."""
@@ -51,6 +60,9 @@ class Reserved:
         if isinstance(holder, Reservation):
             _take(self.for_vm, holder.request.vm, holder)
             _take(self.on_host, holder.host, holder)
+            for keeper in holder.keepers:
+                _take(self.kept_by, keeper, holder)
+            self.unsaved.discard(holder.request.request)
 
 
 def _take(holders: dict[K, list[H]], key: K, holder: H) -> None:

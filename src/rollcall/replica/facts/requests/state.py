@@ -111,11 +111,12 @@ class Reservation(msgspec.Struct, omit_defaults=True, forbid_unknown_fields=True
     left: list[str]  # As its job's.
     at: float
     index: int = 0
-    era: str = ""  # In which it was granted. Empty if it is known only from its host.
-    is_noted: bool = False  # Its host has had the copy on its disk.
+    era: str = ""  # In which it was granted. Empty if it is known only from a copy.
+    is_noted: bool = False  # Its host and a keeper have had the copy on their disks.
     built: bool = False  # Its VM has been reported, so its outcome is saved and it holds no room.
     cancelled: int = 0  # Where in the log that was asked for.
     project: str = ""  # Its request's, or else its volumes'.
+    keepers: list[str] = []  # The other hosts that have a copy.
 
 
 class Created(msgspec.Struct, frozen=True, array_like=True, gc=False):

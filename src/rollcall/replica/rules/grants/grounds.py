@@ -202,6 +202,8 @@ class Grounds:
                 return "the link of the side that was to stay is down"
             if self._may_yet_go(step, table, row):
                 return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
+            if (host := _host(table, row)) in world.state.gaps.forgetful:
+                return starts.forgotten(host, "remove the side that was to stay")
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
             return "the conflict is over"

@@ -7,6 +7,7 @@ nothing, but whatever it last reported still counts.
 from collections.abc import Iterator
 
 from rollcall.model.actions import subject
+from rollcall.model.commands import command
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import AttachmentRow, IpRow, PortRow, VmRow
 from rollcall.model.tables import Row, Tables
@@ -68,6 +69,8 @@ def objection(world: World, rows: Tables) -> str:
 
 
 def _objections(world: World, rows: Tables) -> Iterator[str]:
+    if world.state.gaps.forgetful:
+        yield from _forgotten_steps(world, rows)
     for vm in map(VmRow._make, rows.get("vms", ())):
         yield from _to_the_vm(world, vm)
         for volume, *_ in rows.get("attachments", ()):
@@ -113,6 +116,22 @@ def _uncertain_starts(world: World, rows: Tables) -> Iterator[str]:
         for action, _, vm in pending.of(world, source):
             if action == "start" and vm[:2] not in own and names & at_stake(world, _as_it_is_now(world, source, vm)):
                 yield f"an earlier plan may yet start VM {vm[0]} on {source.host}"
+
+
+def _forgotten_steps(world: World, rows: Tables) -> Iterator[str]:
+    names, own = at_stake(world, rows), {row[:2] for row in rows.get("vms", ())}
+    for host in sorted(world.state.gaps.forgetful):
+        for source in world.topology.sources.get(host, ()):
+            for vm in sorted(world.claims.rows_of(source).get("vms", ())):
+                if vm[:2] not in own and (shared := names & at_stake(world, _as_it_is_now(world, source, vm))):
+                    yield forgotten(host, f"put {min(shared)} into use there")
+
+
+def forgotten(host: str, deed: str) -> str:
+    return (
+        f"{host} lost its agent's memory around a restart of every replica, so a forgotten step may yet {deed}. "
+        f"Once you know that nothing is queued there, run `{command('abandon', host)}`"
+    )
 
 
 def _as_it_is_now(world: World, source: Source, vm: Row) -> Tables:

@@ -1,0 +1,112 @@
+"""What agents keep on disk for a store that has lost its history.
+
+A reservation lies on its own host, and with further *keepers*, since that host may be lost along with the history.
+What it said of its VM lies on whichever host has the VM, if that host cannot know it.
+"""
+
+from collections.abc import Iterator
+from itertools import islice
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.errors import BadInput
+from rollcall.model.made_up import as_reported, made_up_columns
+from rollcall.model.protocol.agent import MAX_NOTES
+from rollcall.model.rows import VmRow
+from rollcall.model.tables import check_text, make_row
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.requests.state import Given, Reservation
+
+KEEPERS = 2  # One must have its copy before the caller is told, so a silent one holds up nothing.
+OF_A_VM = "\x1f"  # Before its id, in the name of its note. No request's id has that character.
+# The format comes first.
+_RESERVATION = msgspec.json.Decoder(tuple[Literal[1, 2], Reservation])  # Format 1 has no keepers.
+_GIVEN = msgspec.json.Decoder(tuple[Literal[2], Given])
+
+
+def _can_keep(facts: Facts, source: Source) -> bool:
+    return source.reachable and source.obeys and len(facts.reserved.copies_on(source.host)) < MAX_NOTES
+
+
+def choose_keepers(facts: Facts, host: str) -> list[str]:
+    """In turn, and in other racks if there are any."""
+    fleet, rows = facts.state.fleet, facts.topology.hosts
+    turns = (fleet.sources.get((facts.state.index + n) % fleet.last_source + 1) for n in range(fleet.last_source))
+    racks, far, near = {rows[host].row.rack if host in rows else ""}, list[str](), list[str]()
+    for other in (each.host for each in turns if each and each.host != host and _can_keep(facts, each)):
+        rack = rows[other].row.rack if other in rows else ""
+        (near if rack in racks else far).append(other)
+        racks.add(rack)
+        if len(far) == KEEPERS:
+            break
+    return list(dict.fromkeys(far + near))[:KEEPERS]
+
+
+def has_lost_its_keepers(facts: Facts, held: Reservation) -> bool:
+    sources = (each for host in held.keepers for each in facts.topology.sources.get(host, ()))
+    return bool(held.keepers) and not any(_can_keep(facts, each) for each in sources)
+
+
+def is_saved(facts: Facts, held: Reservation) -> bool:
+    def is_on(host: str) -> bool:
+        sources = facts.topology.sources.get(host, ())
+        return any(held.request.request in facts.state.requests.noted.get(each.id, ()) for each in sources)
+
+    return is_on(held.host) and (not held.keepers or any(map(is_on, held.keepers)))
+
+
+def _is_only_record(facts: Facts, vm: VmRow) -> bool:
+    return bool(made_up_columns(as_reported("vms", vm))) and not facts.backup.find("vms", (vm.vm,))
+
+
+def _due(facts: Facts, source: Source) -> Iterator[tuple[str, Reservation | Given]]:
+    """The most needed first."""
+    copies = facts.reserved.copies_on(source.host)
+    for held in sorted(copies, key=lambda each: (each.host != source.host, each.built, each.request.request)):
+        yield held.request.request, held
+    known = facts.state.requests
+    if known.given and facts.state.backup.meets_made_up_ids:
+        for row in sorted(each.row for each in facts.claims.at("vms", facts.claims.numbers_of("vms", source).tolist())):
+            said, name = known.given.get(row.vm, ()), OF_A_VM + row.vm
+            takes_it = source.obeys or name in known.noted.get(source.id, ())
+            if len(said) == 1 and takes_it and _is_only_record(facts, row):
+                yield name, said[0]
+
+
+def send(facts: Facts, *hosts: str) -> None:
+    known = facts.state.requests
+    for source in (each for host in hosts for each in facts.topology.sources.get(host, ())):
+        kept, due = set(known.noted.get(source.id, ())), dict(islice(_due(facts, source), MAX_NOTES))
+        known.to_note.pop(source.id, None)
+        if changes := sorted(kept ^ due.keys()):
+            notes = {id: msgspec.json.encode((2, due[id])).decode() if id in due else "" for id in changes}
+            known.to_note[source.id] = notes
+        facts.notify(source.gateway, source.connection)
+
+
+def read_reservation(id: str, note: str) -> Reservation | None:
+    """None if it is damaged. Every replica applies what an agent sends, so that is checked like a row."""
+    try:
+        _, held = _RESERVATION.decode(note)
+        addresses = [make_row("ips", {"subnet": subnet, "ip": ip})[:2] for subnet, ip in held.addresses]
+        for text in (*held.ips, *held.volume_ids, *held.keepers, held.host, held.who, held.project, held.request.name):
+            check_text(text)
+    except (msgspec.DecodeError, BadInput):
+        return None
+    is_whole = 0 < len(held.request.all_ports) == len(held.ips) == len(held.proofs) and addresses == held.addresses
+    is_whole &= len({*held.keepers} - {held.host}) == len(held.keepers) <= KEEPERS
+    return held if is_whole and held.request.request == id and held.request.vm else None
+
+
+def read_given(note: str) -> Given | None:
+    """Likewise."""
+    try:
+        _, said = _GIVEN.decode(note)
+        make_row("vms", {"vm": said.request, "name": said.name, "project": said.project})
+        for subnet, ip, port in said.ports:
+            make_row("ips", {"subnet": subnet, "ip": ip or "::", "port": port})
+    except (msgspec.DecodeError, BadInput):
+        return None
+    return said
