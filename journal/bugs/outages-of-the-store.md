@@ -13,6 +13,9 @@ All came from the project's own manual and journal. None gives a wrong answer.
 | An agent, gateway or client is away until all replicas that it knew have gone | Nothing listens at any address that it has, and the store dials no agent or client. Give it names, or keep a removed replica running | None |
 | All replicas lose each other for seconds, and every agent dials again | It ends by itself. It is the [price of leaving a cut-off gateway early](../cut-off-gateways.md) | `benchmarks.cut_off` |
 
+The first follows from two worlds with the same evidence. Of three replicas, A and B saved a write, A is away, and B has restarted. B's disk may have gone back to before the write,
+and B and C then look exactly as if it had never been made. Serving in one world loses the write in the other. Five replicas with a lost site are the same.
+
 ## Not reproduced
 
 Both were tried on three real replicas and three agents, with a nearly empty store and no steady load of requests. They had about three cores of a machine with a load average near 190.

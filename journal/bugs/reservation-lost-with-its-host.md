@@ -12,10 +12,25 @@ was the other option, but that stops a rebuild that should need nobody.
 **Tests.** tests/outsider/test_reservation_outlasts_its_folder.py, seen to fail without the fix. The tester's script, unchanged,
 is now right, and so is its control.
 
-**Cost.** One more synced file for each change of a host's reservations. A host that also loses its credentials, or cannot write
-beside them, still loses them.
+**Cost.** One more synced file for each change of a host's reservations.
 
 **A stale copy revives nothing.** A store that has the cancel has the copy dropped. One that lost the cancel holds the parts again, until a further cancel,
 but never says `reserved`. Both are in tests/ledger/test_reservations.py.
 
-**Still open.** The loss of both folders has an expected failure in tests/ledger/test_forgotten_reservations.py.
+## The whole host is lost
+
+The reservation still went if its host lost both folders, or was attested or retired.
+
+**Fix.** Two further hosts keep a copy, in other racks if there are any. The caller hears `reserved` once its own host and one of those have synced.
+If both fall silent before that, others are chosen. See `facts/requests/notes.py`.
+
+| Option that lost, on paper | Why |
+| --- | --- |
+| Close the host's subnets after a restore | Nothing could end that but the operator's word, and a new store does not know that it has lost anything |
+| Wait for both keepers | One that has just died would hold up other hosts' reservations for 10 s |
+
+**Tests.** tests/ledger/test_forgotten_reservations.py crosses each keeper with the host's three fates. The test above now removes both copies too.
+
+**Cost.** Two more agents sync and report, when a reservation is made and when it ends. That was not timed. A keeper that lies can take room on another host.
+
+**Bound.** No rule can recall it once the store and all three hosts have lost it. A keeper that is retired later is not replaced.

@@ -17,8 +17,10 @@ The site has no `metadata` setting. The request is `created`, but:
 The backup's blanks are filled in when a row is read. Doing that here needed a third side in every list, diff and export. So the name and project go in
 with the ids, marked `from_request`, and come out again with them when the backup changes.
 
-**Limit.** Once a VM is reported with all its parts, its host drops the reservation's copy. A store that is then restored to before the request learns the owner only from a repeat, or from a backup.
+**After a restore.** Once a VM was reported with all its parts, its host dropped the reservation's copy, and a store that was restored to before the request never learned the owner.
+Now whichever host reports such a VM keeps a note of what the request gave, until a backup has the VM. The note follows a migration.
+Keeping the reservation's own copy would have been simpler, but a restored store would then hold again the addresses that the VM has given up since.
 
-**Tests.** `tests/ledger/test_reserved_on_plain_libvirt.py`.
+**Cost.** A small note for each such VM. While any reservation is remembered, each changed report of a plain libvirt host makes the store list that host's VMs. That was not timed.
 
-**Still open.** That limit has an expected failure in tests/ledger/test_forgotten_reservations.py.
+**Tests.** `tests/ledger/test_reserved_on_plain_libvirt.py`, `tests/ledger/test_forgotten_reservations.py`. The restore was not run on real libvirt.

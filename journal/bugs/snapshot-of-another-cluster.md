@@ -14,9 +14,6 @@ host's name was in both clouds and read as a clone.
 **Fix.** A saved file begins with the lines `rollcall snapshot 1` and `cluster ID`, and a restore compares the id with its authority's.
 A file of 0.5.0 names no cluster. With no log to compare it with, it is refused unless this cluster's key signed its generation.
 
-**Cost.** Such a file from before the signing key was replaced needs `--trust-snapshot`.
-
-**Still open,** with an expected failure: a file of 0.5.0 with no generation, such as a standby's. It has no such signature to check.
-After restoring a wrong one, delete `data` and restore the right one.
+**Cost.** Such a file from before the signing key was replaced needs `--trust-snapshot`. So does one with no generation, such as a standby's, since nothing in it shows whose it is.
 
 **Test.** tests/outsider/test_snapshot_of_another_cluster.py

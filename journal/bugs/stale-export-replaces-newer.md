@@ -14,6 +14,7 @@ not merely from a backup that puts it elsewhere. Counts would not do: a new VM w
 its control.
 
 **Cost.** Both exports' keys are read once. A store from an old backup usually needs a new folder. A SQLite file does not name its
-store, so it is compared whenever the generation differs. A PostgreSQL script is not compared.
+store, so it is compared whenever the generation differs.
 
-**Still open.** The PostgreSQL script has an expected failure in tests/export/test_open_faults.py.
+**A PostgreSQL script** now ends with its manifest in a comment, and falls under the same rule. To compare two, their rows are loaded into a scratch SQLite database.
+One of 0.5.0 is compared whenever the generation differs. That was not timed at Larkspur's size. The tests are in tests/export/test_open_faults.py.

@@ -16,6 +16,8 @@ if the hand-back left no host out. That first backup is then measured against wh
 
 **A failed attempt** asked for the last proof of absence. A hand-back drops every proof.
 
-**What remains.** Beside a host that the hand-back left, or if a table is left with no row, it is still refused until somebody adds `--trust-backup`.
+**An emptied table** is taken too, if agents can see such rows. A host that the hand-back left counts only for the tables that its kind can hold.
+
+**No bug.** Beside a hypervisor that the hand-back left, the backup is still refused. The missing VMs may run there, and the old backup is their only record.
 
 **Test.** `tests/outsider/test_standby_refuses_what_was_handed_back.py`

@@ -34,8 +34,17 @@ With 120,000 VMs, 1.9 million addresses and no reports, the check took 0.15 s of
 
 **Tests.** tests/standby/test_backups_that_pass.py, seen to fail before.
 
-**Still open,** with an expected failure there: a port that keeps one address of a family, and loses another. An owner who removes that address
-gives the same backup and the same reports, so no rule can tell the two apart. The same holds for a volume that nothing has attached, and for an attachment that no agent reports.
+## A loss that looks like a deletion
+
+An owner who removes a port's second address gives the same backup and the same reports as a job that loses it. Refusing would stop the standby on an ordinary night.
+So the backup is taken, and the address is carried over with no port, as `held_for` that one. No export calls it the VM's, and no `release` frees it.
+That ends when the port goes, a backup lists the address again, or a host shows the port's addresses.
+Likewise an attachment is carried over while its VM is listed but on no host, and no other VM is listed with the volume.
+
+**Cost.** An address that was really removed stays `reserved` in a rebuild. A volume that was really detached from a shelved VM needs `volume release`.
+
+**Still open,** with an expected failure: a volume that no agent reports and nothing has attached. No evidence could ever end its carrying, so every deleted volume would stay for good.
+Only its row is lost, since a volume that no agent reports is never given out.
 
 ## A stale dump with a fresh date
 

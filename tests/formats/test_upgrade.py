@@ -88,12 +88,15 @@ def test_replicas_of_0_5_0_agree_wherever_their_snapshots_are(tmp_path, leader):
 
 
 def test_a_log_may_still_have_the_upgrade_to_0_5_0(tmp_path):
-    """One replica has a snapshot from after that. A part of it was logged twice."""
-    first, second = Upgrade(), Upgrade()
-    for each in (first, second):
+    """One replica has a snapshot from after that. A part of it was logged twice.
+
+    A leader that has replayed only so far proposes nothing, or its state would replace all that 0.5.0 did later."""
+    first, second, released = Upgrade(), Upgrade(), Upgrade()
+    for each, number in ((first, b"\x03"), (second, b"\x03"), (released, entries.FORMAT)):
         assert each.takes_snapshot(SNAPSHOT) and each.take(log.Entry(COLD, 2, "cold", b"one"))
-        each.take(log.Entry(COLD + 1, 2, "data", b"\x03" + entries.encode(entries.Migrated(), 0)[1:]))
-    (part,) = second.proposals(0)
+        each.take(log.Entry(COLD + 1, 2, "data", number + entries.encode(entries.Migrated(), 0)[1:]))
+    assert first.replays and not first.proposals(0)
+    (part,) = released.proposals(0)
     whole = second.take(log.Entry(COLD + 2, 2, "data", part))
     world = snapshot.read(io.BytesIO(whole.snapshot))
     for entry in whole.entries:

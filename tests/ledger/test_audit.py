@@ -45,6 +45,17 @@ def test_pages_give_each_record_in_order(small_bounds, kind):
     assert found == [record for record in records if kind in ("", record.kind)]
 
 
+@pytest.mark.parametrize("limit", [1, 7, 50])
+def test_pages_get_past_an_entry_with_more_records_than_the_limit(small_bounds, limit):
+    log, found, until = audit.Audit(), set(), 10
+    for n in range(200):
+        log.add(AuditRecord(index=1 + n // 20, at=0, kind="provision", who="me", what=str(n)))
+    for _ in range(10):
+        found.update(record.what for record in log.page("", limit, until))
+        until = log.page("", limit, until)[0].index  # As the command advises.
+    assert len(found) == 200
+
+
 def test_a_flood_of_strangers_is_counted_and_pushes_out_no_refused_command(small_bounds):
     log, refused = audit.Audit(), AuditRecord(index=1, at=1, kind="refused-command", who="zombie", what="stop")
     log.add(refused)

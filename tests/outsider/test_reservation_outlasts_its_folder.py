@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import rebuilt
 from tests.outsider.test_own_scheduler import MACHINES, TERMS, decided, granted, held
@@ -9,7 +11,8 @@ from tests.outsider.test_requests_through_restores import help_the_store, restor
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store
 
 
-def test_the_store_learns_both_again(tmp_path):
+@pytest.mark.parametrize("has_second_copy", [True, False])
+def test_the_store_learns_both_again(tmp_path, has_second_copy):
     with rebuilt(tmp_path, MACHINES, {}) as cloud:
         restart_the_store(cloud, copy)
         kept = [granted(cloud, "reserve", *TERMS, "--host", host)[1] for host in "ab"]
@@ -17,6 +20,9 @@ def test_the_store_learns_both_again(tmp_path):
             cloud.kill(host)
         (tmp_path / "agents/a/state/memory").write_bytes(b"damaged")
         shutil.rmtree(tmp_path / "agents/b/state")
+        if not has_second_copy:
+            (kept_with_credentials,) = (tmp_path / "agents/b").rglob("reservations-1.json")
+            kept_with_credentials.unlink()
         restart_the_store(cloud, restore)
         for host in "ab":
             cloud.start_agent(host)

@@ -8,7 +8,6 @@ from rollcall.common.net import pki
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.formats import snapshot
 from rollcall.replica.rules.world import World
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud
 from tests.outsider.small_cloud import setting_up
 
@@ -37,7 +36,7 @@ def test_the_right_snapshot_can_follow_another_clusters(clusters, replica, lost)
     assert ["other-store" in each for each in said] == [True, False]
 
 
-@pytest.mark.parametrize("key", ["own", "another", bug("none", "snapshot-of-another-cluster")])
+@pytest.mark.parametrize("key", ["own", "another", "none"])
 def test_a_file_that_names_no_cluster_goes_by_who_signed_its_generation(clusters, key):
     own, staging = clusters
     world = World()

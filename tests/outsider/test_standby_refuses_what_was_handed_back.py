@@ -24,7 +24,6 @@ def test_the_standby_takes_the_database_that_was_handed_back(tmp_path, listed):
         cloud.cli("standby", "--backup", "reloaded")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/standby-refuses-what-was-handed-back.md")
 def test_also_if_the_last_vm_had_gone(tmp_path):
     subnets = {"subnets": [SUBNET]}
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, subnets | in_backup(guests(1))) as cloud:

@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import setting_up
 
 
-@pytest.mark.parametrize("earlier_restores", [0, bug(1, "status-mistakes-the-restored")])
+@pytest.mark.parametrize("earlier_restores", [0, 1])
 def test_the_replica_that_a_restore_missed_does_not_pass_for_the_restored_one(tmp_path, earlier_restores):
     def at_rest():
         view = cloud.get(0, "replica")[1]
@@ -26,3 +25,4 @@ def test_the_replica_that_a_restore_missed_does_not_pass_for_the_restored_one(tm
             cloud.start(*cloud.replicas)
         said = until(at_rest)["waiting_for"]
     assert "replicas 0, 1 went through no override" not in said
+    assert ("replicas 0, 1 went through a restore that the others missed" in said) == bool(earlier_restores)

@@ -12,8 +12,8 @@ from rollcall.model.pending import CHANGED, ON_RECORDS
 from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.replica.queries import handback
-from tests.sim.agents import change_of
 from tests.open_bugs import bug
+from tests.sim.agents import change_of
 from tests.sim.estates import guest
 from tests.sim.restores import copy_of_store
 from tests.sim.stage import refusal, restart
@@ -40,6 +40,7 @@ class Case(NamedTuple):
     kept: tuple = ()  # The subnet in which its address must go into the export.
 
 
+STILL_LOST = ("create", "bind", "export", "unexport")
 MAY_GO = "may yet remove the side that was to stay"
 CASES = {
     "create": Case(
@@ -160,13 +161,15 @@ def test_nothing_rests_on_its_not_happening(action, agent, store):
 
 
 @pytest.mark.parametrize(
-    "action", [bug(each, "every-record-of-a-step-is-lost") if each in ("create", *ON_RECORDS) else each for each in CASES]
+    "action", [bug(each, "every-record-of-a-step-is-lost") if each in STILL_LOST else each for each in CASES]
 )
 def test_nor_when_every_record_of_it_is_lost(action):
     case, (sim, copy, _) = CASES[action], begun(action, has_ended=True)
     sim.agents[case.host].swap_disk(None)
     restart(sim, case.host)
     restore(sim, copy)
+    sim.agents[case.host].actuator = ""
+    sim.decide(sim.operator.release("wide"))
     for rival, _ in case.rivals:
         assert told(sim, rival) != "done"
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.ledger.desk import merged, rows, vm
+from rollcall.model import requests
+from tests.ledger.desk import Desk, merged, rows, vm
 from tests.open_bugs import bug
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
@@ -94,11 +95,69 @@ def test_a_days_changes_pass(change):
     assert desk.state.backup.id != before and desk.world.backup.find("vms", ("other",))
 
 
-@pytest.mark.parametrize("left", [(), bug(("10.0.0.2",), "standby-takes-backup-without-addresses")])
-def test_a_ports_second_address_of_one_family_stays(left):
+@pytest.mark.parametrize("nights", [1, 3])
+def test_a_ports_second_address_of_one_family_stays_held(nights):
     desk, good = standing_by(addresses("10.0.0.3"))
-    desk.night(OTHERS, SEEN, DISK, SIX, addresses("fd00::2", *left))
-    assert desk.state.backup.id == good
+    desk.join("b")
+    for night in range(nights):
+        desk.nights(1, OTHERS, SEEN, DISK, SIX, BOTH, vm(f"new-{night}", "b"))
+        desk.restart()
+    assert desk.state.backup.id != good
+    desk.rebuild()
+    Desk.decide(desk, requests.Release())
+    desk.run(2)
+    assert desk.provision("rival", ip="10.0.0.3").problem.code == "ip-taken"
+    assert desk.provision("control", ip="10.0.0.4").outcome == "created"
+
+
+@pytest.mark.parametrize("end", ["given to another", "its VM is deleted", "its host shows the rest", "trusted"])
+def test_that_ends_once_something_decides(end):
+    desk, _ = standing_by(addresses("10.0.0.3"))
+    desk.night(*(listed := [OTHERS, SEEN, DISK, SIX, BOTH]))
+    assert [row.port for row in desk.world.backup.find("ips", ("s", "10.0.0.3"))] == [""]
+    if end == "its VM is deleted":
+        desk.report("a", removed=SEEN, why="deleted")
+        listed = [OTHERS, SIX]
+    elif end == "its host shows the rest":
+        desk.report("a", added=BOTH)
+    is_given = end == "given to another"
+    desk.night(*listed, vm("new", "b", ip="10.0.0.3" if is_given else "10.0.0.4"), trust=end == "trusted")
+    assert [row.port for row in desk.world.backup.find("ips", ("s", "10.0.0.3"))] == ["new-port"] * is_given
+
+
+@pytest.mark.parametrize("runs", [False, True])
+def test_an_attachment_stays_unless_a_host_shows_its_vm_without_it(runs):
+    volume = rows(volumes=[{"volume": "data"}])
+    desk, good = standing_by(vm("shelved", "b", volume="data"), volume)
+    desk.join("b", *[vm("shelved", "b")] * runs)
+    desk.night(OTHERS, SEEN, DISK, SIX, BOTH, vm("shelved", "b"), volume)
+    assert desk.state.backup.id != good and bool(desk.world.backup.find("attachments", ("data",))) != runs
+
+
+@pytest.mark.parametrize("is_attached", [True, bug(False, "standby-takes-backup-without-addresses")])
+def test_a_volume_that_no_agent_reports_stays(is_attached):
+    guest = vm("guest", "b", **{"volume": "data"} if is_attached else {})
+    desk, _ = standing_by(guest, rows(volumes=[{"volume": "data"}]))
+    desk.night(OTHERS, SEEN, DISK, SIX, BOTH, guest)
+    assert desk.world.backup.find("volumes", ("data",))
+
+
+@pytest.mark.parametrize("then", ["stays dead", "is retired", "runs it still"])
+def test_what_only_a_dead_host_needs_goes_with_each_backup(then):
+    desk, good = standing_by()
+    desk.cut("a")
+    desk.night(OTHERS)
+    assert (first := desk.state.backup.id) != good
+    if then == "is retired":
+        desk.decide(requests.Retire(hosts=["a"]))
+        desk.run(1)
+    elif then == "runs it still":
+        desk.connect("a")
+        desk.report("a")
+    desk.night(OTHERS, vm("new", "b"))
+    assert (desk.state.backup.id == first) == (then == "runs it still")
+    for name in [("ips", ("six", "fd00::2")), ("vms", ("web",)), ("volumes", ("disk",)), ("subnets", ("six",))]:
+        assert bool(desk.world.backup.find(*name)) == (then != "is retired")
 
 
 @pytest.mark.parametrize("is_stale", [True, False])

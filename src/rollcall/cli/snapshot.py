@@ -94,9 +94,14 @@ def _check_machine(server: ServerConfig) -> None:
 
 
 def _check_signer(credentials: Path, state: State) -> None:
+    if not state.epoch.signed:
+        raise Refused(
+            "That snapshot names no cluster, and has no generation that would show whose it is. Nothing was changed.",
+            code="other-store",
+            next_step="If it is this cluster's, add --trust-snapshot.",
+        )
     try:
-        if state.epoch.signed:
-            verify(state.epoch.signed, Generation, tls.operator_public_key(credentials))
+        verify(state.epoch.signed, Generation, tls.operator_public_key(credentials))
     except Forbidden:
         raise Refused(
             "That snapshot names no cluster, and another key signed its generation. Nothing was changed.",
@@ -126,7 +131,7 @@ def restore(
     file: Annotated[Path, typer.Argument(help="From `rollcall snapshot save`.")],
     config: OwnConfig,
     accept_data_loss: Annotated[bool, typer.Option("--accept-data-loss", help="Required.")] = False,
-    trust: Annotated[bool, typer.Option("--trust-snapshot", help="Take one of 0.5.0 that has another key.")] = False,
+    trust: Annotated[bool, typer.Option("--trust-snapshot", help="Take one of 0.5.0 that may be foreign.")] = False,
     json: JsonOption = False,
 ) -> None:
     """Take a stopped replica back to a snapshot. Stop all, run this for each, start all, and advance the epoch.

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rollcall.backup.text import text, text_bytes
-from rollcall.export import schema
+from rollcall.export import earlier_script, schema
 from rollcall.export.archive import Archive
 from rollcall.export.files import lines
 from rollcall.export.staging import staged_file
@@ -44,13 +44,16 @@ class Step:
 
 
 def write_script(archive: Archive, out: Path, schema_name: str) -> None:
-    with staged_file(out, _SCRIPT_HEAD) as staged, staged.open("wb") as file:
-        file.write(_SCRIPT_HEAD + b"\\set ON_ERROR_STOP on\nSET client_encoding = 'UTF8';\nBEGIN;\n")
-        for step in _steps(archive, schema_name):
-            file.write(f"{step.statement};\n".encode())
-            if step.rows is not None:
-                file.writelines((step.rows, b"\\.\n"))
-        file.write(b"COMMIT;\n")
+    with staged_file(out, _SCRIPT_HEAD) as staged:
+        with staged.open("wb") as file:
+            file.write(_SCRIPT_HEAD + b"\\set ON_ERROR_STOP on\nSET client_encoding = 'UTF8';\nBEGIN;\n")
+            for step in _steps(archive, schema_name):
+                file.write(f"{step.statement};\n".encode())
+                if step.rows is not None:
+                    file.writelines((step.rows, b"\\.\n"))
+            file.write(earlier_script.label(archive.manifest) + b"COMMIT;\n")
+        if out.exists() and out.stat().st_size:
+            earlier_script.check_loses_nothing(staged, out, archive.manifest)
 
 
 def load(archive: Archive, url: str, schema_name: str) -> None:

@@ -3,7 +3,7 @@
 import heapq
 import zlib
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, takewhile
 from operator import attrgetter
 
 import msgspec
@@ -64,12 +64,21 @@ class Audit(msgspec.Struct):
 
     def newest(self, kind: str, limit: int, until: int) -> list[AuditRecord]:
         """Up to that place in the log, oldest first. An empty `kind` means all."""
+        return list(islice(self._back_from(kind, until), limit))[::-1]
+
+    def page(self, kind: str, limit: int, until: int) -> list[AuditRecord]:
+        """Likewise, but one entry's records may be more than the limit. So it has all of those at `until` and the one
+        before them, from whose place the next page goes on."""
+        there = sum(1 for _ in takewhile(lambda each: each.index == until, self._back_from(kind, until)))
+        return self.newest(kind, max(limit, there + 1), until)
+
+    def _back_from(self, kind: str, until: int) -> Iterator[AuditRecord]:
         runs: list[Iterator[AuditRecord]] = [
             *map(reversed, (self.provisions, self.refusals, self.members, self.decisions)),
             *(self._unpacked(each, until) for each in sorted(self.older) if kind in ("", each)),
         ]
         wanted = ((each for each in run if kind in ("", each.kind) and each.index <= until) for run in runs)
-        return list(islice(heapq.merge(*wanted, key=attrgetter("index"), reverse=True), limit))[::-1]
+        return iter(heapq.merge(*wanted, key=attrgetter("index"), reverse=True))
 
     def _unpacked(self, kind: str, until: int) -> Iterator[AuditRecord]:
         for batch in reversed(self.older[kind]):

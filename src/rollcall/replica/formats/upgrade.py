@@ -14,6 +14,7 @@ import msgspec
 from xxhash import xxh3_128_digest
 
 from rollcall.model.protocol import log
+from rollcall.replica.facts import entries
 from rollcall.replica.formats.conversion import Conversion, is_old
 
 PART_BYTES = 4 << 20
@@ -48,6 +49,7 @@ class Upgrade:
         self._held: list[log.Entry] = []
         self._parts: dict[bytes, dict[int, bytes]] = {}  # In the log, by digest.
         self._own: list[_Part] = []
+        self._has_ended = False  # An entry of today's format is held. Until then, more of the old log may come.
         self._had_5 = False  # Those were converted from the log of 0.5.0.
         self._proposed_at: dict[int, float] = {}
 
@@ -59,7 +61,7 @@ class Upgrade:
     @property
     def replays(self) -> bool:
         """Whether the old log has yet to be ended, by any entry of today's format."""
-        return bool(self._conversion.index) and not self._held
+        return bool(self._conversion.index) and not self._has_ended
 
     def takes_snapshot(self, path: str) -> bool:
         self._clear()
@@ -76,6 +78,7 @@ class Upgrade:
             return Handover()
         elif not self._conversion.index:
             return None
+        self._has_ended |= entry.kind == "data" and entry.data[:1] == entries.FORMAT
         self._held.append(msgspec.structs.replace(entry, data=bytes(entry.data)))
         return Handover()
 
@@ -104,7 +107,7 @@ class Upgrade:
 
     def proposals(self, now: float) -> list[bytes]:
         """For the leader to call now and then. The first call converts, which takes long."""
-        if not self._held:
+        if not self._has_ended:
             return []
         self._had_5 = self._is_past_5
         if converted := self._conversion.finish():

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from rollcall.model import requests
+from rollcall.model import blocks, requests
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import only_records, parts
 from rollcall.replica.facts.backup.held import held_rows
@@ -35,8 +35,8 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
                 _finish(facts)
             facts.backup_changed()
         case effects.BackupAwaited(awaited):
-            blocks = backup.next.blocks if backup.next and backup.next.id == awaited.id else {}
-            backup.next = replace(awaited, blocks={n: block for n, block in blocks.items() if n < awaited.parts})
+            come = backup.next.blocks if backup.next and backup.next.id == awaited.id else {}
+            backup.next = replace(awaited, blocks={n: block for n, block in come.items() if n < awaited.parts})
             _take_if_whole(facts, backup.next)
         case effects.Matched(words, sources):
             for column, id, listed in words:
@@ -78,12 +78,12 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
         if len(coming.blocks) < coming.parts:
             return
         whole = preview(coming.blocks)
-        coming.lacks = only_records.lacking(facts, whole.columns) if coming.is_checked else []
+        coming.lacks, carried = only_records.compare(facts, whole.columns) if coming.is_checked else ([], {})
         if coming.lacks:
             return
         record(facts, effects.BackupDropped([], {}))
         facts.backup.go_on_from(whole)
-        for number, block in sorted(coming.blocks.items()):
+        for number, block in (*sorted(coming.blocks.items()), *enumerate(blocks.encode(carried), coming.parts)):
             facts.backup.add(number, block)
         record(facts, effects.BackupNamed(coming.id, coming.parts, ""))
     state.backup.next, state.backup.taken_at, standby.cut = None, coming.taken_at, coming.cut

@@ -219,7 +219,7 @@ class StoreService:
 
     async def audit(self, kind: str, limit: int, until: int) -> list[views.AuditRecord]:
         state = (await self._world()).state
-        return state.audit.newest(kind, limit, until or state.index)
+        return state.audit.page(kind, limit, until) if until else state.audit.newest(kind, limit, state.index)
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
         return await self._surveys.ask(lambda world: diff.diff(knowing(world, project), project, limit, offset))

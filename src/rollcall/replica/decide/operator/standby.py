@@ -2,7 +2,7 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.tables import COLUMNS, LIVE_ONLY
+from rollcall.model.tables import COLUMNS, KINDS, LIVE_ONLY
 from rollcall.model.views import Trial
 from rollcall.replica.columns.column import view
 from rollcall.replica.decide.operator.common import Result
@@ -87,11 +87,19 @@ def _check_successor(world: World, order: requests.Rebuild) -> None:
 
 
 def _was_searched(world: World, table: str) -> bool:
-    """Whether the backup is still that of a rebuild, now handed back, that left no host out."""
+    """Whether the backup is still that of a rebuild, now handed back, that left no holder out."""
     state = world.state
     if table not in absences.HOLDERS or not (state.epoch.last_generation and state.backup.index < state.standby.since):
         return False
-    return not state.handback.left and all(map(world.topology.sources.get, world.topology.hosts))
+    hosts = world.topology.hosts
+    others = {host for host, each in hosts.items() if each.row.kind in set(KINDS).difference(absences.HOLDERS[table])}
+    return others.issuperset(state.handback.left) and all(map(world.topology.sources.get, hosts.keys() - others))
+
+
+def _can_be_seen(world: World, table: str) -> bool:
+    kinds = ("storage",) if table == "volumes" else ("hypervisor",)
+    holders = [host for host, each in world.topology.hosts.items() if each.row.kind in kinds]
+    return bool(holders) and not any(table in world.topology.unsure.get(host, ()) for host in holders)
 
 
 def _shrinkage(world: World, table: str, count: int) -> str:
@@ -103,8 +111,9 @@ def _shrinkage(world: World, table: str, count: int) -> str:
     unreported = listed - int(within(keys, told).sum())
     standing = int(within(keys, told[view(world.claims.status[table]) == CURRENT]).sum())
     gone = world.state.standby.released.get(table, 0) if table in ("ips", "attachments") else unreported
-    standing += max(unreported - gone, 0) if _was_searched(world, table) else unreported
-    is_emptied = unreported and not count and world.state.stands_by
+    unexplained = max(unreported - gone, 0) if _was_searched(world, table) else unreported
+    standing += unexplained
+    is_emptied = not count and world.state.stands_by and (unexplained if _can_be_seen(world, table) else unreported)
     if is_emptied or 2 * count < max(standing, min(listed, running)) >= FEWEST_ROWS:
         return f"It has {count:,} rows of {table}. The last had {listed:,}, and agents report {running:,}."
     return ""

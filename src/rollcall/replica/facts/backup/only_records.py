@@ -2,20 +2,23 @@
 
 A row that no agent reports may simply have been deleted. So one counts only if something that stands cannot do
 without it: a port's last address of a family, an attached volume, or a subnet with addresses.
+
+Where a loss and a deletion look alike, the backup is taken, and the row is *carried* over until something decides.
 """
 
 from collections.abc import Iterator
-from itertools import chain, islice
-from typing import Any
+from itertools import chain
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import TYPED, IpRow
-from rollcall.model.tables import COLUMNS, row_key
+from rollcall.model.tables import COLUMNS, Key, Row, Tables, make_row, row_key
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.claim import Claim
@@ -24,9 +27,23 @@ from rollcall.replica.facts.rows.reported import CURRENT
 _SHOWN = 5
 
 
-def lacking(facts: Facts, new: Columns) -> list[str]:
-    """The first few, in words."""
-    return list(islice(chain(_addresses(facts, new), _volumes(facts, new), _subnets(facts, new)), _SHOWN))
+class _Carried(NamedTuple):
+    table: str
+    row: Row
+
+
+_Finding = str | _Carried  # Why the backup cannot be taken, or a row that goes with it.
+
+
+def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
+    """The first few things that it lacks, in words. If there are none, the rows to carry over."""
+    lacks, carried = list[str](), dict[str, set[Row]]()
+    for found in chain(*(each(facts, new) for each in (_addresses, _volumes, _subnets, _held, _attachments))):
+        if not isinstance(found, str):
+            carried.setdefault(found.table, set()).add(tuple(found.row))
+        elif len(lacks := [*lacks, found]) == _SHOWN:
+            break
+    return lacks, {table: sorted(rows) for table, rows in carried.items()}
 
 
 def _hashes(columns: Columns, table: str, *names: str) -> Hashes:
@@ -54,32 +71,82 @@ def _lost(facts: Facts, new: Columns, table: str, among: Flags) -> Iterator[Any]
             yield TYPED[table](row)
 
 
-def _addresses(facts: Facts, new: Columns) -> Iterator[str]:
+def _addresses(facts: Facts, new: Columns) -> Iterator[_Finding]:
     old = facts.backup.columns
     ports = _hashes(old, "ports", "port")[within(_hashes(old, "ports", "vm"), _standing(facts, new, "vms"))]
     for address in _lost(facts, new, "ips", within(_hashes(old, "ips", "port"), ports)):
         for port in facts.backup.find("ports", (address.port,))[:1]:
-            if not _is_replaced(facts, new, address, port.vm):
+            if _is_replaced(facts, new, address, port.vm):
+                if len(_of_its_family(new, address)) < len(_of_its_family(old, address)):
+                    yield from _hold(facts, new, address, address.port)
+            elif new.find("vms", (port.vm,)) or not _are_silent(facts.claims.current("vms", (port.vm,))):
                 yield f"It lacks address {address.ip} of VM {port.vm}."
+            else:
+                yield _Carried("ips", address)
+                for table, id in (("ports", port.port), ("vms", port.vm), ("subnets", address.subnet)):
+                    rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
+                    yield from (_Carried(table, row) for row in rows)
+
+
+def _are_silent(claims: list[Claim]) -> bool:
+    """What only such hosts last reported may have been deleted since."""
+    return not any(each.source.reachable for each in claims if not each.ending)
+
+
+def _of_its_family(backup: Columns, address: IpRow) -> list[str]:
+    ips = (found[1][1] for found in backup.look_up("ips", (address.port,), by_parent=True))
+    return [ip for ip in ips if (":" in ip) == (":" in address.ip)]
+
+
+def _hold(facts: Facts, new: Columns, address: IpRow, port: str) -> Iterator[_Carried]:
+    """For as long as its port may use it unseen. It is no longer said to be that port's."""
+    has_gone = facts.backup.find("subnets", address[:1]) and not new.find("subnets", address[:1])
+    is_shown = any(each.role == "claim" and not each.ending for each in facts.claims.children_of("ips", port))
+    may_hide = any("ips" in blanks.unseen(each.row) for each in facts.claims.current("ports", (port,)))
+    if new.find("ports", (port,)) and not has_gone and (may_hide or not is_shown):
+        yield _Carried("ips", make_row("ips", {"subnet": address.subnet, "ip": address.ip, "held_for": port}))
+
+
+def _held(facts: Facts, new: Columns) -> Iterator[_Carried]:
+    """Those that earlier nights have left so."""
+    portless = within(_hashes(facts.backup.columns, "ips", "port"), hash_keys([("",)]))
+    for address in _lost(facts, new, "ips", portless):
+        if port := attribute(address, "held_for"):
+            yield from _hold(facts, new, address, port)
+
+
+def _attachments(facts: Facts, new: Columns) -> Iterator[_Carried]:
+    """Of a VM that is on no host, and so may be shelved, while no other VM is listed with the volume."""
+    listed = within(_hashes(facts.backup.columns, "attachments", "vm"), new.hashes("vms", 0))
+    for row in _lost(facts, new, "attachments", listed):
+        volumes = new.find("volumes", (row.volume,))
+        is_taken = new.find("attachments", (row.volume,)) or any(attribute(each, "held_for") for each in volumes)
+        if volumes and not (is_taken or facts.claims.current("vms", (row.vm,))):
+            yield _Carried("attachments", row)
 
 
 def _is_replaced(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
     """The port has another of its family, or has gone."""
     port = (address.port,)
     if new.find("ports", port) or facts.claims.current("ports", port):
-        others = [found[1][1] for found in new.look_up("ips", port, by_parent=True)]
-        return any((":" in ip) == (":" in address.ip) for ip in others)
+        return bool(_of_its_family(new, address))
     return bool(facts.claims.find("ports", port) or new.look_up("ports", (vm,), by_parent=True))
 
 
-def _volumes(facts: Facts, new: Columns) -> Iterator[str]:
+def _volumes(facts: Facts, new: Columns) -> Iterator[_Finding]:
     lost = list(_lost(facts, new, "volumes", np.ones(len(facts.backup.columns.keys["volumes"]), np.bool_)))
     attached = set(_standing(facts, new, "attachments").tolist() if lost else ())
     for row in lost:
-        if not attached.isdisjoint(hash_keys([(row.volume,), (attribute(row, "backend_id") or row.volume,)]).tolist()):
-            yield f"It lacks volume {row.volume}, which is attached."
+        keys: list[Key] = [(row.volume,), (attribute(row, "backend_id") or row.volume,)]
+        if not attached.isdisjoint(hash_keys(keys).tolist()):
+            uses = [each for key in keys for each in facts.claims.current("attachments", key)]
+            is_sure = any(new.find("attachments", key) for key in keys) or not _are_silent(uses)
+            yield f"It lacks volume {row.volume}, which is attached." if is_sure else _Carried("volumes", row)
 
 
-def _subnets(facts: Facts, new: Columns) -> Iterator[str]:
+def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
     used = within(_hashes(facts.backup.columns, "subnets", "subnet"), _standing(facts, new, "ips"))
-    return (f"It lacks subnet {row.subnet}, which has addresses." for row in _lost(facts, new, "subnets", used))
+    for row in _lost(facts, new, "subnets", used):
+        uses = facts.claims.at("ips", facts.claims.addresses_in([row.subnet]).tolist())
+        is_sure = len(new.scan("ips", 0, row.subnet)) or not _are_silent(uses)
+        yield f"It lacks subnet {row.subnet}, which has addresses." if is_sure else _Carried("subnets", row)

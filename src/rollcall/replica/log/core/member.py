@@ -213,6 +213,7 @@ class Member:
             self.configuration.version,
             self.recorded,
             self.clock,
+            self.state.is_restored,
         )
 
     def present(self) -> dict[int, Standing]:

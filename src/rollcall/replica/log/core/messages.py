@@ -93,6 +93,7 @@ class Hello(_Body, frozen=True):
     configured: Version = (0, 0)  # Of its configuration,
     recorded: Version = (0, 0)  # and of the last one that it has saved.
     clock: float = float("-inf")  # Its steady one.
+    is_restored: bool = False  # And it has not rejoined since, so its overrides may lack that restore.
 
     @property
     def lineage(self) -> Lineage:

@@ -9,6 +9,7 @@ from rollcall.replica.log.core.roll import MEND, kept_out, names
 
 OVERRIDE = "rollcall override --config SERVER_TOML --accept-data-loss"
 KEEP = f"{OVERRIDE} --keep-this-history"
+_JUST_RESTORED = "a restore that the others missed, and that has yet to serve"
 
 
 def waiting_for(raft: Raft) -> str:
@@ -62,10 +63,14 @@ def _disks(member: Member, stuck: list[int]) -> str:
 def choice(member: Member) -> str:
     groups: dict[str, list[int]] = {}
     for number, log in sorted(overrides.present_logs(member).items()):
-        groups.setdefault(_told(overrides.last_of(log)), []).append(number)
+        own, last = member.state if number == member.id else member.peers[number].hello, overrides.last_of(log)
+        groups.setdefault(_JUST_RESTORED if own and own.is_restored and not last else _told(last), []).append(number)
     histories = "; ".join(f"{names(numbers)} went through {what}" for what, numbers in groups.items())
+    finish = " To finish that restore, stop every replica, and restore each again. Otherwise:" * (
+        _JUST_RESTORED in groups
+    )
     return (
-        f"the logs hold rival histories, and nothing proves which came later: {histories}."
+        f"the logs hold rival histories, and nothing proves which came later: {histories}.{finish}"
         f" Run `{KEEP}` on the machine of a replica whose history is to stay"
     )
 
