@@ -39,10 +39,12 @@ def note_hello(facts: Facts, hello: Hello) -> None:
         state.raise_barrier()
 
 
-def note_baseline(facts: Facts, source: Source, report: Report) -> None:
+def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report) -> None:
     """Before it is saved. An agent whose memory is younger than its last report before the cold start cannot tell what
     a lost history had it do in between."""
     state, last = facts.state, source.last_report
+    if hello.generation and not hello.index:  # It has lost only its state, and has a copy with its credentials.
+        return
     if state.in_incident and last and last.generation and last.log_index < min(state.gaps.cold, report.creates_from):
         state.gaps.forgetful.add(source.host)
 
