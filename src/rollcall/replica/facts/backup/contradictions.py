@@ -1,7 +1,7 @@
 """Two rows of the backup for one host or subnet become one that claims no more than both do, in any order."""
 
 from rollcall.model.rows import HostRow, SubnetRow
-from rollcall.model.tables import pack_attributes, unpack_attributes
+from rollcall.model.tables import gathered, pack_attributes, spread, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
 
 NO_POOL = "none"  # It holds no address, whereas no value would allow any.
@@ -10,7 +10,8 @@ NO_POOL = "none"  # It holds no address, whereas no value would allow any.
 def safer_host(one: HostRow, other: HostRow) -> HostRow:
     """A host of no kind, or in no rack, is waited for in all."""
     fields = map(_agreed, one[:-1], other[:-1])
-    return HostRow._make([*fields, pack_attributes(_either(one.attributes, other.attributes))])
+    packed = one.attributes, other.attributes
+    return HostRow._make([*fields, pack_attributes(_either(*packed) | _both("roles", *packed))])
 
 
 def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
@@ -22,6 +23,7 @@ def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
         "gateway_ip": " ".join(sorted({*ranges.gateways(one), *ranges.gateways(other)})),
         "cidrs": " ".join(sorted({cidr for row in (one, other) for cidr in (row.cidr, *ranges.listed(row, "cidrs"))})),
     }
+    attributes |= _both("kept_back", one.attributes, other.attributes)
     agreed = _agreed(one.racks, other.racks), _agreed(one.registrar, other.registrar)
     network, cidr = max(one.network, other.network), max(one.cidr, other.cidr)
     return SubnetRow(one.subnet, network, cidr, *agreed, pack_attributes(attributes))
@@ -38,6 +40,10 @@ def allowed(row: SubnetRow) -> list[range]:
 
 def _agreed(one: str, other: str) -> str:
     return one if one == other else ""
+
+
+def _both(name: str, *packed: str) -> dict[str, str]:
+    return spread(name, " ".join(sorted({word for each in packed for word in gathered(unpack_attributes(each), name)})))
 
 
 def _either(*packed: str) -> dict[str, str]:
