@@ -9,7 +9,10 @@ That costs a few hundred bytes for each.
 **Open: a machine that has met only the thief since.** It hears just what it would if nothing had been revoked, as [with a replaced store](../fresh-signatures.md#what-is-impossible).
 Only certificates that expire could end that, and they need the root's key at hand, through any outage.
 
-**Open: a host that was away when the signing key was replaced.** While it is away, the same holds. Once back it reads `declined`, and trusts the old key until it runs a new bundle.
-To use that key there, a thief also needs a server's certificate. The root could sign the new key, for agents to take over their links. That needs a change of key in a running agent, and was not built.
+**Fixed: a host that was away when the signing key was replaced.** Once back it read `declined`, and trusted the old key until it ran a new bundle.
+Now `enroll signing-key` has the root sign the new key, with a list of all that it ends. `epoch renew` puts that in the store, and it travels as revocations do.
+An agent changes its key at once, saves the root's word, and judges its store anew. The old key cannot vouch for the new one, since the thief has it too.
+That costs each agent one more session, and it reads `declined` for the moment until the generation is signed anew. While it meets only the thief, the case above holds.
+A gateway or client still needs its `operator.pub` replaced by hand.
 
-**Tests.** tests/outsider/test_withdrawn_trust.py and tests/faults/test_revoked_servers.py, each with one expected failure, and tests/cli/test_enrolment.py.
+**Tests.** tests/outsider/test_withdrawn_trust.py, tests/agent/test_succession.py and tests/cli/test_enrolment.py. tests/faults/test_revoked_servers.py has the expected failure.

@@ -216,6 +216,20 @@ def test_a_revoked_bundle_enrols_nobody(cloud):
     assert "revoked" in cloud.install("--dir leaked --host late", "leaked.run").stderr and not cloud.agents("leaked")
 
 
+def test_a_host_whose_bundle_was_revoked_comes_back_with_a_new_one(tmp_path):
+    def status():
+        return json.loads(cloud.rollcall("hosts --json").stdout or "[{}]")[0].get("status")
+
+    with with_bundle(tmp_path) as cloud, running(cloud):
+        assert cloud.rollcall("rebuild").returncode == cloud.install("--dir d --host h1").returncode == 0
+        cloud.sees("vm", "on-h1")
+        assert cloud.rollcall("revoke --token agent.run").returncode == 0
+        eventually(lambda: status() == "silent", 60)
+        assert cloud.rollcall("enroll bundle --roster hosts.csv --template sources.toml --out new.run").returncode == 0
+        assert "Started: h1" in cloud.install("--dir d --host h1", "new.run").stdout
+        eventually(lambda: status() == "covered", 60)
+
+
 def test_a_leaked_signing_key_is_replaced_by_the_steps_that_the_command_prints(tmp_path):
     def succeeds(line):
         ran = cloud.rollcall(line)

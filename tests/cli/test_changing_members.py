@@ -250,7 +250,7 @@ def test_a_change_that_cannot_finish_is_shown_and_can_be_taken_back(cluster):
 def test_a_newcomers_folder_can_be_made_again_after_the_signing_key_was_replaced(tmp_path):
     site = layout.init(tmp_path / "site")
     site.changes.learn([sign(Admission(3, Addresses.on("new"), "east"), site.authority.operator_key)])
-    layout.pki.replace_operator_key(tmp_path / "site/authority")
+    layout.succession.replace_operator_key(tmp_path / "site/authority")
     layout.Site.load(tmp_path / "site").write_replica(tmp_path / "again", 3)
     assert Directory(tmp_path / "again/credentials").admitted == {3: Addresses.on("new")}
 

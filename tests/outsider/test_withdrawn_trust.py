@@ -5,10 +5,9 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
+from rollcall.common.net.revocations import Revocations
 from tests.outsider.cloud import Cloud, ask, until
-from tests.outsider.small_cloud import rebuilt, setting_up
+from tests.outsider.small_cloud import SUBNET, provision, rebuilt
 
 
 def hand_out(cloud, *names):
@@ -78,11 +77,12 @@ def test_a_new_machine_knows_of_earlier_revocations_before_it_dials_even_with_a_
         shutil.rmtree(cloud.site / "clients/operate/credentials/revocations")
         cloud.cli("rebuild")
         replace_signing_key(cloud)
-        until(lambda: all(len(cloud.read(number, "revocations")) == 2 for number in cloud.replicas))
+        until(lambda: all(len(cloud.read(number, "revocations")) == 3 for number in cloud.replicas))
         shutil.rmtree(cloud.site / "clients/operate/credentials/revocations", ignore_errors=True)
         (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "e"))
         cloud.cli("enroll", "join", "--token-file", "token", "--host", "e", "--out", "e")
-        assert revocations_in(tmp_path / "e") == 1
+        assert revocations_in(tmp_path / "e") == 2  # One names the new key.
+        assert Revocations(tmp_path / "e/credentials").serials == {"a1"}
 
 
 def test_a_replaced_key_for_agents_vouches_for_nobody(tmp_path):
@@ -99,31 +99,41 @@ def test_a_replaced_key_for_agents_vouches_for_nobody(tmp_path):
         assert not cloud.read(0, "hosts")[0].get("detail")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-token-leaves-certificates.md")
+def statuses(cloud):
+    return {each["host"]: each["status"] for each in cloud.read(0, "hosts")}
+
+
 def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
+    hosts = {"open": "leaked", "later": "leaked", "spared": "spent", "other": "sound"}
     with Cloud(tmp_path) as cloud:
-        with setting_up():
-            cloud.start(*cloud.replicas)
-            cloud.ready()
-            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
-            cloud.cli("enroll", "join", "--token-file", "token", "--host", "a", "--out", "agents/a")
-            cloud.cli("revoke", "--token", "token")
-            with (tmp_path / "agents/a/agent.toml").open("a") as file:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        for token in set(hosts.values()):
+            (tmp_path / token).write_text(cloud.cli("enroll", "token", *(f"--host={host}" for host in hosts)))
+        for host, token in hosts.items():
+            cloud.cli("enroll", "join", "--token-file", token, "--host", host, "--out", f"agents/{host}")
+            with (tmp_path / f"agents/{host}/agent.toml").open("a") as file:
                 file.write('kind = "switch"\nlegacy = []\nsources = [{ type = "exec", command = ["echo", "{}"] }]\n')
-            cloud.start_agent("a")
-            until(lambda: cloud.read(0, "hosts") or "revoked" in cloud.log("a"))
-        assert not cloud.read(0, "hosts")
+        cloud.start_agent("open")
+        until(lambda: statuses(cloud) == {"open": "connected"})
+        cloud.cli("revoke", "--token", "leaked")
+        cloud.cli("revoke", "--token", "spent", "--keep-agents")
+        for host in ("later", "spared", "other"):
+            cloud.start_agent(host)
+        until(lambda: "revoked" in cloud.log("later") and statuses(cloud).keys() >= {"spared", "other"})
+        assert {host for host, status in statuses(cloud).items() if status == "connected"} == {"spared", "other"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unheard-revocation.md")
-def test_a_host_that_was_away_gives_up_the_old_signing_key_once_it_is_back(tmp_path):
-    with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {}) as cloud:
-        with setting_up():
-            cloud.silence("a")
-            replace_signing_key(cloud)
-            cloud.start_agent("a")
-            until(lambda: cloud.hosts_are("declined", "covered"))
-        assert cloud.read(0, "hosts")[0]["status"] == "covered"
+def test_a_host_gives_up_the_old_signing_key_by_itself_even_if_it_missed_two_changes(tmp_path):
+    with rebuilt(tmp_path, {"away": ("hypervisor", {}), "here": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud:
+        cloud.silence("away")
+        replace_signing_key(cloud)
+        shutil.rmtree(tmp_path / "signer")
+        replace_signing_key(cloud)
+        cloud.start_agent("away")
+        cloud.cli("epoch", "advance", "--config", "signer/client.toml")
+        until(lambda: cloud.hosts_are("covered"))
+        assert [provision(cloud, host=host)["outcome"] for host in ("away", "here")] == ["created"] * 2
 
 
 def test_the_signing_key_is_replaced_in_a_store_that_has_nothing_to_sign(tmp_path):
@@ -131,5 +141,7 @@ def test_the_signing_key_is_replaced_in_a_store_that_has_nothing_to_sign(tmp_pat
         cloud.start(*cloud.replicas)
         cloud.ready()
         replace_signing_key(cloud)
-        assert "nothing to" in (tmp_path / "cli.out").read_text()
+        assert "Signed anew 1 " in (tmp_path / "cli.out").read_text()  # The root's word on the new key.
+        until(lambda: all(cloud.read(number, "revocations") for number in cloud.replicas))
+        assert "nothing to" in cloud.cli("epoch", "renew", "--config", "signer/client.toml")
         cloud.cli("epoch", "advance", "--config", "signer/client.toml", codes=(3,))

@@ -41,6 +41,7 @@ class Route:
 class Listener(Protocol):
     revocations: Revocations
 
+    def learn(self, documents: list[Signed]) -> None: ...
     def on_open(self, connection: "Connection") -> None: ...
     def on_message(self, connection: "Connection", message: ToAgent) -> None: ...
     def on_documents(self, connection: "Connection", documents: list[Signed]) -> None: ...
@@ -115,7 +116,7 @@ class Connection:
 
     def _deliver(self, message: ToAgentLink) -> None:
         if isinstance(message, Revoking):
-            self._listener.revocations.learn(message.documents)
+            self._listener.learn(message.documents)
             if not self._hangs_up_if_revoked():
                 self._listener.on_documents(self, message.documents)
         elif self._closed or self._hangs_up_if_revoked():

@@ -26,11 +26,10 @@ from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
 from rollcall.agent.memory import GenerationFile, NoteFiles, PendingFiles, StateFile
 from rollcall.agent.threads import Savers, Threads, attempt
+from rollcall.agent.trust import Trusted
 from rollcall.agent.witness import Witness
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
-from rollcall.common.net.directory import Directory
-from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, HalfDone, Scan
 from rollcall.model.protocol.agent import (
@@ -98,8 +97,8 @@ class Agent:
         self._savers = savers or self._threads
         self._probes = self._threads if collector.blocking else None
         self._context = tls.context(config.credentials, server=False)
-        self._operator = tls.operator_public_key(config.credentials)
-        self.revocations, self._directory = Revocations(config.credentials), Directory(config.credentials)
+        self._trusted = Trusted(config.credentials)
+        self.revocations, self._directory = self._trusted.revocations, self._trusted.directory
         self._routes: dict[int, Route] = {}
         self._connections: dict[int, Connection] = {}
         self._dials: dict[int, Connection] = {}
@@ -126,7 +125,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         memory = self._state.read()
         self._inherited = old_departures.read(config.state)
-        self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._operator, Random(), _now())
+        self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._trusted.key, Random(), _now())
         self._core.place = str(place.find(config.credentials))
         witnessed_from, lasts_from = (self._witness.begun_at, self._witness.lasts_from) if self._witness else (0.0, 0.0)
         since = max(tls.enrolled_at(config.credentials), lasts_from)
@@ -148,6 +147,17 @@ class Agent:
 
     def _former_gateways(self) -> list[str]:
         return self._directory.former(self._config.gateways, "agents")
+
+    def learn(self, documents: list[Signed]) -> None:
+        if self._trusted.follow(documents):
+            log.warning("the signing key was replaced", host=self._config.host)
+            self._change_key()
+        self.revocations.learn(documents)
+
+    def _change_key(self) -> None:
+        if not self._defers(self._change_key):
+            self._core.key_replaced(self._trusted.key, _now())
+            self._perform()
 
     def on_documents(self, connection: Connection, documents: list[Signed]) -> None:
         """An agent whose gateways have machines of their own has no use for the replicas' addresses."""

@@ -11,9 +11,9 @@ from typing import TypeVar
 import msgspec
 import structlog
 
+from rollcall.agent import trust
 from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
 from rollcall.common import disk
-from rollcall.common.net import tls
 from rollcall.model.errors import Forbidden
 from rollcall.model.pending import Pending
 from rollcall.model.signed import Generation, Signed, contents, verify
@@ -94,7 +94,7 @@ class GenerationFile:
     def _of_this_key(self) -> Generation | None:
         """The number of another site, or of a key that was replaced, counts for nothing."""
         with suppress(Forbidden):
-            return verify(self._saved, Generation, tls.operator_public_key(self._credentials)) if self._saved else None
+            return verify(self._saved, Generation, trust.key_of(self._credentials)) if self._saved else None
         return None
 
     def _is_above(self, signed: Signed) -> bool:

@@ -25,7 +25,7 @@ from rollcall.cli.common import (
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Unavailable
-from rollcall.model.signed import Generation, Revocation, canonical_serial, sign
+from rollcall.model.signed import Generation, Revocation, canonical_serial, family_of_token, sign
 from rollcall.model.views import MAX_FOUND, Losses
 
 if TYPE_CHECKING:
@@ -285,17 +285,22 @@ def revoke(
     tokens: Annotated[
         list[Path] | None, typer.Option("--token", metavar="FILE", help="A join token or a bundle. Repeatable.")
     ] = None,
+    keep_agents: Annotated[
+        bool, typer.Option("--keep-agents", help="Spare the certificates that these tokens have enrolled.")
+    ] = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Refuse certificates or join tokens from now on, on open connections too. It cannot be undone."""
+    """Refuse certificates, or join tokens and all that they enrolled, on open connections too. It cannot be undone."""
     from rollcall.client.rebuild import operator_key
     from rollcall.common.net import pki
 
     bare = [*map(canonical_serial, serials or ())]  # Any of these may be a server's.
     holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
-    named = bare + [holder.serial for holder in holders] + [*map(_token_serial, tokens or ())]
+    of_tokens = [*map(_token_serial, tokens or ())]
+    families = [] if keep_agents else [*map(family_of_token, of_tokens)]
+    named = bare + [holder.serial for holder in holders] + of_tokens + families
     servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]
     if not named:
         raise BadInput("name at least one serial, --cert or --token")
@@ -304,13 +309,16 @@ def revoke(
         next_step = "Make another with `rollcall enroll client`, and revoke this one with that."
         raise Refused("that is this client's own certificate", code="own-certificate", next_step=next_step)
     signed = None
-    if servers and client.config.operator_key:
-        signed = sign(Revocation(sorted(set(servers))), operator_key(client.config))
+    if (servers or families) and client.config.operator_key:  # By it, a new bundle knows whom to enrol again.
+        signed = sign(Revocation(sorted({*servers, *families})), operator_key(client.config))
     _decide(client, requests.Revoke(serials=named, signed=signed), why, json)
     if signed:
         client.revocations.learn([signed])
     elif servers:
         typer.echo(_UNSIGNED, err=True)
+    if families:
+        again = "runs a new bundle" if signed else "has lost its credentials folder and run a new bundle"
+        typer.echo(f"Each host that was enrolled that way is silent until it {again}.", err=True)
 
 
 def match(

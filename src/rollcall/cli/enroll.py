@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from rollcall.cli.common import DEFAULT_SITE, JsonOption, print_json, say
-from rollcall.common.net import pki
+from rollcall.common.net import pki, succession
 from rollcall.model.errors import BadInput
 from rollcall.replica.server.layout import Site, require_empty
 
@@ -188,11 +188,11 @@ def client(
 def signing_key(site: SiteOption = DEFAULT_SITE) -> None:
     """Replace a signing key that has leaked. The old one counts on each machine until that has the new public half."""
     folder = Site.load(site).directory / "authority"
-    pki.replace_operator_key(folder)
+    succession.replace_operator_key(folder)
     say(f"Wrote a new signing key to {folder}. Now:")
     say(f"1. Copy {folder / 'operator.pub'} into the credentials of every replica, gateway and client. Restart them.")
     say("2. Make a client with `rollcall enroll client --signing-key`. With it, run `rollcall epoch renew`.")
-    say("3. Run a new bundle on every host, or copy that file to its credentials and restart its agent.")
+    say("Each agent then takes the new key when it next connects. One from before 0.6.0 needs a new bundle.")
 
 
 @app.command()

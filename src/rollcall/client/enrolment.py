@@ -31,7 +31,7 @@ from rollcall.common.net.revocations import Revocations
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput, Forbidden, Unavailable
 from rollcall.model.requests import Id, Request
-from rollcall.model.signed import Revocation, Signed, canonical_serial, contents
+from rollcall.model.signed import Revocation, Signed, canonical_serial, contents, lasting_kind
 
 TIMEOUT_S = 15
 MAKE_ANOTHER = "Make a new one with `rollcall enroll bundle` or `rollcall enroll token`."
@@ -122,9 +122,16 @@ def get_credentials(token: str, host: str, folder: Path) -> Identity:
     return pki.identity(certificate)
 
 
+def known_revocations(ticket: Ticket, credentials: Path) -> Revocations:
+    """A host that was enrolled before has some of its own."""
+    revocations = Revocations(credentials)
+    listed = (each for each in ticket.revocations if lasting_kind(each) is Revocation)
+    revocations.serials.update(*(contents(each, Revocation).serials for each in listed))
+    return revocations
+
+
 def _apply(ticket: Ticket, application: Application, credentials: Path) -> Enrolled:
-    revocations = Revocations(credentials)  # Those of a host that renews its certificate.
-    revocations.serials.update(*(contents(each, Revocation).serials for each in ticket.revocations))
+    revocations = known_revocations(ticket, credentials)
     context = ssl.create_default_context(cadata=ticket.root)
     context.check_hostname = False
     troubles, expired = [], 0

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.client import Client, calls
 from rollcall.model.errors import RollcallError, Unavailable
-from rollcall.model.signed import Signed, lasting_kind
+from rollcall.model.signed import Signed, Succession, lasting_kind
 
 
 def signed_anew(client: Client, key: Ed25519PrivateKey) -> list[Signed]:
@@ -22,6 +22,9 @@ def signed_anew(client: Client, key: Ed25519PrivateKey) -> list[Signed]:
     with ThreadPoolExecutor(len(servers := client.config.servers)) as threads:
         lists = [found for found in threads.map(listed_by, servers) if found is not None]
     votes = Counter(payload for found in lists for payload in {each.payload for each in found if lasting_kind(each)})
+    for each in client.revocations.documents:  # The root's word on this very key needs no votes.
+        if lasting_kind(each) is Succession and each.signature == key.sign(each.payload):
+            votes[each.payload] = len(servers)
     due = [new for payload in sorted(votes) if (new := Signed(payload, key.sign(payload))) not in set().union(*lists)]
     if due and 2 * len(lists) <= len(servers):
         message = "most replicas must answer, so that what an earlier key signed can be signed anew"

@@ -1,6 +1,8 @@
 """Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
 import re
+import secrets
+from collections.abc import Container
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
 
@@ -16,6 +18,7 @@ MAX_GENERATION = 2**63 - 1
 MAX_HEARD_GENERATION = 2**62  # An agent's word counts up to here, so that no agent can use up the numbers above it.
 HOLDS_FOR_S = 86_400  # After a `Permit` has expired, so that its last batch can still be held again.
 FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed this recently.
+_FAMILY_DIGITS, _OWN_DIGITS = 15, 24  # Of the serial of a certificate that a token has enrolled.
 
 # These never replace anything, so they need no approval.
 Creating = Literal["create", "bind", "export"]
@@ -83,6 +86,18 @@ class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
     serials: list[str]  # As in `tls.Identity`.
 
 
+class Succession(msgspec.Struct, frozen=True, tag="succession/1"):
+    """A new signing key, which signs this. Keys are in hexadecimal."""
+
+    key: str
+    ends: list[str]  # Every earlier one.
+    by_root: bytes = b""  # The root's signature on the rest.
+
+    @property
+    def public_key(self) -> Ed25519PublicKey:
+        return Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.key))
+
+
 ReplicaNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
 Zone = Annotated[str, msgspec.Meta(max_length=100)]
 
@@ -102,7 +117,7 @@ class Removal(msgspec.Struct, frozen=True, tag="removal/1"):
     addresses: Addresses  # For those that dial it to forget.
 
 
-LASTING = Revocation, Admission, Removal  # These hold for good, so a new signing key signs them anew.
+LASTING = Revocation, Admission, Removal, Succession  # These hold for good, so a new signing key signs them anew.
 
 
 def canonical_serial(text: str) -> str:
@@ -110,6 +125,19 @@ def canonical_serial(text: str) -> str:
     if not (found := re.fullmatch(r"(?:0x)?([0-9a-f]+)", text.strip().lower().replace(":", ""))):
         raise BadInput(f"{text[:80]!r} is not a serial number in hexadecimal", next_step="For a file, use --cert.")
     return found[1].lstrip("0") or "0"
+
+
+def family_of_token(serial: str) -> str:
+    """How the serial of each certificate that this token enrols begins. To revoke that is to revoke them all."""
+    return "1" + serial.zfill(_FAMILY_DIGITS)[1 - _FAMILY_DIGITS :]
+
+
+def serial_in(family: str) -> int:
+    return int(family + secrets.token_hex(_OWN_DIGITS // 2), 16)
+
+
+def is_agent_revoked(serial: str, revoked: Container[str]) -> bool:
+    return serial in revoked or (len(serial) == _FAMILY_DIGITS + _OWN_DIGITS and serial[:_FAMILY_DIGITS] in revoked)
 
 
 Document = TypeVar("Document", bound=msgspec.Struct)  # With a tag.

@@ -24,6 +24,7 @@ from rollcall.common.display import plain
 from rollcall.common.net import pki, tls
 from rollcall.model import commands
 from rollcall.model.errors import BadInput, Refused, RollcallError
+from rollcall.model.signed import is_agent_revoked
 
 STATE = Path("/var/lib/rollcall-agent")
 UNIT = Path("/etc/systemd/system/rollcall-agent.service")
@@ -106,7 +107,8 @@ def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool
     try:
         tls.context(credentials, server=False)
         operator = tls.operator_public_key(credentials).public_bytes_raw().hex()
-        if pki.identity(certificate := pki.load_certificate(credentials / "cert.pem")).name != host:
+        who = pki.identity(certificate := pki.load_certificate(credentials / "cert.pem"))
+        if who.name != host or is_agent_revoked(who.serial, enrolment.known_revocations(ticket, credentials).serials):
             return False
         if ticket.issuer not in ("", pki.issuer_id(certificate)):
             return False

@@ -52,7 +52,8 @@ class AgentCore:
         self._random = random
         self._effects: list[Effect] = []
         self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
-        self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
+        self._approvals = Approvals(host, boot, operator)
+        self._commands = Commands(host, self.fence, self._approvals, self._audit, self._effects)
         self.pending = self._commands.pending
         self._lookout = lookout.Lookout()
         self._links = self._attempts = 0
@@ -168,6 +169,10 @@ class AgentCore:
         """Another installation of this host has, so each store must be judged anew."""
         if self.fence.recall_witnessed(signed):
             self._judge_anew(now)
+
+    def key_replaced(self, operator: Ed25519PublicKey, now: Now) -> None:
+        self.fence.operator = self._approvals.operator = operator
+        self._judge_anew(now)
 
     def _judge_anew(self, now: Now) -> None:
         for line in self.lines.values():

@@ -35,7 +35,7 @@ class Documents(ABC):
 
     def __init__(self, credentials: Path, key: Ed25519PublicKey | None = None) -> None:
         """`key` is the operator's, for a folder that has no operator.pub."""
-        self._key = key
+        self.key = key
         self._credentials, self._folder = credentials, credentials / self.folder_name
         self._by_name: dict[str, Signed] = {}
         self._digest = 0
@@ -96,7 +96,7 @@ class Documents(ABC):
             with contextlib.suppress(Forbidden):
                 said = contents(document, kind)
                 if not checked:
-                    verify(document, kind, self._key or tls.operator_public_key(self._credentials))
+                    verify(document, kind, self.key or tls.operator_public_key(self._credentials))
                 self._by_name[name] = document
                 self._digest ^= int(name[:32], 16)
                 self._note(said)

@@ -94,12 +94,12 @@ def _name(text: str) -> x509.Name:
 
 
 def _builder(
-    issuer: x509.Name, subject: x509.Name, key: ec.EllipticCurvePublicKey, days: float
+    issuer: x509.Name, subject: x509.Name, key: ec.EllipticCurvePublicKey, days: float, serial: int = 0
 ) -> x509.CertificateBuilder:
     now = datetime.datetime.now(datetime.UTC)
     expires = now + datetime.timedelta(days=days)
     return x509.CertificateBuilder(
-        issuer, subject, key, x509.random_serial_number(), min(now, expires) - _CLOCK_SKEW, expires
+        issuer, subject, key, serial or x509.random_serial_number(), min(now, expires) - _CLOCK_SKEW, expires
     )
 
 
@@ -149,12 +149,17 @@ class Issuer:
         return x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
 
     def certify(
-        self, who: Identity, key: ec.EllipticCurvePublicKey, days: float = CERTIFICATE_DAYS, hosts: Iterable[str] = ()
+        self,
+        who: Identity,
+        key: ec.EllipticCurvePublicKey,
+        days: float = CERTIFICATE_DAYS,
+        hosts: Iterable[str] = (),
+        serial: int = 0,
     ) -> x509.Certificate:
         """`hosts` serves only browsers and curl, which check host names."""
         names = [x509.UniformResourceIdentifier(who.uri), *map(_host_name, hosts)]
         return (
-            _builder(self.certificate.subject, _name(f"{who.role} {who.name}"), key, days)
+            _builder(self.certificate.subject, _name(f"{who.role} {who.name}"), key, days, serial)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(self._key_identifier, critical=False)
             .sign(self.key, hashes.SHA256())
@@ -179,17 +184,6 @@ def note_enrolment(folder: Path, at: float) -> None:
 
 def public_hex(key: Ed25519PrivateKey) -> str:
     return key.public_key().public_bytes_raw().hex()
-
-
-def replace_operator_key(authority: Path) -> None:
-    """Its public half is written beside it, to be handed out."""
-    key, fresh = Ed25519PrivateKey.generate(), authority / "operator.new"
-    write_private(fresh, key_pem(key))
-    disk.sync(fresh)
-    fresh.replace(authority / "operator.key")
-    disk.sync(authority)
-    (authority / "operator.pub").write_text(public_hex(key), "ascii")
-    sync_keys(authority)
 
 
 def replace_agents_key(authority: Path) -> None:

@@ -1,6 +1,6 @@
 """Recording the order of the rebuild, and who may take part in it."""
 
-from rollcall.model.signed import Signed
+from rollcall.model.signed import Signed, is_agent_revoked
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
@@ -35,7 +35,7 @@ def revoke(facts: Facts, serials: list[str], documents: list[Signed]) -> None:
     epoch.revoked.update(serials)
     epoch.revocations += [each for each in documents if each not in epoch.revocations]
     for gateway in facts.state.fleet.gateways.values():
-        for connection in [c for c in gateway.connections.values() if c.serial in epoch.revoked]:
+        for connection in [c for c in gateway.connections.values() if is_agent_revoked(c.serial, epoch.revoked)]:
             sessions.drop(facts, connection, "its certificate is revoked", barred=True)
 
 

@@ -21,6 +21,7 @@ from rollcall.model.commands import command
 from rollcall.model.errors import BadInput, Forbidden, RollcallError, Unavailable
 from rollcall.model.protocol.api import SOCKET
 from rollcall.model.requests import Ref
+from rollcall.model.signed import family_of_token, serial_in
 from rollcall.replica.api import http
 from rollcall.replica.api.listener import Listener
 from rollcall.replica.api.proxy import StoreLink
@@ -81,7 +82,8 @@ async def serve(config: ServerConfig, link: StoreLink) -> Listener:
                 await _catch_up(link, application.host)
                 if token in link.revoked:
                     raise Forbidden("the join token is revoked", code="revoked-token", next_step=MAKE_ANOTHER)
-                certificate = issuer.certify(tls.Identity("agent", application.host), _requested_key(application.csr))
+                who, key = tls.Identity("agent", application.host), _requested_key(application.csr)
+                certificate = issuer.certify(who, key, serial=serial_in(family_of_token(token)))
         except RollcallError as error:
             log.warning("refused to enrol", peer=request.remote, reason=error.message)
             raise

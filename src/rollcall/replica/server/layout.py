@@ -18,7 +18,7 @@ import msgspec
 
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
-from rollcall.common.net import pki
+from rollcall.common.net import pki, succession
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
@@ -157,6 +157,7 @@ class Site:
         if signs:
             client.operator_key = Path("operator.key")
             pki.write_private(folder / client.operator_key, pki.key_pem(self.authority.operator_key))
+            Revocations(folder / "credentials").learn(succession.latest(self.directory / "authority"))
         return _save(client, folder / "client.toml")
 
 

@@ -7,7 +7,7 @@ from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
-from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION
+from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION, is_agent_revoked
 from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
@@ -92,7 +92,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
     if hello.unix and not hello.generation and abs(hello.unix - state.at) > FRESH_FOR_S:
         state.fleet.wrong_clocks[hello.host] = None
     state.fleet.gateways[gateway].connections[opened.connection] = connection
-    if opened.serial in state.epoch.revoked:
+    if is_agent_revoked(opened.serial, state.epoch.revoked):
         facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
         return drop(facts, connection, "its certificate is revoked", barred=True)
     _hear_of(state, hello.generation)

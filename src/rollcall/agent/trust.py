@@ -1,0 +1,38 @@
+"""The signing key that an agent trusts: the one in operator.pub, or whichever the root has put in its place."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from rollcall.common.net import tls
+from rollcall.common.net.directory import Directory
+from rollcall.common.net.revocations import Revocations
+from rollcall.model.signed import Signed, Succession, contents, lasting_kind
+
+
+class Trusted:
+    """The root's word is saved as revocations are, so a full disk only delays that."""
+
+    def __init__(self, credentials: Path) -> None:
+        self._credentials = credentials
+        self.key = tls.operator_public_key(credentials)
+        self.revocations, self.directory = Revocations(credentials), Directory(credentials)
+        self.follow(self.revocations.documents)
+
+    def follow(self, documents: Iterable[Signed]) -> bool:
+        """Returns whether they replace the key."""
+        own = self.key.public_bytes_raw().hex()
+        named = [each for each in documents if lasting_kind(each) is Succession]
+        if not any(own in contents(each, Succession).ends for each in named):
+            return False
+        from rollcall.common.net import succession  # Large, and seldom needed.
+
+        if found := succession.successor(self._credentials, self.key, named):
+            self.key = self.revocations.key = self.directory.key = contents(found, Succession).public_key
+            self.revocations.learn([found])
+        return bool(found)
+
+
+def key_of(credentials: Path) -> Ed25519PublicKey:
+    return Trusted(credentials).key

@@ -1,0 +1,56 @@
+"""An agent takes a new signing key on the root's word alone, and never goes back."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from rollcall.agent.trust import Trusted
+from rollcall.common.net import pki, succession
+from rollcall.model.signed import Revocation, Succession, contents, sign
+from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
+
+
+@pytest.fixture
+def site(tmp_path):
+    (authority := pki.Authority.create()).save(tmp_path / "authority")
+    authority.issue(tmp_path / "agent", "agent", "a")
+    return authority
+
+
+def replaced(folder):
+    succession.replace_operator_key(folder)
+    return succession.latest(folder), pki.Authority.load(folder).operator_key
+
+
+def test_it_follows_to_the_latest_key_and_remembers_it(site, tmp_path):
+    (first, _), (second, key) = replaced(tmp_path / "authority"), replaced(tmp_path / "authority")
+    running = Trusted(tmp_path / "agent")
+    assert running.follow(second + first)
+    for trusted in (running, Trusted(tmp_path / "agent")):
+        assert not trusted.follow(first) and trusted.key == key.public_key()
+        trusted.revocations.learn([sign(Revocation(["a1"]), site.operator_key), sign(Revocation(["b2"]), key)])
+        assert trusted.revocations.serials == {"b2"}
+
+
+@pytest.mark.parametrize("forger", ["no root", "the key of a replica", "another key under the root's signature"])
+def test_a_thief_cannot_name_a_key(site, tmp_path, forger):
+    ((real,), _) = replaced(tmp_path / "authority")
+    words = Succession(pki.public_hex(STRANGER), [site.operator_public])
+    by_root = {
+        "no root": b"",
+        "the key of a replica": site.agents.key.sign(msgspec.json.encode(words), succession._ECDSA),
+    }.get(forger, contents(real, Succession).by_root)
+    forged = [sign(replace(words, by_root=by_root), key) for key in (STRANGER, site.operator_key)]
+    trusted = Trusted(tmp_path / "agent")
+    assert not trusted.follow(forged)
+    trusted.revocations.learn(forged)
+    assert Trusted(tmp_path / "agent").key == site.operator_key.public_key()
+
+
+def test_a_running_agent_takes_no_approval_of_the_old_key():
+    world, agent = started()
+    agent.core.key_replaced(STRANGER.public_key(), world.now)
+    old = world.store.generation
+    world.store.generation = replace(old, signature=STRANGER.sign(old.payload))
+    world.run(5)
+    assert (ask(world, agent, approved(agent)), ask(world, agent, CREATE)) == ("bad-signature", "")
