@@ -222,6 +222,17 @@ def test_a_run_that_the_first_process_lacks_may_be_new(tmp_path, monkeypatch, is
     assert (found.lasts_from < found.begun_at) == is_the_hosts and found.lasts_from
 
 
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_witness_that_could_not_be_written_vouches_for_no_restart(installed, tmp_path, monkeypatch, is_full):
+    first = installed("old")
+    if is_full:
+        (witness.folder_for(tmp_path / "old", tmp_path / "run") / "generation.new").symlink_to("/dev/full")
+    first.note(sign(Generation(100, "ours", TODAY), OPERATOR), is_fresh=True)
+    with monkeypatch.context() as patch:
+        patch.setattr(witness.time, "time", lambda: first.begun_at + 5)
+        assert (installed("old").begun_at > first.begun_at) == is_full
+
+
 def test_the_witness_is_kept_out_of_a_containers_image(tmp_path, monkeypatch):
     (image := tmp_path / "run").mkdir()
     (in_memory := tmp_path / "shm").mkdir()

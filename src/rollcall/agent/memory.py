@@ -135,8 +135,8 @@ class NoteFiles:
         if notes == self._held and (not notes or self._first.exists()):
             return
         self._held = None
-        _write_copies(self._first, self._second, dict(notes), "reservations")
-        self._held = notes
+        if _write_copies(self._first, self._second, dict(notes), "reservations"):
+            self._held = notes
 
 
 class PendingFiles:
@@ -155,8 +155,8 @@ class PendingFiles:
         if pending == self._held:
             return
         self._held = None
-        _write_copies(self._first, self._second, pending, "pending steps")
-        self._held = pending
+        if _write_copies(self._first, self._second, pending, "pending steps"):
+            self._held = pending
 
 
 def _read_copies(paths: tuple[Path, Path], shape: type[T], what: str) -> Iterator[T]:
@@ -169,12 +169,15 @@ def _read_copies(paths: tuple[Path, Path], shape: type[T], what: str) -> Iterato
             log.warning(f"cannot read {what}", path=str(path), error=str(error))
 
 
-def _write_copies(first: Path, second: Path, value: object, what: str) -> None:
+def _write_copies(first: Path, second: Path, value: object, what: str) -> bool:
+    """Returns whether the second is saved too. If not, each save of the memory must try again."""
     _write_json(first, value)
     try:
         _write_json(second, value)
     except OSError as error:
         log.warning(f"cannot note {what} beside the credentials", path=str(second), error=str(error))
+        return False
+    return True
 
 
 def _write_json(path: Path, value: object) -> None:

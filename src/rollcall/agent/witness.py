@@ -82,6 +82,9 @@ class Witness(_Latest):
         for credentials, folder in self._namesakes() if signed != self._saved else ():
             _tell(credentials, folder, signed)
         super().write(signed)
+        if signed and signed == self._failed != self._saved:  # So the next start counts as a boot.
+            with suppress(OSError):
+                (folder_for(Path("/"), self._place) / BEGUN_LINK).unlink()
 
     @property
     def _place(self) -> Path:

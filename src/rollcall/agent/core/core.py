@@ -229,7 +229,11 @@ class AgentCore:
             if not self.fence.generation_synced:
                 self._go_blind(f"cannot save the new generation: {error}", now)
         elif revision is not None:
-            self.fence.synced, self.fence.synced_notes, self._disk_trouble = revision, self._saving_notes, ""
+            self.fence.synced, self.fence.synced_notes = revision, self._saving_notes
+            if revision >= self._owed_revision:  # Once it is fit, its answers pass for synced.
+                self._disk_trouble = ""
+            elif self._disk_trouble:
+                self._save_at = now.steady
         self._proceed(now)
 
     def _cannot_save(self, why: str, now: Now) -> None:
@@ -339,6 +343,8 @@ class AgentCore:
             self._await_a_traceless_vm(now)
             self.fence.adopt(admit, welcome)
             session.awaits_signature = not self.fence.vouch(now)
+            if not self.fence.synced:  # The last process may have answered a call that it could not sync.
+                self._owed_revision = self.fence.revision
             for other in self.lines.values():
                 if other.session and other.session.store == admit.store:
                     self._end_session(other, now)
