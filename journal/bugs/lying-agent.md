@@ -1,11 +1,15 @@
-# An agent that lies can invent conflicts, and fill the store
+# An agent that lies can invent conflicts
 
-**Found by** a model that listed the known bugs. Open.
+**Found by** a model that listed the known bugs. Partly fixed.
 
 **Conflicts and silent hosts cannot be fixed.** A false report of another host's VM is, byte for byte, the true report of a duplicate, which promise 4 says must read `unknown`.
 The same holds for a cable to a host that never answers. Revoke and retire the liar.
 
-**Memory.** A gateway limits each report and each host's rate, but not a host's total. No fix was tried. One to try: the leader ends the session of a host that
-holds more rows than one report may have, and the host reads `blind`.
+**Fixed: memory.** A gateway limited each report and each host's rate, but not a host's total. Now the ledger counts the unpacked bytes that each host sends:
+rows, departures, the names in them, notes, pending steps and refusals. Past 1 GiB it saves no more, and the host reads `blind`. A signature or a backup starts the count anew.
+Counting the rows that a host holds would have missed wide rows, names that came and went, and the audit log.
 
-**Test.** tests/ledger/test_misplaced_trust.py, for the conflict only.
+**Cost.** An honest host that reports so much between two signatures is blind until `epoch renew`. A standby's nightly backup gives a liar another GiB too,
+and a refused report still passes through the log.
+
+**Test.** tests/ledger/test_misplaced_trust.py, in one process, with a small limit. The conflict is an expected failure.

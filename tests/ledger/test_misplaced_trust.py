@@ -3,7 +3,10 @@
 import pytest
 
 from rollcall.model import requests
-from tests.ledger.desk import Desk, rows, vm
+from rollcall.model.protocol.agent import Rejection
+from rollcall.model.signed import Generation, sign
+from rollcall.replica.facts.fleet import allowance
+from tests.ledger.desk import KEY, Desk, rows, vm
 from tests.open_bugs import bug
 
 
@@ -18,6 +21,38 @@ def test_a_liar_puts_nothing_of_anothers_in_doubt(is_found_out):
         desk.decide(requests.Retire(hosts=["liar"]))
     desk.run(3)
     assert desk.read("vm", "web") == "live"
+
+
+@pytest.mark.parametrize("way", ["rows", "rows that came and went", "names of hosts", "refusals"])
+def test_one_host_cannot_fill_the_store(way, monkeypatch):
+    def lie(number):
+        links = rows(links=[{"host": "liar", "peer": f"ghost-{number}-{n}"} for n in range(10)])
+        return {
+            "rows": {"added": vm(f"ghost-{number}", "liar")},
+            "rows that came and went": {"passed": vm(f"ghost-{number}", "liar"), "why": "deleted"},
+            "names of hosts": {"added": links},
+            "refusals": {"rejections": [Rejection(0, "nobody", 1, "stop", f"ghost-{number}", "made up")]},
+        }[way]
+
+    monkeypatch.setattr(allowance, "MAX_BYTES", 5000)
+    desk = Desk()
+    desk.join("a")
+    desk.join("liar")
+    desk.settle()
+    for number in range(100):
+        if not desk.source("liar").session:
+            desk.connect("liar")
+        desk.report("liar", **lie(number))
+    desk.restart()
+    assert desk.source("liar").blind and desk.read("vm", "ghost-99") != "live"
+    desk.report("a", vm("web", "a"))
+    assert not desk.source("a").blind
+
+    desk.decide(requests.Epoch(generation=sign(Generation(desk.state.epoch.generation, desk.state.store, 1), KEY)))
+    assert not desk.source("liar").gateway
+    desk.connect("liar")
+    desk.report("liar", **lie(100))
+    assert desk.source("liar").reachable
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/payload-is-logged.md")

@@ -1,7 +1,6 @@
 """Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
 import re
-import secrets
 from collections.abc import Container
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
@@ -132,8 +131,8 @@ def family_of_token(serial: str) -> str:
     return "1" + serial.zfill(_FAMILY_DIGITS)[1 - _FAMILY_DIGITS :]
 
 
-def serial_in(family: str) -> int:
-    return int(family + secrets.token_hex(_OWN_DIGITS // 2), 16)
+def serial_in(family: str, random: int) -> int:
+    return int(family, 16) << 4 * _OWN_DIGITS | random % (1 << 4 * _OWN_DIGITS)
 
 
 def is_agent_revoked(serial: str, revoked: Container[str]) -> bool:

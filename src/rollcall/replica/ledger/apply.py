@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
+from rollcall.model.signed import is_agent_revoked
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import clock, entries, eras
 from rollcall.replica.facts.facts import Facts
@@ -113,7 +114,7 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
     if isinstance(item, gateway.Opened):
         if item.connection not in connections:
             sessions.open_connection(facts, name, item)
-            if item.serial not in state.epoch.revoked:
+            if not is_agent_revoked(item.serial, state.epoch.revoked):
                 gaps.note_hello(facts, item.hello)
     elif isinstance(item, gateway.Answered):
         answering = [

@@ -3,12 +3,14 @@
 from rollcall.model.signed import Signed, is_agent_revoked
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet import allowance, sessions
 from rollcall.replica.ledger import gaps, standby
 
 
 def record(facts: Facts, effect: effects.OfTheOrder) -> None:
     state, epoch = facts.state, facts.state.epoch
+    if isinstance(effect, effects.Ordered | effects.Advanced | effects.Renewed):
+        allowance.refill(facts)
     match effect:
         case effects.Ordered(backup_epoch, is_first, trusted):
             if not epoch.ordered:

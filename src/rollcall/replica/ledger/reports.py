@@ -4,9 +4,9 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import suspension, witnesses
+from rollcall.replica.facts import entries, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import displaced, pending, sessions
+from rollcall.replica.facts.fleet import allowance, displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.requests import reservations
@@ -22,6 +22,8 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         return
     if report.sequence != source.sequence + 1 or report.base != source.digest:
         sessions.drop(facts, connection, "its report does not build on what the store holds")
+        return
+    if facts.entry_format == entries.FORMAT and not allowance.admits(facts, source, report):
         return
     report = renaming.to_save(facts, source, report)
     when = state.epoch.generation, state.term, state.index, state.at

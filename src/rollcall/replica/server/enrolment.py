@@ -83,7 +83,8 @@ async def serve(config: ServerConfig, link: StoreLink) -> Listener:
                 if token in link.revoked:
                     raise Forbidden("the join token is revoked", code="revoked-token", next_step=MAKE_ANOTHER)
                 who, key = tls.Identity("agent", application.host), _requested_key(application.csr)
-                certificate = issuer.certify(who, key, serial=serial_in(family_of_token(token)))
+                serial = serial_in(family_of_token(token), x509.random_serial_number())
+                certificate = issuer.certify(who, key, serial=serial)
         except RollcallError as error:
             log.warning("refused to enrol", peer=request.remote, reason=error.message)
             raise

@@ -191,3 +191,4 @@ class Fleet(msgspec.Struct):
     removed_index: int = 0  # When something last left a host.
     changed_index: int = 0  # When any row last changed.
     wrong_clocks: dict[str, None] = {}  # Hosts whose last hello had no generation, and a time over a day off.
+    spent: dict[str, int] = {}  # By host: bytes reported since the last signature or backup. See `allowance`.

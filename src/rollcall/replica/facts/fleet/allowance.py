@@ -1,0 +1,35 @@
+"""How much one host may put into the store, so that a liar cannot fill it. See journal/bugs/lying-agent.md.
+
+It counts what was sent and not what is left of that, since a liar's removals may be lies too.
+"""
+
+from rollcall.model import blocks
+from rollcall.model.protocol.agent import Blinded, Report
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet.state import Source
+
+MAX_BYTES = 1 << 30  # Two of the largest reports, unpacked.
+_AUDIT_RECORD_BYTES = 500
+_SPENT = "it has reported over 1 GiB. If you trust it, run `rollcall epoch renew` or load a standby's next backup"
+
+
+def admits(facts: Facts, source: Source, report: Report) -> bool:
+    """Otherwise its host is blind."""
+    lists = report.added, *(each.blocks for each in report.departures), *report.pending.values()
+    size = sum(blocks.stated_size(block) for each in lists for block in each)
+    size += sum(len(each.destination) for each in report.departures) + sum(map(len, report.notes.values()))
+    size += _AUDIT_RECORD_BYTES * len(report.rejections)
+    spent = facts.state.fleet.spent
+    if (total := spent.get(source.host, 0) + size) > MAX_BYTES:
+        sessions.end_session(facts, source, Blinded(_SPENT))
+    elif size:
+        spent[source.host] = total
+    return total <= MAX_BYTES
+
+
+def refill(facts: Facts) -> None:
+    facts.state.fleet.spent = {}
+    for source in [each for each in facts.state.fleet.sources.values() if each.lapse and each.lapse.why == _SPENT]:
+        if connection := sessions.connection_of(facts.state, source):
+            sessions.drop(facts, connection, "it may report again")
