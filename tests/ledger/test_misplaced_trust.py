@@ -49,7 +49,7 @@ def test_one_host_cannot_fill_the_store(way, monkeypatch):
     assert not desk.source("a").blind
 
     desk.decide(requests.Epoch(generation=sign(Generation(desk.state.epoch.generation, desk.state.store, 1), KEY)))
-    assert not desk.source("liar").gateway
+    assert [each.host for each in desk.state.fleet.sources.values() if each.gateway] == ["a"]
     desk.connect("liar")
     desk.report("liar", **lie(100))
     assert desk.source("liar").reachable

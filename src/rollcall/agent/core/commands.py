@@ -57,7 +57,7 @@ class _Job:
 
 class Commands:
     def __init__(self, host: str, fence: Fence, approvals: Approvals, audit: Audit, effects: list[Effect]) -> None:
-        self._host, self._fence, self._approvals, self._audit, self._effects = host, fence, approvals, audit, effects
+        self._host, self._fence, self.approvals, self._audit, self._effects = host, fence, approvals, audit, effects
         self._permits = Permits(host, fence)
         self.pending = PendingSteps(fence)
         self._session: Session | None = None  # The one that it obeys.
@@ -179,7 +179,7 @@ class Commands:
         elif len(self._waiting) >= MAX_WAITING:
             self._reject(link, sender, command, "busy", now)
         else:
-            self.pending.take(order.id, self._approvals.foresee(order))
+            self.pending.take(order.id, self.approvals.foresee(order))
             self._permits.foresee(order)
             self._waiting[order.id] = _Job(command, sender, session, self._fence.revision)
         return None
@@ -210,7 +210,7 @@ class Commands:
                     )
                     given = {}
                 else:
-                    given = self._approvals.spend(order, job.session.generation, rows, now.unix)
+                    given = self.approvals.spend(order, job.session.generation, rows, now.unix)
             except RollcallError as error:
                 self._refuse(job, f"{error.code}: {error.message}", now)
                 continue

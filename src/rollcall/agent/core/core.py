@@ -52,8 +52,7 @@ class AgentCore:
         self._random = random
         self._effects: list[Effect] = []
         self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
-        self._approvals = Approvals(host, boot, operator)
-        self._commands = Commands(host, self.fence, self._approvals, self._audit, self._effects)
+        self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
         self.pending = self._commands.pending
         self._lookout = lookout.Lookout()
         self._links = self._attempts = 0
@@ -171,7 +170,7 @@ class AgentCore:
             self._judge_anew(now)
 
     def key_replaced(self, operator: Ed25519PublicKey, now: Now) -> None:
-        self.fence.operator = self._approvals.operator = operator
+        self.fence.operator, self._commands.approvals = operator, Approvals(self.host, self.boot, operator)
         self._judge_anew(now)
 
     def _judge_anew(self, now: Now) -> None:
