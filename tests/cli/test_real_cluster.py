@@ -141,7 +141,7 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     cluster.run(f"approve {plan} --yes")
     assert cluster.json(f"apply {plan}")["state"] == cluster.json(f"apply {plan}")["state"] == "done"
     changes = [(host, act) for host, each in cluster.machines.items() for act, _ in each.acts if act != "create"]
-    assert changes == [("h2", "delete")]
+    assert changes == [("h2", "stop"), ("h2", "delete")]
     cluster.run("call")
     assert cluster.json("get vm split")["host"] == "h1"
     assert cluster.json("status")["cloud"] == "open"  # An attested host has still not answered.

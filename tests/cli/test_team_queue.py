@@ -100,7 +100,7 @@ def test_choices_in_a_spreadsheet_become_one_plan(cli, desk, saved):
     sheet["Address"]["keep"] = "A"
     save(sheet, **SAVED[saved])
     assert "To undo: rollcall plan link-up w-port --host b" in cli("plan choices in.csv").out
-    assert sorted(steps()) == [("delete", "a"), ("link-down", "b")]
+    assert sorted(steps()) == [("delete", "a"), ("link-down", "b"), ("stop", "a")]
 
 
 CHANGES = {

@@ -13,6 +13,7 @@ from rollcall.replica.queries.accounts import accounts
 from tests.formats.test_formats import finish
 from tests.formats.test_histories import HISTORIES
 from tests.handback.incident import SUBNET
+from tests.ledger import test_grounds
 from tests.ledger.desk import KEY, Desk, host_row, new_id, rows
 from tests.sim.truth import merged
 
@@ -54,11 +55,14 @@ def deeds(desk, project):
 
 def test_a_deleted_running_copy_is_listed_although_the_vm_is_as_in_the_backup():
     desk = cloud([guest("web", "a", "acme")], [guest("web", "a", "acme")], [guest("web", "b", "acme")])
-    order = send(desk, "b", "resolve", "web", keep="a")
-    desk.report("b", removed=order.rows, why="deleted", outcomes=[Outcome(order.id, True)])
+    send(desk, "b", "resolve", "web", keep="a")
+    for _ in ("stop", "delete"):
+        test_grounds.finish(desk, "b")
+        test_grounds.answer(desk)
     desk.run(3)
     desk.restart()
-    assert deeds(desk, "acme") == [("delete", "web", "b", "running", True)] and not account(desk, "acme").changes
+    assert deeds(desk, "acme") == [("stop", "web", "b", "running", True), ("delete", "web", "b", "stopped", True)]
+    assert not account(desk, "acme").changes
 
 
 def test_a_step_with_no_outcome_is_listed_as_such_under_the_backups_owner():

@@ -72,9 +72,9 @@ def test_stopped_duplicates_go_only_beside_a_copy_that_is_known_to_run():
 def test_a_rule_that_names_no_single_side_leaves_the_conflict_out():
     names = ["here", "elsewhere", "new"]
     desk = cloud([vm("here", "a"), vm("elsewhere", "c")], a=twins(names, "a"), b=twins(names, "b"), c=[])
-    assert drafted(desk, "duplicate-vms", "backup")[0] == ["delete here b"]
+    assert drafted(desk, "duplicate-vms", "backup")[0] == ["stop here b", "delete here b"]
     steps, title = drafted(desk, "duplicate-vms", "other")
-    assert steps == ["delete here a"] and "2 left out because the rule names no single side" in title
+    assert steps == ["stop here a", "delete here a"] and "2 left out because the rule names no single side" in title
     for keep in ("", "running", "a"):
         with pytest.raises(BadInput):
             drafted(desk, "duplicate-vms", keep)

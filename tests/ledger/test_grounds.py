@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.client.plans import PlanFile
+from rollcall.drill.machine import effect
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
@@ -19,6 +20,7 @@ from tests.sim.truth import merged
 LEFTOVERS = requests.Goal(goal="leftovers")
 VM = requests.Ref(kind="vm", id="v")
 ADDRESS = requests.Ref(kind="ip", id="10.0.0.5", within="s")
+FIRST_STEP = {"running": "stop", "stopped": "delete"}  # Of the plan that removes such a copy.
 
 
 def approved(desk, goal):
@@ -48,7 +50,11 @@ def sent(desk):
 
 def finish(desk, host):
     order = desk.source(host).tasks[0].order
-    desk.report(host, removed=order.rows, why="deleted", outcomes=[agent.Outcome(order.id, True)])
+    done = [agent.Outcome(order.id, True)]
+    if order.action == "stop":
+        desk.report(host, (change := effect("stop", order.rows)).added, change.removed, outcomes=done)
+    else:
+        desk.report(host, removed=order.rows, why="deleted", outcomes=done)
 
 
 def ending(desk, file):
@@ -100,35 +106,38 @@ def test_each_step_of_a_class_has_a_call_of_its_own():
 
 
 @pytest.mark.parametrize("outcome", ["done", "uncertain"])
-def test_opposite_plans_at_one_time_leave_a_copy(outcome):
-    desk = cloud(a=vm("v", "a"), b=vm("v", "b"))
+@pytest.mark.parametrize("power", FIRST_STEP)
+def test_opposite_plans_at_one_time_leave_a_copy(outcome, power):
+    desk = cloud(a=vm("v", "a", power), b=vm("v", "b", power))
     first, second = (approved(desk, resolving(VM, keep)) for keep in "ab")
     start(desk, first)
     start(desk, second)
     desk.connections["a"] = desk.connections.pop("a")  # The plan whose kept side answers last goes first.
     answer(desk)
-    assert sent(desk) == [("b", "delete")]
+    assert sent(desk) == [("b", FIRST_STEP[power])]
     if outcome == "done":
         finish(desk, "b")
     else:
         desk.report("b", outcomes=[agent.Outcome(f"{first.id}.0", False, "uncertain: it was asked")])
     answer(desk)
-    assert not sent(desk) and "was to stay" in ending(desk, second)
+    assert sent(desk) == [("b", "delete")] * ((power, outcome) == ("running", "done"))
+    assert "was to stay" in ending(desk, second)
 
 
 @pytest.mark.parametrize("has_landed", [False, True])
-def test_an_uncertain_step_outlasts_its_approval_until_its_row_has_gone(has_landed):
-    desk = cloud(a=vm("v", "a"), b=vm("v", "b"))
+@pytest.mark.parametrize("power", FIRST_STEP)
+def test_an_uncertain_step_outlasts_its_approval_until_its_row_has_gone(has_landed, power):
+    desk = cloud(a=vm("v", "a", power), b=vm("v", "b", power))
     start(desk, first := approved(desk, resolving(VM, "a")))
     answer(desk)
     desk.report("b", outcomes=[agent.Outcome(f"{first.id}.0", False, "uncertain: it was asked")])
     if has_landed:
-        desk.report("b", removed=vm("v", "b"), why="deleted")
-        desk.report("b", vm("v", "b"))
+        desk.report("b", removed=vm("v", "b", power), why="deleted")
+        desk.report("b", vm("v", "b", power))
     desk.now = contents(first.approvals[0], Approval).expires_at + 1
     start(desk, approved(desk, resolving(VM, "b")))
     answer(desk)
-    assert sent(desk) == [("a", "delete")] * has_landed
+    assert sent(desk) == [("a", FIRST_STEP[power])] * has_landed
 
 
 def test_a_step_that_a_paused_agent_has_not_begun_is_proven_again():

@@ -83,14 +83,36 @@ def test_a_retired_host_that_is_back_gets_no_vm_until_it_is_readmitted():
     assert desk.provision("two", host="b").outcome == "created"
 
 
+@pytest.mark.parametrize("power", ["running", "paused"])
+@pytest.mark.parametrize("is_deleted_by_hand", [True, False])
+@pytest.mark.parametrize(
+    "goal", [resolving(VM, "a"), requests.Goal(goal="conflicts", like="duplicate-vms", keep="backup")]
+)
+def test_a_copy_that_runs_is_deleted_only_on_an_answer_from_after_its_stop(goal, is_deleted_by_hand, power):
+    desk = cloud(vm("v", "a"), a=vm("v", "a"), b=vm("v", "b", power))
+    start(desk, file := approved(desk, goal))
+    answer(desk)
+    finish(desk, "b")
+    assert not sent(desk)
+    if is_deleted_by_hand:
+        desk.report("a", removed=vm("v", "a"), why="deleted", round=desk.source("a").called)
+    answer(desk)
+    if sent(desk):
+        finish(desk, "b")
+    left = [(claim.source.host, claim.row.power) for claim in desk.world.claims.current("vms", ("v",))]
+    assert left == [("b", "stopped") if is_deleted_by_hand else ("a", "running")]
+    assert ("gone or changed" if is_deleted_by_hand else "done") in ending(desk, file)
+
+
 class NoCopyLeft(Exception):
     pass
 
 
 @pytest.mark.xfail(strict=True, raises=NoCopyLeft, reason="journal/bugs/step-removes-the-last-copy.md")
 def test_no_step_stands_once_its_kept_side_has_gone():
-    """The kept copy is deleted by hand just after its last answer, and the step ends before the next."""
-    desk, kept = resolving_on_b("vm")
+    """The kept copy is deleted by hand just after its last answer, and a stopped one goes before the next."""
+    desk = cloud(a=(kept := vm("v", "a")), b=vm("v", "b", "stopped"))
+    start(desk, approved(desk, resolving(VM, "a")))
     answer(desk)
     finish(desk, "b")
     desk.report("a", removed=kept, why="deleted")

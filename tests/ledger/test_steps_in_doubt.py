@@ -13,7 +13,7 @@ from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import Approval, contents
 from tests.ledger.desk import rows, vm
 from tests.ledger.test_grants import restart
-from tests.ledger.test_grounds import ADDRESS, VM, answer, approved, ending, sent, start
+from tests.ledger.test_grounds import ADDRESS, VM, answer, approved, ending, finish, sent, start
 from tests.ledger.test_remedies import starting
 from tests.ledger.test_second_thoughts import cloud
 
@@ -28,7 +28,7 @@ def both_ways(ref, *sides, reversible=False):
 
 # What the hosts have, the plan whose step goes to `a`, and the plan that must not run beside that.
 CASES = {
-    "delete": (TWINS, *both_ways(VM, "b", "a")),
+    "delete": ({host: vm("v", host, "stopped") for host in "ab"}, *both_ways(VM, "b", "a")),
     "stop": (TWINS, *both_ways(VM, "b", "a", reversible=True)),
     "unassign": (ONE_ADDRESS, *both_ways(ADDRESS, "w-port", "v-port")),
     "link-down": (ONE_ADDRESS, *both_ways(ADDRESS, "w-port", "v-port", reversible=True)),
@@ -106,9 +106,18 @@ def test_its_opposite_is_sent_once_it_has_surely_failed(action):
 
 @pytest.mark.parametrize("has_ended", [True, False])
 def test_a_delete_that_has_only_powered_off_may_still_take_the_last_copy(has_ended):
-    order = in_hand(desk := cloud(**TWINS), CASES["delete"][1])
+    order = in_hand(desk := cloud(**TWINS), Goal(goal="delete", ref=VM, hosts=["a"]))
     desk.report("a", (change := effect("stop", order.rows)).added, change.removed)
     assert not is_sent(ends_uncertain(desk, order) if has_ended else desk, CASES["delete"][2])
+
+
+@pytest.mark.parametrize("loss", [*LOSSES, the_store_is_upgraded])
+def test_so_may_one_that_follows_its_stop(loss):
+    in_hand(desk := cloud(**TWINS), CASES["delete"][1])
+    finish(desk, "a")
+    answer(desk)
+    order = desk.source("a").tasks[0].order
+    assert order.action == "delete" and not is_sent(loss(desk, order), CASES["delete"][2])
 
 
 def test_a_guest_may_give_up_its_volume_on_the_host_that_it_has_moved_to():

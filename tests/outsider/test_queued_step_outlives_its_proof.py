@@ -51,7 +51,7 @@ def test_the_last_copy_is_not_deleted_long_after_the_store_has_called_it_live(tm
             if not CONTROL:
                 provide(cloud, busy, pool)
                 cloud.spawn("apply", "apply", "plan.json")
-                until(lambda: "0 of 1 steps" in cloud.log("apply") + (tmp_path / "apply.out").read_text())
+                until(lambda: "0 of 2 steps" in cloud.log("apply") + (tmp_path / "apply.out").read_text())
                 time.sleep(3)  # For the step's roll call, of the kept host alone.
             with cloud.editing(kept) as tables:  # As when its owner, or another operator, removes the duplicate.
                 tables["vms"] = []

@@ -128,7 +128,7 @@ def test_cloudstack_a_vm_on_two_hosts_keeps_both_claims_and_neither_is_stopped_w
     assert not acts(sim)
     carry_out(sim, requests.Goal(goal="resolve", ref=requests.Ref(kind="vm", id="v"), keep="hv2"))
     assert sim.read("vm", "v") == "live hv2"
-    assert acts(sim) == {"delete": 1, "unexport": 1}
+    assert acts(sim) == {"stop": 1, "delete": 1, "unexport": 1}
 
 
 def test_nova_the_backups_unfinished_deletes_and_evacuations_are_not_replayed_or_shown_as_pending(tmp_path):

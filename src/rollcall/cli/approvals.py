@@ -68,13 +68,14 @@ def totals(plan: Plan) -> list[str]:
 
 def ways_back(plan: Plan) -> list[str]:
     """How to undo its first steps, and which cannot be undone."""
-    lines = []
-    for step in (step for step in plan.steps if step.action in UNDONE_BY):
+    lines, deleted = [], {(step.host, step.resource) for step in plan.steps if step.action == "delete"}
+    undoable = [step for step in plan.steps if step.action in UNDONE_BY and (step.host, step.resource) not in deleted]
+    for step in undoable:
         named = [step.resource] if step.rows else []
         lines.append(f"To undo: {command('plan', UNDONE_BY[step.action], *named, '--host', step.host)}")
     if len(lines) > LARGE_PLAN_STEPS:
         lines[3:] = [f"And likewise for {len(lines) - 3:,} more."]
-    if any(step.action == "stop" for step in plan.steps):
+    if any(step.action == "stop" for step in undoable):
         lines.append("A start is refused while any hypervisor is silent, unless you attest that it is off.")
     final = sorted({step.action for step in plan.steps} - UNDONE_BY.keys())
     return lines + [f"Rollcall cannot undo: {', '.join(final)}."] * bool(final)

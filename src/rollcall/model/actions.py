@@ -25,6 +25,12 @@ def _power(vm: Row) -> str:
     return vm[COLUMNS["vms"].index("power")]
 
 
+def once_stopped(rows: Tables) -> Tables:
+    """A VM's rows with only its power changed. A real machine may also show less of a VM that does not run."""
+    at = COLUMNS["vms"].index("power")
+    return rows | {"vms": sorted((*vm[:at], "stopped", *vm[at + 1 :]) for vm in rows.get("vms", ()))}
+
+
 def has_run(vm: Row) -> bool:
     """Whether this row proves it. A guest is paused before its first instruction, and a change may give only an id."""
     return _power(vm) not in ("stopped", "paused", "")

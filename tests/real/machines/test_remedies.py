@@ -57,3 +57,19 @@ def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
         wait_for("the report", lambda: site.ask("get", "port", ports["hv2"])["fields"].get("link_down"))
         site.carry_out("plan", "link-up", ports["hv2"])
         assert links(hv2, TWO) == ["up", "up"] and virsh(hv2, "dumpxml", "--inactive", TWO.name) == before
+
+
+def test_one_plan_stops_a_running_copy_and_deletes_it(hv1, hv2):
+    for node in (hv1, hv2):
+        node.run("ip", "link", "add", "br-front", "up", "type", "bridge")
+        virsh(node, "nwfilter-define", "/dev/stdin", input="<filter name='site' chain='root'/>")
+        virsh(node, "define", "/dev/stdin", input=ONE.xml(version=None, interface=card(ONE)))
+        virsh(node, "start", ONE.name)
+        virsh(node, "autostart", ONE.name)
+        virsh(node, "create", "/dev/stdin", input=TWIN.xml(version=None, interface=""))
+    with Site(dict.fromkeys((hv1, hv2), hypervisor(networks={"br-front": NETWORK}))) as site:
+        roll_call(site)
+        for guest in (ONE, TWIN):
+            site.carry_out("resolve", "vm", guest.vm, "--keep", "hv1")
+            assert virsh(hv1, "domstate", guest.name).strip() == "running"
+        assert not virsh(hv2, "list", "--all", "--name").split()

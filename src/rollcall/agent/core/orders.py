@@ -5,9 +5,9 @@ from typing import get_args
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from rollcall.agent.core.rows import Rows
+from rollcall.agent.core.rows import Identity, Rows, identity
 from rollcall.model import builds
-from rollcall.model.actions import subject
+from rollcall.model.actions import once_stopped, subject
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.made_up import all_as_reported
@@ -29,6 +29,7 @@ class Approvals:
         self._host, self._boot, self._operator = host, boot, operator
         # Never pruned: a clock that is set back would revive an expired one. They die with the boot nonce.
         self._used: set[tuple[str, int, str, str]] = set()
+        self._stopped: dict[tuple[str, str], Tables] = {}  # By plan and VM: a duplicate as it was just before its stop.
 
     def foresee(self, order: Order) -> list[Pending]:
         """What the order could set going, if it is sound. A create is noted later, once it has leave."""
@@ -61,10 +62,24 @@ class Approvals:
         _check_shape(approval.rows)
         # The target comes from the signed rows, so nothing unsigned can steer the action.
         seen = {table: sorted(found) for table, found in all_as_reported(approval.rows).items() if found}
-        if subject(approval.action, seen, rows.find) != seen:
+        present = subject(approval.action, seen, rows.find)
+        if present != seen and not self._has_only_stopped(approval, seen, present):
             raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
         self._used.add(_key(approval))
-        return seen
+        if approval.action == "stop" and approval.kept:
+            self._stopped[approval.plan, approval.resource] = subject("delete", seen, rows.find)
+        return present
+
+    def _has_only_stopped(self, step: Approval, seen: Tables, present: Tables) -> bool:
+        """It was as the operator saw it when this plan stopped it, and has gained nothing since."""
+        before = self._stopped.get((step.plan, step.resource))
+        if step.action != "delete" or not before or once_stopped(before) != seen:
+            return False
+        return present == once_stopped(present) and _identities(present) <= _identities(seen)
+
+
+def _identities(tables: Tables) -> set[Identity]:
+    return {identity(table, row) for table, found in tables.items() for row in found}
 
 
 def _key(step: Approval) -> tuple[str, int, str, str]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from functools import cached_property
 
-from rollcall.model.actions import ON_LINKS, UNDONE_BY, is_link_down, subject
+from rollcall.model.actions import ON_LINKS, UNDONE_BY, is_link_down, once_stopped, subject
 from rollcall.model.errors import Refused
 from rollcall.model.rows import AttachmentRow
 from rollcall.model.signed import Changing
@@ -110,7 +110,16 @@ class Steps:
         return self.on(source, action, claim.row[column], summary.format(*claim.row), rows)
 
     def of(self, moves: Iterable[Move]) -> list[Step]:
-        return [self.step(*move) for move in moves]
+        """A delete that follows its copy's stop is for the stopped copy alone."""
+        steps, stopped = list[Step](), set[int]()
+        for action, claim in moves:
+            steps.append(step := self.step(action, claim))
+            if action == "stop":
+                stopped.add(claim.number)
+            elif action == "delete" and claim.number in stopped:
+                step.rows = once_stopped(step.rows)
+                step.summary += ", once it has stopped"
+        return steps
 
     def unexports(self, steps: list[Step]) -> list[Move]:
         """End the exports that only the attachments removed by these steps were using."""
@@ -140,7 +149,9 @@ class Steps:
         losers = [claim for side, claims in sides.items() if side != keep for claim in claims]
         if table != "ips":  # One step takes all the rows that a host has of a port.
             once = {(claim.source.id, row_key(_ACTIONS[_REMOVAL[table]][0], claim.row)): claim for claim in losers}
-            return [(_REMOVAL[table], claim) for claim in once.values()]
+            # A stop can be undone, so the side that stays answers once more between that and the delete.
+            stops: list[Move] = [("stop", c) for c in once.values() if table == "vms" and power_of(c) != "stopped"]
+            return stops + [(_REMOVAL[table], claim) for claim in once.values()]
         for side, (claim, *_) in sides.items():
             if claim.role == "binding" and not claim.row.port:
                 message = f"{claim.source.host} binds it to the card {side}, and no plan removes such an entry."

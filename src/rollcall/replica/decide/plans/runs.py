@@ -159,7 +159,7 @@ def _prove(
         return _Late(step.host, True)
     if len(world.topology.sources[step.host]) > 1 and step.action not in ON_DAEMONS:
         return f"two machines report as {step.host}"
-    if place not in run.unheard and _has_changed_back(world, step, source):
+    if place not in run.unheard and _has_changed_back(world, step, source) and not _follows_its_stop(run, place):
         return f"what it would {step.action} has changed since the draft"
     if step.action == "hold" and place not in run.unheard and (vm := _may_lead(world, step.host)):
         return f"VM {vm} is migrating, and holding a daemon that leads that could leave it paused; hold again later"
@@ -200,16 +200,25 @@ def _has_changed_back(world: World, step: Approval, source: Source) -> bool:
     return False
 
 
+def _earlier(run: Run, place: int) -> Iterator[Approval]:
+    """The steps just before this one that are about the same resource."""
+    resource = run.step(place).resource
+    return takewhile(lambda each: each.resource == resource, map(run.step, reversed(range(place))))
+
+
+def _follows_its_stop(run: Run, place: int) -> bool:
+    """So this plan has changed the VM itself."""
+    return any((each.action, each.host) == ("stop", run.step(place).host) for each in _earlier(run, place))
+
+
 def _follows_its_unassign(run: Run, place: int) -> bool:
     """It unbinds a port from which this plan has taken the address, under another subnet than the kept side's.
     Only that claim may have shown that the two are on one network, so no conflict need be left."""
     step = run.step(place)
     subnets = {row[0] for row in step.kept.get("ips", ())}
     bindings = {row[:3] for row in step.rows.get("ips", ()) if row[0] not in subnets}
-    earlier = (run.step(at) for at in reversed(range(place))) if step.action == "unbind" and subnets else ()
-    own = (
-        each for each in takewhile(lambda each: each.resource == step.resource, earlier) if each.action == "unassign"
-    )
+    earlier = _earlier(run, place) if step.action == "unbind" and subnets else ()
+    own = (each for each in earlier if each.action == "unassign")
     return bool(bindings) and any(row[:3] in bindings for each in own for row in each.rows.get("ips", ()))
 
 
