@@ -10,7 +10,7 @@ from rollcall.model.views import Cancellation, Problem, Provisioned, Reservation
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Reservation
-from rollcall.replica.rules.grants import reservations
+from rollcall.replica.rules.grants import novelty, reservations
 from rollcall.replica.rules.world import World
 
 HELD = "ips", "attachments"  # One of these that a reservation holds reads `reserved` in place of `absent`.
@@ -134,6 +134,9 @@ def cancellation(world: World, id: str) -> Cancellation:
         )
     if held or id in known.created_terms:
         return Cancellation(request=id, outcome="created", because="Its VM has been built, and keeps what it took.")
+    if novelty.is_untold(world, id):
+        because = "It has ended, but no agent has answered since, so a restore could still lose that unnoticed."
+        return Cancellation(request=id, outcome="pending", because=because)
     if (problem := known.refused.get(id)) and not outcomes.is_uncertain(problem):
         because = " ".join(filter(None, [problem.message, *problem.evidence, problem.next_step]))
         return Cancellation(request=id, outcome="cancelled", because=because)

@@ -131,7 +131,7 @@ def _issue(world: World, job: Job, orders: list[tuple[str, Order]]) -> list[Effe
 
 
 def _reserved(world: World, job: Job) -> Effect:
-    found = [project for volume in job.request.all_volumes for project in owners.of_volume(world, volume)]
+    found = [project for volume in job.request.all_volumes for project in owners.for_grant(world, volume)]
     return effects.ReservationMade(job.request.vm, owners.project_for(job.request, found))
 
 

@@ -4,8 +4,12 @@ from urllib.parse import quote, unquote
 
 from rollcall.model.made_up import attribute
 from rollcall.model.requests import Provision
+from rollcall.model.rows import VmRow
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import pending
+from rollcall.replica.facts.requests.reserved import Holder
+from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows.claim import Claim
 
 LAST_PROJECT = "last_project"  # In an export, of a volume that names no project: its last VM's. See `spell`.
@@ -41,6 +45,25 @@ def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
     users = (row.vm for row in facts.backup.find("attachments", key) if row.vm != but_for)
     listed = (project for vm in users for project in _project_of(facts, "vms", vm))
     return sorted(set(map(unquote, exported)) or set(listed))
+
+
+def for_grant(facts: Facts, volume: str, but_for: str = "") -> list[str]:
+    """One with no owner is that of the VMs to which it is promised, since no report shows those yet."""
+    if found := of_volume(facts, volume, but_for):
+        return found
+    names = facts.claims.names.all(volume)
+    promised = {each.request.vm: granted(each) for name in names for each in facts.reserved.volumes.get(name, ())}
+    unshown = {each.vm for each in pending.creates(facts, "attachments") if each.row[0] in names}
+    promised |= {each.vm: VmRow._make(each.row).project for each in pending.creates(facts, "vms") if each.vm in unshown}
+    return sorted({project for vm, project in promised.items() if project and vm != but_for})
+
+
+def granted(holder: Holder) -> str:
+    """Its VM's project. A request that named none was granted its volume's."""
+    if isinstance(holder, Reservation):
+        return holder.project or holder.request.project
+    ordered = (VmRow._make(row).project for _, order in holder.orders for row in order.rows.get("vms", ()))
+    return next(ordered, project_for(holder.request, []))
 
 
 def spell(projects: list[str]) -> str:

@@ -10,7 +10,7 @@ from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE, MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
-from rollcall.model.rows import IpRow, SubnetRow, VmRow, may_hide_clients
+from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
 from rollcall.replica.facts.fleet import pending, ranges
@@ -443,7 +443,7 @@ def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle
 
 def check_owners(world: World, request: Provision) -> Obstacle | None:
     """Beside a volume of the owner that it names, a request may have its own project's."""
-    owning = {volume: owners.of_volume(world, volume, request.vm) for volume in request.all_volumes}
+    owning = {volume: owners.for_grant(world, volume, request.vm) for volume in request.all_volumes}
     if named := {volume for volume, found in owning.items() if request.volume_project in found}:
         request = replace(request, project=request.project or request.volume_project, volume_project="")
     found = (_check_owner(request, volume, owning[volume]) for volume in owning if volume not in named)
@@ -563,12 +563,6 @@ def lost_proof(world: World, subnet: Subnet, ip: str, proof: str, asked: int = 0
     return None if found.hosts and all(map(has_vouched, found.hosts)) else found
 
 
-def _as_granted(job: Job) -> Provision:
-    """A request that named no project was granted its volume's."""
-    ordered = (VmRow._make(row).project for _, order in job.orders for row in order.rows.get("vms", ()))
-    return replace(job.request, project=next(ordered, job.request.project))
-
-
 def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
     """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
     subnets = subnets_of(world, job.request)
@@ -576,7 +570,7 @@ def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool
         return False
     if any(lost_proof(world, *each, job.asked) for each in zip(subnets, job.ips, job.proofs, strict=False)):
         return False
-    if check_owners(world, _as_granted(job)):
+    if check_owners(world, replace(job.request, project=owners.granted(job))):
         return False
     nodes = (storage_node(world, job, volume) for volume in job.request.all_volumes)
     if any(isinstance(node, Obstacle) and node.call == () for node in nodes):
@@ -611,7 +605,7 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     retired, asked = world.topology.map.retired, [port.ip for port in request.all_ports]
     known, volumes = subnets_of(world, request), request.all_volumes
     subnets = [each._replace(registrar="") if each.registrar in retired else each for each in known]
-    owning = (owners.of_volume(world, volume) for volume in volumes)
+    owning = (owners.for_grant(world, volume) for volume in volumes)
     project = owners.project_for(request, next(filter(None, owning), []))
     nodes = [storage_node(world, job, volume) for volume in volumes]
     supplies = [supply(world, subnet, job.asked, ip) for subnet, ip in zip(known, asked, strict=True)]
