@@ -75,7 +75,7 @@ CASES = {
         goal("start", "v", "hv1"),
         [(goal("start", "w", "hv2"), "may yet start")],
     ),
-    "delete": Case("hv1", pair("v"), keeping(VM, "hv2"), [(keeping(VM, "hv1"), MAY_GO)]),
+    "delete": Case("hv1", pair("v", power="stopped"), keeping(VM, "hv2"), [(keeping(VM, "hv1"), MAY_GO)]),
     "stop": Case("hv1", pair("v"), keeping(VM, "hv2", True), [(keeping(VM, "hv1", True), MAY_GO)]),
     "detach": Case("hv1", pair("w", volume="v1"), keeping(VOLUME, "w"), [(keeping(VOLUME, "v"), MAY_GO)]),
     "unassign": Case(

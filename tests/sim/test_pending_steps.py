@@ -189,7 +189,7 @@ def test_a_start_that_was_uncertain_twice_may_land_twice():
 @pytest.mark.parametrize(
     ("action", "ref", "other", "held"),
     [
-        ("delete", VM, "v", {}),
+        ("delete", VM, "v", {"power": "stopped"}),
         ("stop", VM, "v", {}),
         ("link-down", Ref(kind="ip", id=IP, within="flat"), "w", {"subnet": "flat", "ip": IP}),
         ("unassign", Ref(kind="ip", id=IP, within="flat"), "w", {"subnet": "flat", "ip": IP}),
