@@ -1,0 +1,17 @@
+# The last incident's `subnet add` outranks newer backups, so an address is given out twice
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** In one incident the operator ran `subnet add --rack r1`. After the hand-back the cloud stretched that subnet to r2, and the standby's
+backups said so. In the next incident r2 was dark, with a VM newer than the backup. The store still took the reach to be r1, and gave that VM's address to a new one.
+With no `--pool` this lasts until the second backup. With a `--pool` that the database has since dropped, it lasts for good.
+
+A registrar's last row stays in the same way. A subnet with a pool, which its registrar stopped serving and which four later backups described
+with no pool and no registrar, read `absent` with its old range, also in the export. That was seen once, and has no test.
+
+**The promise.** 5: no address is given out twice.
+
+**Cause.** `describe` in `facts/fleet/catalogue.py` prefers `former_subnets` and `added_subnets` to the backup, and the reach of an added subnet is trusted
+after the store has ceased to be its only allocator. `_is_restated` in `decide/ageing.py` never drops a row that has `kept_back`, or pools that the backup lacks.
+
+**Test.** tests/outsider/test_added_subnet_outranks_backups.py.
