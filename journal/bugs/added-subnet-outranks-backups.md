@@ -1,6 +1,6 @@
 # The last incident's `subnet add` outranks newer backups, so an address is given out twice
 
-**Found by** an independent tester (a model). Open.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** In one incident the operator ran `subnet add --rack r1`. After the hand-back the cloud stretched that subnet to r2, and the standby's
 backups said so. In the next incident r2 was dark, with a VM newer than the backup. The store still took the reach to be r1, and gave that VM's address to a new one.
@@ -13,5 +13,10 @@ with no pool and no registrar, read `absent` with its old range, also in the exp
 
 **Cause.** `describe` in `facts/fleet/catalogue.py` prefers `former_subnets` and `added_subnets` to the backup, and the reach of an added subnet is trusted
 after the store has ceased to be its only allocator. `_is_restated` in `decide/ageing.py` never drops a row that has `kept_back`, or pools that the backup lacks.
+
+**Fix.** A hand-back, and the end of a standby, mark every such row as outdated. Unless an agent reports the subnet, its reach is then trusted no more than a backup's, and it has no witness.
+The backup's racks place its VMs, and an address must be in the backup's range and pools too. Dropping the row would lose the pools and kept addresses that only it has.
+
+**Cost.** In a later incident that subnet waits for every rack. The row still shows its old range, also in an export, so a range that has grown is not used.
 
 **Test.** tests/outsider/test_added_subnet_outranks_backups.py.

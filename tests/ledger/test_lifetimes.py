@@ -57,7 +57,8 @@ OTHERS = {
         "requests": "reservations noted to_note given unreported",
         "handback": "owed left scripted",
         "map": "reported_hosts backup_hosts named_hosts retired_uncabled reported_subnets former_subnets added_subnets "
-        "backup_subnets usage backup_holders unsure_vms displaced stand_ins former_gateways observed_hosts",
+        "backup_subnets usage backup_holders unsure_vms displaced stand_ins former_gateways observed_hosts "
+        "outdated_subnets",
     },
     "for good, since it only records or forbids": {
         "epoch": "ordered last_generation highest_generation secret revoked revocations",

@@ -2,15 +2,14 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import SUBNET, guest, provision, rebuilt, roll_call, setting_up
 from tests.outsider.test_standby_loses_only_records import night
 
-NAME, IP = "added-subnet-outranks-backups", "10.5.0.7"
+IP = "10.5.0.7"
 ADDED = SUBNET | {"subnet": "added", "network": "m", "cidr": "10.5.0.0/24", "racks": "r1 r2"}
 
 
-@pytest.mark.parametrize("case", ["three nights", bug("one night", NAME), bug("three nights, and a pool", NAME)])
+@pytest.mark.parametrize("case", ["three nights", "one night", "three nights, and a pool"])
 def test_a_subnet_that_the_database_has_stretched_waits_for_its_new_rack(tmp_path, case):
     machines = dict.fromkeys("ab", ("hypervisor", {}))
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, racks={"b": "r2"}) as cloud, setting_up():

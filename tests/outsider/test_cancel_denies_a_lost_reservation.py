@@ -2,13 +2,12 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 
-@pytest.mark.parametrize("is_restored", [False, bug(True, "cancel-denies-a-lost-reservation")])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_a_reservation_that_was_denied_is_not_held(tmp_path, is_restored):
     with Cloud(tmp_path) as cloud:
         with setting_up():

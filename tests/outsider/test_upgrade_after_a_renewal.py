@@ -4,7 +4,6 @@ import os
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider import released
 from tests.outsider.cloud import until
 from tests.outsider.small_cloud import SUBNET, provision, setting_up
@@ -34,7 +33,7 @@ def restart_and_renew(cloud, is_scanning):
         cloud.cli("epoch", "renew")
 
 
-@pytest.mark.parametrize("host", ["reported", bug("scanning", "upgrade-after-a-renewal")])
+@pytest.mark.parametrize("host", ["reported", "scanning"])
 def test_an_upgrade_keeps_what_was_saved_after_a_renewal(tmp_path, tmp_path_factory, host):
     with released.Installed(tmp_path, released.build(tmp_path_factory.mktemp("build"))) as cloud, setting_up():
         cloud.start(*cloud.replicas)

@@ -11,7 +11,7 @@ from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.handback import Batch, HandBack, Release
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import order
+from rollcall.replica.ledger import order, resources
 
 
 def record(facts: Facts, effect: effects.OfHandBacks) -> None:
@@ -24,6 +24,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
         case effects.ReleaseBegan(permit, watch_s, hosts, stays):
             back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays)
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
+            resources.outdate_subnets(facts)
         case effects.HandedBack(left):
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left)
             if not back.is_late:

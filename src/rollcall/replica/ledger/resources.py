@@ -15,6 +15,7 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
             operator.sealed |= dict.fromkeys(subnets, state.index)
         case effects.SubnetAdded(row):
             state.map.added_subnets[row.subnet] = row
+            state.map.outdated_subnets.discard(row.subnet)
             facts.topology.forget_subnet(row.subnet)
             facts.claims.redescribed.add(row.subnet)
             renaming.rejoin_subnets(facts)
@@ -43,6 +44,15 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
             abandoned = operator.abandoned if table == "vms" else operator.abandoned_ports
             abandoned[name], state.fleet.changed_index = max(index, abandoned.get(name, 0)), state.index
             holds.give_up(facts, ("vms", name) if table == "vms" else ("ports", name), index)
+
+
+def outdate_subnets(facts: Facts) -> None:
+    """The cloud's own control plane may change them, or may have."""
+    known = facts.state.map
+    known.outdated_subnets = {*known.former_subnets, *known.added_subnets}
+    facts.claims.redescribed.update(known.outdated_subnets)
+    for name in known.outdated_subnets:
+        facts.topology.forget_subnet(name)
 
 
 def forget_words(facts: Facts) -> None:

@@ -39,6 +39,7 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
             facts.topology.drop_former(subnets, gateways)
             facts.claims.redescribed.update(subnets, gateways)
             if subnets:
+                resources.outdate_subnets(facts)
                 renaming.rejoin_subnets(facts)
 
 
@@ -82,6 +83,7 @@ def _last_of_each(samples: list[Sample], period_s: int) -> list[Sample]:
 def end(facts: Facts) -> None:
     standby = facts.state.standby
     if standby.since:
+        resources.outdate_subnets(facts)
         standby.interrupted = standby.since, standby.cut, standby.arrivals, standby.trial
     standby.since, standby.cut, standby.arrivals, standby.trial = 0, 0, [], None
     backup.give_up_next(facts)

@@ -39,6 +39,8 @@ def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], n
         rows, source = [row], "backup"
     else:
         return None
+    if known.is_outdated(name) and (listed := known.backup_subnets.get(name)) and listed.racks:
+        rows = [rows[0]._replace(racks=listed.racks)]
     reach = (
         {rack for row in rows for rack in racks_in(row.racks, racks, spaced_racks)}
         if all(row.racks for row in rows)

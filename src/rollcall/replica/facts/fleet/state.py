@@ -160,6 +160,7 @@ class Map(msgspec.Struct):
     reported_subnets: dict[str, dict[SubnetRow, set[int]]] = {}
     former_subnets: dict[str, SubnetRow] = {}  # The row that ended last. It counts once no agent sees the subnet.
     added_subnets: dict[str, SubnetRow] = {}
+    outdated_subnets: set[str] = set()  # Of those two: the cloud's own control plane may have changed them since.
     backup_subnets: dict[str, SubnetRow] = {}
     usage: dict[int, tuple[int, int, int]] = {}  # source -> VMs, vcpus, RAM
     backup_holders: dict[str, None] = {}  # Hosts of the backup's VMs that its list of hosts lacked when they came.
@@ -171,6 +172,10 @@ class Map(msgspec.Struct):
     # By host of a roster: the switches that had stopped leading to it by then, and have not led to it since.
     pulled_before_roster: dict[str, list[str]] = {}
     excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
+
+    def is_outdated(self, subnet: str) -> bool:
+        """Its row is worth no more than a backup's."""
+        return subnet in self.outdated_subnets and not self.reported_subnets.get(subnet)
 
     def listed(self, host: str) -> list[HostRow]:
         """Its rows in the lists that the operator gave, the best first."""

@@ -17,6 +17,7 @@ from rollcall.model.made_up import has_true_port
 from rollcall.model.rows import IpRow, SubnetRow
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.facts.backup.contradictions import allowed
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
@@ -523,6 +524,8 @@ class Spaces:
         spans = [ranges.usable(subnet.row.cidr)]
         if ranges.version(subnet.row.cidr) == 6:
             spans = ranges.without(spans, [ranges.MAPPED])
+        if self._state.map.is_outdated(subnet.name) and (newer := self._state.map.backup_subnets.get(subnet.name)):
+            spans = ranges.common(spans, allowed(newer))
         for rows in self.descriptions(subnet.name):
             if stated := [pools for row in rows if row.attributes and (pools := ranges.pools(row)) is not None]:
                 for pools in stated:

@@ -351,7 +351,7 @@ class Cover:
             return bool(self._topology.needs_witness)
         known = self._topology.map
         is_dropped = subnet.name in known.former_subnets and not known.reported_subnets.get(subnet.name)
-        return is_dropped or subnet.source in ("", "backup")
+        return is_dropped or known.is_outdated(subnet.name) or subnet.source in ("", "backup")
 
     def _unwitnessed(self, racks: tuple[str, ...], outsider: str) -> _Group:
         hosts = sorted(filter(self._topology.answers, self._topology.needs_witness))
@@ -388,7 +388,10 @@ class Cover:
     def trusts_reach(self, subnet: Subnet) -> bool:
         """A reach that only the backup states may have been stretched since."""
         narrow = (
-            subnet.racks and subnet.source != "backup" and subnet.name not in self._state.evidence.untrusted_reaches
+            subnet.racks
+            and subnet.source != "backup"
+            and not self._state.map.is_outdated(subnet.name)
+            and subnet.name not in self._state.evidence.untrusted_reaches
         )
         return bool(narrow) and not self._claimants.stray(subnet)
 
