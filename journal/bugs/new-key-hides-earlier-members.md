@@ -12,6 +12,8 @@ Revocations had the same fault, which the manual left to the operator's memory.
 
 The first version sent them with the generation. A standby has none, and that is where a key is most often replaced. They now go in a decision of their own.
 
+On a standby, `epoch renew` from a client that still had the old key found nothing to sign, and exited 0. It now has the store check its key.
+
 **Cost.** Two more reads of each replica for each `epoch` command, which waits for a replica that hangs.
 
 **Test.** tests/outsider/test_members_through_faults.py and tests/client/test_signing_anew.py. The first, and the tester's script, left out the manual's `epoch renew`.

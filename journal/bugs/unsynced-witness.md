@@ -1,6 +1,6 @@
 # A witness whose disk had failed passed for having synced
 
-**Found by** a model that read the code, after a lead in [the witnesses' design](../witnesses.md). Shown in one process only. Fixed.
+**Found by** a model that read the code, after a lead in [the witnesses' design](../witnesses.md). Shown in one process only: two tries on real processes did not show it, probably since the next call soon makes the host unfit again. Fixed.
 
 **How it showed.** An agent that cannot save answers a call all the same, as unfit, and the store does not count that as a sync. But once the host
 was fit again, its old answer counted. A restarted agent said that it was fit before it had saved anything. So did one whose hung save, from before the call, ended.

@@ -144,4 +144,5 @@ def test_the_signing_key_is_replaced_in_a_store_that_has_nothing_to_sign(tmp_pat
         assert "Signed anew 1 " in (tmp_path / "cli.out").read_text()  # The root's word on the new key.
         until(lambda: all(cloud.read(number, "revocations") for number in cloud.replicas))
         assert "nothing to" in cloud.cli("epoch", "renew", "--config", "signer/client.toml")
+        cloud.cli("epoch", "renew", codes=(4,))  # That client has the old key.
         cloud.cli("epoch", "advance", "--config", "signer/client.toml", codes=(3,))

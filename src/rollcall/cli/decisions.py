@@ -235,7 +235,8 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
     from rollcall.client.signing_anew import signed_anew
 
     key, status = operator_key(client.config), client.status(allow_stale=False)
-    what = requests.Revoke(serials=[], anew=signed_anew(client, key))
+    anew = signed_anew(client, key, client.revocations.documents)
+    what = requests.Revoke(serials=[], signed=sign(Revocation([]), key), anew=anew)
     if not (status.generation or advance):
         return _decide(client, what, why, json)
     if what.anew:

@@ -6,7 +6,7 @@ import numpy as np
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.model.signed import Generation, Signed, canonical_serial, contents
+from rollcall.model.signed import Generation, Revocation, Signed, canonical_serial, contents
 from rollcall.model.tables import Key
 from rollcall.replica.columns.column import view
 from rollcall.replica.decide import incidents
@@ -150,7 +150,8 @@ def set_epoch(world: World, signed: Signed, secret: bytes, ruling: Ruling) -> Re
 
 def revoke(what: requests.Revoke, ruling: Ruling) -> Result:
     serials = sorted(set(map(canonical_serial, what.serials)))
-    ruling.effects.append(effects.Revoked(serials, what.signed))
+    names_any = what.signed and contents(what.signed, Revocation).serials  # An empty one only has its key checked.
+    ruling.effects.append(effects.Revoked(serials, what.signed if names_any else None))
     ruling.effects += [effects.Revoked([], document) for document in what.anew]
     done = [f"Revoked {', '.join(serials)}"] if serials else []
     done += [f"Signed anew {len(what.anew)} of the revocations and changes of members"] if what.anew else []
