@@ -1,0 +1,12 @@
+# A standby takes a backup that has lost a whole column
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A night's backup had every row, but no `kept_back` and no volume's project, as after a changed query. The standby took it, and
+`readiness` said "Ready" with no drift. After the rebuild a new VM got a kept-back address, and another project got a customer's volume.
+
+**The promise.** The changelog: "A poorer backup or export does not replace a good one". Exports are guarded against just this loss.
+
+**Cause.** `facts/backup/only_records.py` and `_check_size` compare only which rows there are, and no values.
+
+**Test.** tests/outsider/test_standby_loses_columns.py.
