@@ -1,0 +1,12 @@
+# A standby's next backup makes it forget whose a volume is
+
+**Found by** an independent tester (a model). Open.
+
+**How it showed.** A volume names no project. Only the backup names its VM's, as on plain libvirt. The VM is deleted, and the next night's backup rightly lacks it.
+After a rebuild another project gets the volume, with its data. Before that night, or if the host named the project, that is refused.
+
+**The promise.** docs/provisioning.md: a volume goes only to the project that its node or the backup names, "or else that of its last VM".
+
+**Cause.** `_project_of` in `rules/grants/owners.py` looks for the last VM's project in the present backup. Nothing carries it over when that is replaced.
+
+**Test.** tests/outsider/test_next_backup_forgets_a_volumes_owner.py.
