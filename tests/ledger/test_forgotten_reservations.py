@@ -5,6 +5,7 @@ import json
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.errors import Refused
 from rollcall.replica.queries import reservations
 from tests.ledger import test_reserved_on_plain_libvirt as plain
 from tests.ledger.test_grants import come_back, new_term
@@ -37,6 +38,17 @@ def test_a_copy_of_the_first_format_counts():
     del fields["keepers"]
     cold_start(desk := cloud(), notes={request.request: json.dumps([1, fields])})
     assert all(is_held(desk, part) for part in RIVALS)
+
+
+def test_a_cancel_denies_none_while_a_host_may_have_its_copy():
+    request = reserve(cloud())
+    new_term(desk := cloud(), "cold")
+    for hosts, code in ((sorted(HOSTS.keys() - {"a"}), "reservation-may-exist"), (["a"], "no-such-reservation")):
+        come_back(desk, *hosts)
+        desk.run(8)
+        with pytest.raises(Refused) as refusal:
+            reservations.cancellation(desk.world, request.request)
+        assert refusal.value.code == code
 
 
 def test_a_keeper_is_in_another_rack_and_drops_its_copy_with_the_reservation():

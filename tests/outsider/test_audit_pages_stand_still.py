@@ -4,13 +4,12 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import SUBNET, rebuilt, request_id, setting_up
 
 PAGE = 4
 
 
-@pytest.mark.parametrize("reservations", [1, bug(PAGE, "audit-pages-stand-still")])
+@pytest.mark.parametrize("reservations", [1, PAGE])
 def test_the_advice_leads_back_to_the_first_record(tmp_path, reservations):
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, {"subnets": [SUBNET]}) as cloud, setting_up():
         for _ in range(reservations):

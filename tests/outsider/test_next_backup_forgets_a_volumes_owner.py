@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provision, roll_call, setting_up
 from tests.outsider.test_standby_loses_only_records import night
@@ -11,7 +10,7 @@ WEB = guest("web", "a", "10.1.0.5", volume="v")
 REST = {"subnets": [SUBNET], "volumes": [VOLUME | {"project": ""}]}
 
 
-@pytest.mark.parametrize("named_by", ["the host", bug("the backup", "next-backup-forgets-a-volumes-owner")])
+@pytest.mark.parametrize("named_by", ["the host", "the backup"])
 def test_a_volume_stays_its_last_vms_projects(tmp_path, named_by):
     reported = WEB | {"vms": [WEB["vms"][0] | {"project": "p" * (named_by == "the host")}]}
     with Cloud(tmp_path) as cloud, setting_up():

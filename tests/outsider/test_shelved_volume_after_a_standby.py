@@ -2,18 +2,16 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provision, roll_call, setting_up
 from tests.outsider.test_standby_loses_only_records import night
 
-NAME = "shelved-volume-after-a-standby"
 WEB = guest("web", "a", "10.1.0.5", volume="v")
 BACKUP = in_backup(WEB) | {"subnets": [SUBNET], "volumes": [VOLUME]}
 
 
-@pytest.mark.parametrize("case", ["nightly", bug("given to the rebuild", NAME), bug("attached while shelved", NAME)])
+@pytest.mark.parametrize("case", ["nightly", "given to the rebuild", "attached while shelved"])
 def test_a_vm_that_a_later_backup_still_has_keeps_its_volume(tmp_path, case):
     first = WEB | {"attachments": []} if case == "attached while shelved" else WEB
     with Cloud(tmp_path) as cloud, setting_up():

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provision, roll_call, setting_up
 from tests.outsider.test_standby_loses_only_records import night
@@ -12,7 +11,7 @@ BARE = in_backup(WEB) | {"subnets": [SUBNET], "volumes": [VOLUME | {"project": "
 WHOLE = BARE | {"subnets": [SUBNET | {"kept_back": "10.1.0.2"}], "volumes": [VOLUME]}
 
 
-@pytest.mark.parametrize("second", ["whole", bug("bare", "standby-loses-columns")])
+@pytest.mark.parametrize("second", ["whole", "bare"])
 def test_one_night_costs_no_owner_and_no_limit(tmp_path, second):
     with Cloud(tmp_path) as cloud, setting_up():
         cloud.start(*cloud.replicas)

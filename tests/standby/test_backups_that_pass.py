@@ -160,6 +160,23 @@ def test_what_only_a_dead_host_needs_goes_with_each_backup(then):
         assert bool(desk.world.backup.find(*name)) == (then != "is retired")
 
 
+GUARDS = [("vms", "project", "p"), ("volumes", "project", "p"), ("subnets", "gateway_ip", "fd00::1")]
+GUARDS += [("subnets", "allocation_pools", "fd00::2-fd00::9"), ("subnets", "kept_back", "fd00::5")]
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize(("table", "column", "value"), GUARDS)
+def test_a_whole_column_goes_only_if_an_agent_has_it(table, column, value, is_reported):
+    bare = (
+        {"subnet": "six", "network": "n", "cidr": "fd00::/64"} if table == "subnets" else {table[:-1]: "x", "host": "a"}
+    )
+    desk = Nights(whole := rows(**{table: [bare | {column: value}]}))
+    desk.join("a", *[whole] * is_reported)
+    good = desk.state.backup.id
+    desk.night(rows(**{table: [bare]}))
+    assert (desk.state.backup.id != good) == is_reported
+
+
 @pytest.mark.parametrize("is_stale", [True, False])
 def test_a_stale_dump_with_a_fresh_date_ages_nothing_newer(is_stale):
     desk = Nights(OTHERS)

@@ -240,5 +240,5 @@ def audit(
         return print_json(records)
     rows = ([clock(record.at), record.kind, record.who, record.count, record.why, record.what] for record in records)
     print_table(["time", "kind", "who", "count", "why", "what"], rows)  # The longest goes last.
-    if len(records) == limit:
+    if len(records) >= limit:
         say(f"For earlier records, raise --limit or add --until {records[0].index}.", stderr=True)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model import blocks, requests
 from rollcall.replica.facts import effects, entries
-from rollcall.replica.facts.backup import only_records, parts
+from rollcall.replica.facts.backup import former_owners, only_records, parts
 from rollcall.replica.facts.backup.held import held_rows
 from rollcall.replica.facts.backup.rows import preview
 from rollcall.replica.facts.backup.state import Next
@@ -81,6 +81,7 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
         coming.lacks, carried = only_records.compare(facts, whole.columns) if coming.is_checked else ([], {})
         if coming.lacks:
             return
+        state.backup.former_owners = former_owners.after(facts, whole.columns)
         record(facts, effects.BackupDropped([], {}))
         facts.backup.go_on_from(whole)
         for number, block in (*sorted(coming.blocks.items()), *enumerate(blocks.encode(carried), coming.parts)):

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model.commands import command
 from rollcall.model.errors import Refused
-from rollcall.model.request_ids import port_for
+from rollcall.model.request_ids import era_of, port_for
 from rollcall.model.tables import Key
 from rollcall.model.views import Cancellation, Problem, Provisioned, ReservationView
 from rollcall.replica.facts.fleet import pending
@@ -143,5 +143,12 @@ def cancellation(world: World, id: str) -> Cancellation:
     if problem and problem.code == outcomes.HANDED_OVER.code:
         because = f"{problem.message} The store holds nothing for it any more. A VM that was built keeps what it took."
         return Cancellation(request=id, outcome="cancelled", because=because)
+    gaps = world.state.gaps
+    if era_of(id) != gaps.era and not gaps.is_first_to_serve and novelty.searched(world) <= gaps.cold:
+        raise Refused(
+            f"The store knows no reservation of request {id}, but a host that has yet to answer may have a copy.",
+            code="reservation-may-exist",
+            next_step="Cancel again once every hypervisor has answered, or `rollcall reservation list` shows it.",
+        )
     next_step = "If that request had no outcome, send it again until it has one."
     raise Refused(f"Request {id} has no reservation.", code="no-such-reservation", next_step=next_step)

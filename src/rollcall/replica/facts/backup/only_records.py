@@ -6,8 +6,9 @@ without it: a port's last address of a family, an attached volume, or a subnet w
 Where a loss and a deletion look alike, the backup is taken, and the row is *carried* over until something decides.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,11 +21,20 @@ from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
 
 _SHOWN = 5
+# What guards a customer's data or addresses, by table and name.
+_GUARDS: dict[tuple[str, str], Callable[[Any], object]] = {
+    ("vms", "project"): attrgetter("project"),
+    ("volumes", "project"): attrgetter("project"),
+    ("subnets", "gateway_ip"): lambda row: any(ranges.gateways(row)),
+    ("subnets", "allocation_pools"): lambda row: ranges.pools(row) is not None,
+    ("subnets", "kept_back"): ranges.kept_back,
+}
 
 
 class _Carried(NamedTuple):
@@ -38,7 +48,7 @@ _Finding = str | _Carried  # Why the backup cannot be taken, or a row that goes 
 def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
     """The first few things that it lacks, in words. If there are none, the rows to carry over."""
     lacks, carried = list[str](), dict[str, set[Row]]()
-    for found in chain(*(each(facts, new) for each in (_addresses, _volumes, _subnets, _held, _attachments))):
+    for found in chain(*(each(facts, new) for each in (_addresses, _volumes, _subnets, _columns, _held, _attachments))):
         if not isinstance(found, str):
             carried.setdefault(found.table, set()).add(tuple(found.row))
         elif len(lacks := [*lacks, found]) == _SHOWN:
@@ -150,3 +160,20 @@ def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
         uses = facts.claims.at("ips", facts.claims.addresses_in([row.subnet]).tolist())
         is_sure = len(new.scan("ips", 0, row.subnet)) or not _are_silent(uses)
         yield f"It lacks subnet {row.subnet}, which has addresses." if is_sure else _Carried("subnets", row)
+
+
+def _columns(facts: Facts, new: Columns) -> Iterator[str]:
+    """One value may have been removed. That no row has any is rather the sign of a changed query."""
+    for (table, name), has in _GUARDS.items():
+        if not any(map(has, _each_row(new, table))):
+            for row in filter(has, sorted(_each_row(facts.backup.columns, table))):
+                is_reported = any(has(each.row) for each in facts.claims.current(table, row[:1]))
+                if new.find(table, row[:1]) and not is_reported:
+                    yield f"No row of {table} has a {name}, as {row[0]} had."
+                    break
+
+
+def _each_row(backup: Columns, table: str) -> Iterator[Any]:
+    """A few at a time, since the first mostly decides."""
+    for first in range(0, len(backup.keys[table]), 1000):
+        yield from map(TYPED[table], backup.rows(table, slice(first, first + 1000)))

@@ -36,6 +36,7 @@ class BackupState(msgspec.Struct):
     is_a_dump: bool = False  # Likewise.
     may_be_a_copy: bool = False  # Likewise.
     next: Next | None = None
+    former_owners: dict[str, list[str]] = {}  # By volume. See `former_owners`.
 
     @property
     def is_in(self) -> bool:

@@ -237,7 +237,7 @@ def _answered_since(world: World, host: str, index: int) -> bool:
 def was_added_unused(world: World, subnet: Subnet) -> bool:
     """By the operator's word, only this store has ever given out its addresses."""
     row = world.state.map.added_subnets.get(subnet.name)
-    return row is not None and not ranges.listed(row, USED_BEFORE)
+    return row is not None and not (ranges.listed(row, USED_BEFORE) or subnet.name in world.state.map.outdated_subnets)
 
 
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:

@@ -29,21 +29,29 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
 
 
 def _vanished(world: World, key: Key) -> bool:
-    """A VM of the backup left its last host with this attachment, and nobody saw it deleted since that backup."""
+    """A VM of the backup left its last host with this attachment or got it later, and was not seen deleted since."""
     vm = key[1]
     if world.claims.current("vms", (vm,)) or not world.backup.find("vms", (vm,)):
         return False
     ends = [claim.ending for claim in world.claims.find("vms", (vm,)) if claim.ending]
-    is_listed_since = outlives(world, max(ends, key=lambda end: end.log_index))
-    return (
-        bool(is_listed_since or traces.travels(world, "vms", vm).vanished())
-        and key in traces.belongings(world, vm)["attachments"]
-    )
+    last = max(ends, key=lambda end: end.log_index)
+    if not (outlives(world, last) or traces.travels(world, "vms", vm).vanished()):
+        return False
+    is_listed_since = _may_precede_the_backup(world, last) and bool(world.backup.find("attachments", key))
+    return is_listed_since or key in traces.belongings(world, vm)["attachments"]
 
 
 def outlives(world: World, ending: Ending) -> bool:
     """Whether a VM of the backup lives on although its row ended so. A host sees only its domain deleted."""
-    return ending.why == "deleted" and ending.at < world.state.backup.taken_at
+    return ending.why == "deleted" and _may_precede_the_backup(world, ending)
+
+
+def _may_precede_the_backup(world: World, ending: Ending) -> bool:
+    """One that a rebuild has put in the place of a standby's has no date, and may be newer than any report."""
+    backup = world.state.backup
+    if backup.taken_at:
+        return ending.at < backup.taken_at
+    return world.state.standby.interrupted is not None and ending.log_index < backup.index
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:

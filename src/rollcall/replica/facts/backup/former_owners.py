@@ -1,0 +1,32 @@
+"""Whose a volume was by a standby's earlier backups. The next one rightly lacks its deleted VM, or its attachment."""
+
+import numpy as np
+
+from rollcall.model.rows import VolumeRow
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.rows.chains import within
+
+
+def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
+    """Ask before `new` takes the backup's place. Each is kept while its volume exists and names no project."""
+    old, claims, found = facts.backup.columns, facts.claims, dict[str, set[str]]()
+    dropped = {
+        table: old.rows(table, np.flatnonzero(~within(view(old.keys[table]), view(new.keys[table]))))
+        for table in ("vms", "attachments")
+    }
+    uses = [row[:2] for row in dropped["attachments"]]
+    for use in (each for row in dropped["vms"] for each in claims.children_of("attachments", row[0])):
+        uses += [last.row[:2] for last in claims.find("attachments", use.row[:1])[-1:]]
+    for volume, vm in uses:
+        if projects := {row.project for row in facts.backup.find("vms", (vm,))} - {""}:
+            found.setdefault(claims.names.own("volumes", (volume,))[0], set()).update(projects)
+
+    def is_needed(volume: str) -> bool:
+        rows = [*map(VolumeRow._make, new.find("volumes", (volume,)))]
+        rows += (each.row for each in claims.current("volumes", (volume,)))
+        return bool(rows) and not any(row.project for row in rows)
+
+    known = facts.state.backup.former_owners | {volume: sorted(projects) for volume, projects in found.items()}
+    return {volume: known[volume] for volume in sorted(known) if is_needed(volume)}
