@@ -13,6 +13,6 @@ session of a source that obeys but has no baseline, which 0.5.0 did not. So the 
 Its later reports are dropped, and `news.standing` voids every ruling that names it.
 
 **The fix.** An entry of 0.5.0's format renews as that release did. It costs nothing. We searched the ledger's changes since then for others that end a session or raise a barrier.
-The three new barriers all need a field that 0.5.0 never logged.
+One more could: an unfit host's word of a later generation now stops the store, and in an entry of 0.5.0 it does not. That one has no test of its own.
 
 **The test.** tests/outsider/test_upgrade_after_a_renewal.py.

@@ -11,7 +11,7 @@ WEB = guest("web", "a", "10.1.0.5", volume="v")
 BACKUP = in_backup(WEB) | {"subnets": [SUBNET], "volumes": [VOLUME]}
 
 
-@pytest.mark.parametrize("case", ["nightly", "given to the rebuild", "attached while shelved"])
+@pytest.mark.parametrize("case", ["nightly", "detached first", "given to the rebuild", "attached while shelved"])
 def test_a_vm_that_a_later_backup_still_has_keeps_its_volume(tmp_path, case):
     first = WEB | {"attachments": []} if case == "attached while shelved" else WEB
     with Cloud(tmp_path) as cloud, setting_up():
@@ -20,8 +20,12 @@ def test_a_vm_that_a_later_backup_still_has_keeps_its_volume(tmp_path, case):
         cloud.ready()
         assert night(cloud, BACKUP | in_backup(first))
         until(lambda: cloud.hosts_are("covered"))
+        changes = [{"remove": first, "why": "deleted"}]
+        if case == "detached first":
+            changes = [{"remove": {"attachments": first["attachments"]}, "why": "detached"}]
+            changes.append({"remove": first | {"attachments": []}, "why": "deleted"})
         with cloud.editing("a") as tables:
-            tables.update({table: [] for table in first}, changes=[{"remove": first, "why": "deleted"}])
+            tables.update({table: [] for table in first}, changes=changes)
         roll_call(cloud)
         write_tables(tmp_path / "later", {"hosts": cloud.hosts} | BACKUP)
         options = ["--replace-backup", "--backup", "later"] * (case == "given to the rebuild")

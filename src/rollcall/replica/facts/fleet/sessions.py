@@ -8,7 +8,7 @@ from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION, is_agent_revoked
-from rollcall.replica.facts import suspension, witnesses
+from rollcall.replica.facts import entries, suspension, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
@@ -285,7 +285,7 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
     elif message.session == source.session:
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
-        if not message.unproven and _knows_better(state, source, message):
+        if not message.unproven and _knows_better(facts, source, message):
             if not state.gaps.rolled_back:
                 state.raise_barrier()
             state.gaps.rolled_back = source.host
@@ -302,11 +302,13 @@ def begin_receipts(facts: Facts, secret: bytes) -> None:
         call(facts, None)
 
 
-def _knows_better(state: State, source: Source, declined: Declined) -> bool:
+def _knows_better(facts: Facts, source: Source, declined: Declined) -> bool:
     """It remembers more of this store than the store does, or has gone on from this generation to a later one."""
+    state = facts.state
     if declined.code == "continuity" and declined.generation == state.epoch.generation:
         return True
-    last = source.last_report if source.obeys or source.unfit else None  # An unfit host has saved the generation too.
+    # An unfit host has saved the generation too. But 0.5.0 went on, and what it then saved must stay.
+    last = source.last_report if source.obeys or (source.unfit and facts.entry_format == entries.FORMAT) else None
     obeyed = last is not None and last.generation == state.epoch.generation
     return (
         bool(state.epoch.signed)

@@ -44,7 +44,7 @@ def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
     exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())
     users = (row.vm for row in facts.backup.find("attachments", key) if row.vm != but_for)
     listed = (project for vm in users for project in _project_of(facts, "vms", vm))
-    return sorted(set(map(unquote, exported)) or set(listed) or facts.state.backup.former_owners.get(key[0], ()))
+    return sorted(set(map(unquote, exported)) or set(listed) or set(facts.state.backup.former_owners.get(key[0], ())))
 
 
 def for_grant(facts: Facts, volume: str, but_for: str = "") -> list[str]:
