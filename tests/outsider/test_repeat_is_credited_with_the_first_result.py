@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, own_name, until
 from tests.outsider.small_cloud import roll_call, setting_up
 from tests.outsider.test_pending_steps_of_plans import Planning, stopped
@@ -28,7 +27,7 @@ class Queueing(Cloud):
             tables["vms"][0]["power"] = power
 
 
-@pytest.mark.parametrize("lands_meanwhile", [False, bug(True, "repeat-is-credited-with-the-first-result")])
+@pytest.mark.parametrize("lands_meanwhile", [False, True])
 def test_no_rival_is_started_beside_a_queued_start(tmp_path, lands_meanwhile):
     with Queueing(tmp_path) as cloud:
         a, b = own_name("a"), own_name("b")

@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, own_name, until
 from tests.outsider.small_cloud import SUBNET, decide, guest, roll_call, setting_up
 
@@ -23,7 +22,7 @@ class Queueing(Cloud):
         return [json.loads(line) for line in (self.folder / "orders").read_text().split("\n")[:-1] if line]
 
 
-@pytest.mark.parametrize("at_once", [False, bug(True, "two-plans-queue-one-step")])
+@pytest.mark.parametrize("at_once", [False, True])
 def test_a_step_that_was_uncertain_twice_stays_pending(tmp_path, at_once):
     with Queueing(tmp_path) as cloud:
         with setting_up():

@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider import machine
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
@@ -25,7 +24,7 @@ class SlowOnce(Cloud):
         super().start_agent(host, source)
 
 
-@pytest.mark.parametrize("is_restored", [False, bug(True, "unexport-beside-a-lost-create")])
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_a_vm_that_was_created_has_its_export(tmp_path, is_restored):
     with SlowOnce(tmp_path) as cloud:
         with setting_up():

@@ -55,6 +55,10 @@ class Pending(NamedTuple):
         return self._replace(row=_with(self.row, {_OWNER: order, _REPEAT: "true"})) if is_second else self
 
     @property
+    def is_repeat(self) -> bool:
+        return bool(attribute(self.row, _REPEAT))
+
+    @property
     def broken(self) -> int:
         """Not 0 if its create is over, and was never seen to finish. It then holds nothing. Later ones are higher."""
         number = attribute(self.row, _BROKEN)[:12]
@@ -73,7 +77,7 @@ class Pending(NamedTuple):
 
         `volumes` are that host's rows of an export's volume. Where exports need not show, nothing rests on their lack.
         """
-        if attribute(self.row, _REPEAT):
+        if self.is_repeat:
             return True
         if here := [row for row in rows if self.is_about(self.table, row)]:
             return not shows_result(self.action, self.table, here)

@@ -2,12 +2,14 @@
 
 from collections.abc import Iterable
 from itertools import chain
+from typing import get_args
 
 from rollcall.agent.core.fence import Fence
 from rollcall.agent.core.rows import Rows
 from rollcall.model import blocks
 from rollcall.model.machine import Change
 from rollcall.model.pending import ON_RECORDS, Pending
+from rollcall.model.signed import Creating
 from rollcall.model.tables import Tables
 
 MAX_BROKEN = 256
@@ -31,14 +33,14 @@ class PendingSteps:
 
     def take(self, order: str, pending: list[Pending]) -> None:
         if pending:
-            self._in_hand[order] = [
-                each.as_repeat(order, self.uncertain if self._may_queue else ()) for each in pending
-            ]
+            earlier = self.to_save if self._may_queue and pending[0].action not in get_args(Creating) else ()
+            self._in_hand[order] = [each.as_repeat(order, earlier) for each in pending]
             self._fence.revision += 1
 
     def end(self, order: str, *, is_done: bool, is_uncertain: bool) -> None:
+        """A repeat stays although it reads done, since the result that shows may be the earlier step's."""
         if pending := self._in_hand.pop(order, None):
-            self.recall(pending * is_uncertain)
+            self.recall(each for each in pending if is_uncertain or (is_done and each.is_repeat))
             self.revision = self._fence.revision = self._fence.revision + 1
             # The store passes over a VM that it knows to be made. A stream of binds would put off every report.
             if is_done and pending[0].action not in ("create", *ON_RECORDS):

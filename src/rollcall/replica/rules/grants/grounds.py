@@ -268,8 +268,10 @@ class Grounds:
                 return f"VM {vm} has left {host} since the draft, and may still need"
         if self._tidies:
             return "a provision under way needs" * self._promised.volume(row[0])
-        jobs = world.reserved.volumes.get(row[0], ())
-        return "a provision under way needs" * any(job.host in clients for job in jobs)
+        unshown = (AttachmentRow._make(each.row) for each in pending.creates(world, "attachments"))
+        hosts = [each.host for each in unshown if each.volume in world.claims.names.all(volume)]
+        hosts += (job.host for job in world.reserved.volumes.get(row[0], ()))
+        return "a provision under way needs" * any(is_open or host in clients for host in hosts)
 
     def _has_left_since(self, step: Approval, claim: Claim) -> bool:
         return self._tidies and _is_lost_since(step, claim)
