@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model import blocks, builds
+from rollcall.model.actions import once_stopped
 from rollcall.model.machine import Blind, Change, Scan
 from rollcall.model.protocol.agent import Held, Hello, Position, Report
 from rollcall.model.protocol.gateway import (
@@ -101,6 +102,8 @@ class Machine:
         self.acts.append((action, rows))
         if action in ("create", "bind", "export"):
             self.change(added=builds.split(rows)[0] if builds.shared(rows) else rows)
+        elif action == "stop":
+            self.change(removed=rows, added=once_stopped(rows))
         else:
             self.change(removed=rows, why="deleted")
 

@@ -39,6 +39,9 @@ def act(path, order):
         for table, rows in order["rows"].items():
             if order["action"] in ("create", "bind", "export"):
                 tables.setdefault(table, []).extend(rows)
+            elif order["action"] == "stop":
+                for vm in (vm for vm in tables[table] if vm["vm"] == rows[0]["vm"]):
+                    vm["power"] = "stopped"
             else:
                 gone = [[cells[column] for column in KEYS[table]] for cells in rows]
                 tables[table] = [r for r in tables[table] if [r[column] for column in KEYS[table]] not in gone]

@@ -79,8 +79,11 @@ def test_no_rival_starts_until_the_first_has_run_and_stopped(agent, rival):
         restart(sim, "hv1")
     restore(sim, copy)
     assert HELD_UP in ending(sim, goal("start", rival, "hv2"))
-    for step in (("start", "v", "hv1"), ("stop", "v", "hv1"), ("start", rival, "hv2")):
+    for step in (("start", "v", "hv1"), ("stop", "v", "hv1")):
         assert ending(sim, goal(*step)) == "done"
+    assert HELD_UP in ending(sim, goal("start", rival, "hv2"))  # One of the two starts may still be queued.
+    sim.decide(requests.Abandon(vm="v"))
+    assert ending(sim, goal("start", rival, "hv2")) == "done"
 
 
 def test_no_rival_starts_while_that_host_is_silent_nor_once_it_has_told_and_lost_its_disk():
