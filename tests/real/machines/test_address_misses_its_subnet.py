@@ -5,10 +5,9 @@ import json
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.real.machines import plain
 
-NAME, IP = "address-misses-its-subnet", "10.2.0.5"
+IP = "10.2.0.5"
 FIRST, SECOND = plain.subnet("front-v4"), plain.subnet("second", "10.2.0.0/24")
 
 
@@ -19,7 +18,7 @@ def state_and_exported_subnets(site):
     return site.ask("get", "ip", IP, "--subnet", "second")["state"], [row["subnet"] for row in rows if row["ip"] == IP]
 
 
-@pytest.mark.parametrize("source", ["backup", bug("agent", NAME)])
+@pytest.mark.parametrize("source", ["backup", "agent"])
 def test_it_is_live_there_whoever_describes_the_subnet(hv1, bare, source):
     plain.wire(hv1)
     plain.boot(hv1, 1, plain.card(1, IP))
