@@ -1,8 +1,5 @@
 """Two devices are one only if they lead to the same place."""
 
-from unittest.mock import Mock
-
-import libvirt
 import pytest
 
 from rollcall.agent.machines.hypervisor import hot_plugged
@@ -34,11 +31,7 @@ def disk(source, number, target):
 
 def after_saving(running, saved):
     running, saved = (f"<domain><uuid>{'0' * 32}</uuid><devices>{each}</devices></domain>" for each in (running, saved))
-    handle, defined = Mock(), [saved]
-    handle.XMLDesc = lambda flags=0: saved if flags & libvirt.VIR_DOMAIN_XML_INACTIVE else running
-    handle.connect().defineXML = defined.append
-    hot_plugged.save(handle)
-    return defined[-1]
+    return hot_plugged.added_to(saved, running, running)
 
 
 @pytest.mark.parametrize("source", SOURCES)

@@ -10,6 +10,7 @@ from rollcall.replica.columns.intake import Parcel
 from rollcall.replica.facts.backup.joins import Joins
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.entries import Entry
+from rollcall.replica.facts.fleet.described import Described
 from rollcall.replica.facts.fleet.state import Connection, Source
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.requests.reserved import Reserved
@@ -51,6 +52,7 @@ class Facts:
         self.macs = Macs(self.claims)
         self.marks = Marks(self.claims)
         self.backup = Backup(self.topology)
+        self.described = Described(state.map)
         self.joins = self.new_joins()
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
@@ -66,8 +68,8 @@ class Facts:
                     self.newcomers.setdefault(connection.hello.host, []).append(connection)
 
     def new_joins(self) -> Joins:
-        state = self.state
-        return Joins(self.backup.columns, state.backup.matches, state.requests.given, state.map.added_subnets.values())
+        state, added = self.state, self.state.map.added_subnets.values()
+        return Joins(self.backup.columns, state.backup.matches, state.requests.given, added, self.described)
 
     def notify(self, gateway: str, connection: int) -> None:
         if (changes := self.effects.gateways.get(gateway)) is not None:

@@ -50,6 +50,8 @@ _UNDEFINE = (
 )
 _KEEP_TPM, _KEEPS_TPM_SINCE = 1 << 6, 8_009_000  # Bindings that were built on an older libvirt lack the flag's name.
 _AUTOSTART_NAMESPACE = "urn:rollcall:autostart:1"  # Of the note that a stop has switched autostart off.
+# As it would be defined. Without this, a card on a libvirt network shows as one on that network's bridge.
+_AS_DEFINED = libvirt.VIR_DOMAIN_XML_MIGRATABLE | libvirt.VIR_DOMAIN_XML_SECURE
 _DEFINITIONS = (0, libvirt.VIR_DOMAIN_XML_INACTIVE)  # The running one, and the one that it will next start with.
 
 
@@ -229,7 +231,9 @@ def _is_still_on(connection: libvirt.virConnect, source: Element) -> bool:
 def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
     if handle.isActive() and handle.isPersistent():
         with preparing():  # At worst it has saved what the guest has anyway.
-            hot_plugged.save(handle)
+            saved = handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE | libvirt.VIR_DOMAIN_XML_SECURE)
+            if (whole := hot_plugged.added_to(saved, handle.XMLDesc(_AS_DEFINED), handle.XMLDesc())) != saved:
+                handle.connect().defineXML(whole)
     if handle.autostart():  # Its host's next boot would start it, perhaps beside another copy.
         _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, "<suspended/>")
         handle.setAutostart(False)
@@ -245,7 +249,7 @@ def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
 
 def _make_persistent(handle: libvirt.virDomain) -> None:
     if not handle.isPersistent():
-        handle.connect().defineXML(handle.XMLDesc(hot_plugged.AS_DEFINED))
+        handle.connect().defineXML(handle.XMLDesc(_AS_DEFINED))
 
 
 def find(connection: libvirt.virConnect, vm: str) -> libvirt.virDomain | None:

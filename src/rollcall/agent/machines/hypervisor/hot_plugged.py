@@ -3,17 +3,15 @@
 from operator import attrgetter
 from xml.etree.ElementTree import Element, fromstring, tostring
 
-import libvirt
-
 from rollcall.agent.machines.hypervisor.domain import Nic, parse
 from rollcall.model.machine import ActionFailed
 
 LEAVING_NAMESPACE = "urn:rollcall:leaving:1"  # Of a note, in the running definition alone, of what a plan is removing.
-# As it would be defined. Without this, a card on a libvirt network shows as one on that network's bridge.
-AS_DEFINED = libvirt.VIR_DOMAIN_XML_MIGRATABLE | libvirt.VIR_DOMAIN_XML_SECURE
 _NAMED_BY = {"disk": "target", "interface": "mac", "filesystem": "target", "hostdev": "source"}
 _WIRING = attrgetter("mac", "bridge", "portgroup", "tag", "pinned")
-_IMAGE = ("file", "dev", "name", "volume", "dir", "path")
+# The parts and attributes of a source that do not say where it leads. libvirt adds some to a running guest's.
+_ASIDE = {"seclabel", "privateData", "reservations", "auth", "encryption", "reconnect", "timeout", "readahead", "ssl"}
+_ASIDE |= {"dataStore", "index", "startupPolicy", "mode", "tls", "tlsFromConfig", "portid"}
 
 
 def name_of(device: Element) -> str:
@@ -41,30 +39,36 @@ def leaving(running: Element) -> set[str]:
     return {name for note in running.iterfind(f"metadata/{{{LEAVING_NAMESPACE}}}*") for name in str(note.text).split()}
 
 
-def save(handle: libvirt.virDomain) -> None:
-    """Adds them all to its saved definition, or none. One that a plan has asked the guest to release stays out."""
-    running = fromstring(defined := handle.XMLDesc(AS_DEFINED))
-    text = handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE | libvirt.VIR_DOMAIN_XML_SECURE)
+def added_to(text: str, defined: str, now: str) -> str:
+    """The saved definition with them all, given the running one as it would be `defined`, and as it is `now`.
+    One that a plan has asked the guest to release stays out."""
+    running = fromstring(defined)
     saved = fromstring(text).findall("devices/*")
     known, taken = (
         {name_of(each): each for each in saved},
         [e.attrib for each in saved for e in each.findall("address")],
     )
-    live = fromstring(handle.XMLDesc())
+    live = fromstring(now)
     asked = (each for each in live.iterfind("devices/*") if plugging_of(each) in leaving(live))
     added, left_out = "", {"", *map(name_of, asked)}
     _check_cards(parse(defined, "").nics, parse(text, "").nics)
+    disks = [each for each in saved if each.tag == "disk"]
+    unused = [each for each in disks if _far_end(each) not in map(_far_end, running.iterfind("devices/disk"))]
     for device in running.iterfind("devices/*"):
-        if (name := name_of(device)) in left_out or (device.tag == "disk" and _image(device) in map(_image, saved)):
+        if (name := name_of(device)) in left_out or (device.tag == "disk" and _far_end(device) in map(_far_end, disks)):
             continue
         if name not in known:
+            if any(_image_names(device) & _image_names(each) for each in unused):
+                raise _at_odds(f"the image of {name} otherwise")
             device[:] = [each for each in device if not (each.tag == "address" and each.attrib in taken)]
             added += tostring(device, encoding="unicode")
         elif device.tag == "disk" and not device.findall("transient"):
-            raise ActionFailed(f"the VM's saved definition has another image as {name}; correct that, and stop again")
-    if added:
-        before, end, after = text.rpartition("</devices>")  # As text, which keeps the prefixes in others' metadata.
-        handle.connect().defineXML(before + added + end + after)
+            raise _at_odds(f"another image as {name}")
+        elif device.tag in ("interface", "filesystem"):
+            if _far_end(device) not in (_far_end(each) for each in saved if name_of(each) == name):
+                raise _at_odds(f"{name} otherwise")
+    before, end, after = text.rpartition("</devices>")  # As text, which keeps the prefixes in others' metadata.
+    return before + added + end + after
 
 
 def _check_cards(running: list[Nic], saved: list[Nic]) -> None:
@@ -76,14 +80,29 @@ def _check_cards(running: list[Nic], saved: list[Nic]) -> None:
         else:
             differs = any(each.mac not in macs and not _marks(nic).isdisjoint(_marks(each)) for each in saved)
         if differs:
-            raise ActionFailed(f"the VM's saved definition has card {nic.mac} otherwise; correct that, and stop again")
+            raise _at_odds(f"card {nic.mac} otherwise")
+
+
+def _at_odds(what: str) -> ActionFailed:
+    return ActionFailed(f"the VM's saved definition has {what}; correct that, and stop again")
 
 
 def _marks(nic: Nic) -> set[str]:
     return {nic.bridge, nic.device, nic.port, *nic.pinned} - {""}
 
 
-def _image(disk: Element) -> list[str]:
-    """One of NBD or NVMe may have no name, but only a server or an address."""
-    names = [source.attrib[key] for source in disk.iterfind("source") for key in _IMAGE if key in source.attrib]
-    return names or [value for part in disk.iterfind("source/*") for value in part.attrib.values()]
+def _image_names(device: Element) -> set[str]:
+    return {source.get(key, "") for source in device.iterfind("source") for key in ("name", "volume")} - {""}
+
+
+def _far_end(device: Element) -> list[str]:
+    """All that says which image, folder or wire it has."""
+    paths = "source", "vlan/tag", "target[@managed='no']"
+    filters = [each.get("filter", "") for each in device.iterfind("filterref")]
+    return sorted(filter(None, (_said_by(part) for path in paths for part in device.iterfind(path)))) + filters
+
+
+def _said_by(part: Element) -> str:
+    said = [f"{key}={value}" for key, value in part.items() if key not in _ASIDE]
+    said += [_said_by(each) for each in part if each.tag not in _ASIDE]
+    return f"{part.tag}{sorted(said)}" if said else ""

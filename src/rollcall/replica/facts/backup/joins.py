@@ -1,8 +1,8 @@
 """Which of the backup's ids stands for one that a source made up.
 
 Only what is certain is joined: a VM by its domain's UUID, a port by its VM and MAC, a volume by its path, and a subnet
-by its network and range, each if exactly one fits. The operator's word comes first. No report plays a part, so it does
-not matter which side came first, and a row gets the same ids whenever it is told.
+by its network and range, each if exactly one fits. The operator's word comes first. Of reports, only the subnets
+play a part. It does not matter which side came first: a row gets the same ids whenever it is told.
 
 Where the backup lacks a VM or a card, its reservation gives the port's id, and the VM's name and project.
 """
@@ -38,6 +38,7 @@ from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.fleet.described import Described
 from rollcall.replica.facts.requests.state import Given
 
 Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
@@ -74,9 +75,10 @@ class Joins:
     """For one backup, and the operator's matches and subnets. Each index is built when a row first needs it."""
 
     def __init__(
-        self, backup: Columns, matches: Matches, given: dict[str, list[Given]], added: Iterable[SubnetRow] = ()
+        self, backup: Columns, matches: Matches, given: dict[str, list[Given]], added: Iterable[SubnetRow], described: Described
     ) -> None:
         self.backup, self._matches, self._given = backup, matches, given
+        self._described = described
         self._added = {row.subnet: row for row in added}
         self._ids: dict[str, set[str]] = {}
         own = weakref.proxy(self)  # The store freezes its objects, so a cycle would keep a replaced backup for good.
@@ -137,7 +139,7 @@ class Joins:
         if id not in self._ranges and self.has("subnet", id):
             return id
         if not (found := {name for spans, name in self._ranges.get(id, ()) if ranges.holds(spans, ip)}):
-            return ANY_SUBNET if ranges.holds(self._all_ranges, ip) else id
+            return self._described.other_subnet(id, ip) or (ANY_SUBNET if ranges.holds(self._all_ranges, ip) else id)
         return found.pop() if len(found) == 1 else id
 
     def shared_ids(self) -> set[str]:

@@ -86,6 +86,7 @@ class Topology:
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
         self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
         self.omitting = Pairs()  # By `cables`, `service-ports` and `volumes`: the hosts that do not list them all.
+        self.unjoined: set[str] = set()  # Subnets that this entry has changed. See `renaming.rejoin_described`.
         self.leasing = Pairs()  # By `NETWORK/FIRST-LAST`: the hypervisors that lease those addresses to any card.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
@@ -573,6 +574,7 @@ class Topology:
         """Call after any change to what is known of a subnet."""
         self.catalogue.stale.add(name)
         self.rereached.add(name)
+        self.unjoined.add(name)
         self._empty_racks = None
         self.reach_changes += 1
 

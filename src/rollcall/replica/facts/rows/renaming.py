@@ -6,7 +6,8 @@ time, and until the last is done nothing reads as known.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from itertools import chain
 from typing import Any, TypeVar
 
@@ -16,8 +17,9 @@ from msgspec.structs import replace
 from rollcall.model import blocks
 from rollcall.model.made_up import ID_COLUMNS, MADE_UP, all_as_reported, as_reported, made_up_columns
 from rollcall.model.protocol.agent import Hold, Holding, Report
-from rollcall.model.tables import COLUMNS, Tables
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, Tables
 from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.claim import Claim
@@ -100,17 +102,38 @@ def rejoin_vms(facts: Facts, vms: list[str]) -> None:
 
 def rejoin_subnets(facts: Facts) -> None:
     """Call when the added subnets have changed."""
-    claims, before, facts.joins = facts.claims, facts.joins, facts.new_joins()
-    if facts.state.backup.meets_made_up_ids:
-        rows = marked(claims, "ips", claims.addresses_in(before.shared_ids() | facts.joins.shared_ids()))
+    before, facts.joins = facts.joins, facts.new_joins()
+    _rename_addresses(facts, before.shared_ids() | facts.joins.shared_ids())
+
+
+def rejoin_described(facts: Facts) -> None:
+    """Call after each entry, since it may have changed what agents say of a subnet."""
+    names, facts.topology.unjoined = facts.topology.unjoined, set()
+    if changed := facts.described.follow(facts.state.map, sorted(names)):
+        facts.renamed_reports.clear()
+        with nullcontext() if facts.entry_format == entries.FORMAT else _as_no_news(facts):
+            _rename_addresses(facts, changed)
+
+
+def _rename_addresses(facts: Facts, subnets: set[str]) -> None:
+    claims = facts.claims
+    if subnets and facts.state.backup.meets_made_up_ids:
+        rows = marked(claims, "ips", claims.addresses_in(subnets | {ANY_SUBNET}))
         _rename_stale(facts, [("ips", each) for each in claims.at("ips", rows.tolist())])
 
 
 def rejoin_old_snapshot(facts: Facts) -> None:
-    """0.5.0 kept addresses under their network's first subnet. This is no news, or its next rulings would be void."""
+    """0.5.0 kept addresses under their network's first subnet."""
+    with _as_no_news(facts):
+        _rename_addresses(facts, facts.joins.shared_ids() | facts.described.shared_ids())
+
+
+@contextmanager
+def _as_no_news(facts: Facts) -> Iterator[None]:
+    """For what 0.5.0 did not rename. Or else its next rulings would be void."""
     state = facts.state
     news, renamed = state.news, state.backup.renamed
-    rejoin_subnets(facts)
+    yield
     state.news, state.backup.renamed = news, renamed
 
 
