@@ -5,7 +5,6 @@ Such a column stays an attribute, and its addresses are added to the one that th
 
 import re
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
@@ -13,8 +12,9 @@ import pyarrow as pa
 from rollcall.backup.exported import is_exported
 from rollcall.backup.header import plain
 from rollcall.backup.sheet import ORIGIN, Piece
-from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
+from rollcall.model.addresses import GATEWAYS, address_words
 from rollcall.model.errors import BadInput
+from rollcall.model.gateways import GATEWAY_NAME, like_addresses, read_gateways
 from rollcall.model.pools import NO_POOL, read_kept_back, read_pools, respell
 
 _POOLS = "allocation_pools"
@@ -23,7 +23,6 @@ _UNREAD = (
     "of its pools cannot be read, and so allow few addresses or none. "
     f"Write each as FIRST-LAST in {_POOLS}, and rebuild with --replace-backup"
 )
-_GATEWAY = re.compile(r".*gateway.*|(default|ipv?[46]?)?(gw|routers?)(ips?)?(addr(ess)?)?v?\d*")
 _POOL = re.compile(r"((alloc(ation)?|ip(v[46])?|address)?pools?(ranges?)?|alloc(ation)?ranges?)v?\d*")
 _POOL_END = re.compile(r".*(pool|alloc).*(start|end|first|last|from|to)(ip)?\d*")
 # The ends of addresses, as in `20-99`: in the documented column, in one of another name, and in one for a pool's end.
@@ -35,7 +34,9 @@ _END_NUMBER = re.compile(r"^\s*\.?\d{1,3}(\.\d{1,3})?\s*$")
 def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
     """`part` is some of the piece's cells, and of subnets."""
     others = [name for name in part.column_names if name not in (*GATEWAYS, _POOLS)]
-    gateways, pools, ends = ([n for n in others if kind.fullmatch(plain(n))] for kind in (_GATEWAY, _POOL, _POOL_END))
+    gateways, pools, ends = (
+        [n for n in others if kind.fullmatch(plain(n))] for kind in (GATEWAY_NAME, _POOL, _POOL_END)
+    )
     if not (gateways or pools or ends):
         return part
     found: dict[str, list[str]] = {GATEWAYS[0]: [], _POOLS: []}
@@ -43,7 +44,7 @@ def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
     for row in part.to_pylist():
         try:
             own = row.get(GATEWAYS[0], "")
-            more = [word for word in _read(row, gateways, _gateways) if word not in address_words(own)]
+            more = [word for word in _read(row, gateways, read_gateways) if word not in address_words(own)]
             found[GATEWAYS[0]].append(" ".join(filter(None, (own, *more))))
             found[_POOLS].append(row.get(_POOLS) or " ".join(_read(row, pools, whole) or _read(row, ends, halves)))
         except BadInput as error:
@@ -100,28 +101,11 @@ def _read(row: dict[str, str], names: list[str], read: Callable[[str], list[str]
     return list(dict.fromkeys(words))
 
 
-def _is_like_address(word: str) -> bool:
-    with suppress(BadInput):
-        return bool(re.match(r"\d+\.\d+\.\d", word) or canonical_ip(word))
-    return False
-
-
-def _addresses(text: str) -> list[str]:
-    return list(filter(_is_like_address, re.findall(r"[\w.:]+", text)))
-
-
-def _gateways(text: str) -> list[str]:
-    """A cell with no address in it, such as a gateway's id, limits nothing."""
-    if any(map(_is_like_address, re.findall(r"([\w.:]+)(?:\s*[-\u2013\u2014]\s*|\s+to\s+)(?=[\d.]|[\w.]*:)", text))):
-        raise BadInput("write each gateway's address, and no range")
-    return list(map(canonical_ip, _addresses(text)))
-
-
 def _pools(piece: Piece, numbers: re.Pattern[str], text: str) -> list[str]:
     """A cell with no address and no such `numbers`, such as a pool's name, limits nothing.
 
     An export is never refused for a pool: 0.3.0 passed on any text, and it may be the only backup."""
-    if not (_addresses(text) or numbers.search(text)):
+    if not (like_addresses(text) or numbers.search(text)):
         return []
     is_export, is_end = is_exported(piece.sheet), numbers is _END_NUMBER
     if not is_end and (pools := read_pools(respell(text) if is_export else text)):

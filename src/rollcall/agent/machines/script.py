@@ -17,7 +17,9 @@ from rollcall.agent.machines.repeats import Repeats
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.common import disk
 from rollcall.model import builds, doubts
+from rollcall.model.addresses import GATEWAYS, address_words
 from rollcall.model.errors import BadInput
+from rollcall.model.gateways import GATEWAY_NAME, read_gateways
 from rollcall.model.machine import ActionFailed, Blind, Change, Why
 from rollcall.model.pools import read_kept_back
 from rollcall.model.signed import Action
@@ -146,6 +148,7 @@ class Script(Source):
                 doubts.check(fields)
                 if table == "subnets":
                     _respell_kept_back(fields)
+                    _gather_gateways(fields)
                 if table == "hosts":
                     reading.about_host |= fields
                 else:
@@ -165,6 +168,14 @@ def _respell_kept_back(subnet: Fields) -> None:
         if (words := read_kept_back(subnet[name])) is None:
             raise BadInput(f"`kept_back` takes addresses, FIRST-LAST and prefixes, not {subnet[name][:100]!r}")
         subnet[name] = " ".join(words)
+
+
+def _gather_gateways(subnet: Fields) -> None:
+    """As in a backup. The store heeds only `GATEWAYS`."""
+    names = [name for name in subnet if GATEWAY_NAME.fullmatch("".join(filter(str.isalnum, name.lower())))]
+    heeded = address_words(" ".join(subnet.get(name, "") for name in GATEWAYS))
+    if more := {ip for name in names for ip in read_gateways(subnet[name])}.difference(heeded):
+        subnet[GATEWAYS[0]] = " ".join([*subnet.get(GATEWAYS[0], "").split(), *sorted(more)])
 
 
 def _check_keys_once(output: bytes, document: dict[str, msgspec.Raw]) -> None:

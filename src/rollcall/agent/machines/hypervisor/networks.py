@@ -1,11 +1,16 @@
 """What the definition of a libvirt network says."""
 
+import re
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 from xml.etree.ElementTree import Element
 
+from rollcall.agent.machines import processes
 from rollcall.agent.machines.hypervisor import vlans
 from rollcall.agent.machines.network.addresses import Range, addresses_in, mentioned_in
+
+_NEW_CARD = re.compile(r"vnet\d+|tap[0-9a-f]{8}-[0-9a-f]{2}")  # Of a guest that has started since the scan began.
 
 
 @dataclass(frozen=True)
@@ -41,14 +46,23 @@ def with_their_places(named: Mapping[str, str], layouts: Mapping[str, Layout]) -
     return {entry: network for layout, network in found for entry in layout.entries(layout.tags[""])} | dict(named)
 
 
-def dhcp_ranges(named: Mapping[str, str], layouts: Mapping[str, Layout], running: Collection[str]) -> list[str]:
-    """Those on the networks of the `networks` table, as `NETWORK/FIRST-LAST@SERVER`."""
+def dhcp_ranges(named: Mapping[str, str], layouts: Mapping[str, Layout], cards: Collection[str]) -> list[str]:
+    """Those on the networks of the `networks` table, as `NETWORK/FIRST-LAST@SERVER`. A stopped one may start any time.
+
+    Hosts may share a wire and a server's address, as with an anycast gateway. So SERVER also names this machine if its
+    bridge has more than the guests' `cards`.
+    """
     found = set[str]()
-    for name in layouts.keys() & running:
-        layout = layouts[name]
+    for name, layout in layouts.items():
+        own = f"~{processes.machine()}" if any(_has_uplink(each, cards) for each in layout.devices) else ""
         for entry in named.keys() & {name, *layout.entries(layout.tags[""])}:
-            found.update(f"{named[entry]}/{each}" for each in layout.dhcp_ranges)
+            found.update(f"{named[entry]}/{each}{own}" for each in layout.dhcp_ranges)
     return sorted(found)
+
+
+def _has_uplink(bridge: str, cards: Collection[str]) -> bool:
+    ports = (path.name for path in Path("/sys/class/net", bridge, "brif").glob("*"))
+    return any(port not in cards and port != f"{bridge}-nic" and not _NEW_CARD.fullmatch(port) for port in ports)
 
 
 def addresses_named_by(network: Element) -> Iterator[str]:

@@ -99,7 +99,8 @@ class Hypervisor(Source):
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
         reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
         reading.about_host |= self._actions.stock()
-        leased = networks.dhcp_ranges(self._described.networks, look.layouts, look.networks)
+        cards = {nic.device for domain in domains for nic in domain.nics}
+        leased = networks.dhcp_ranges(self._described.networks, look.layouts, cards)
         reading.about_host |= spread("dhcp_ranges", " ".join(leased))
         reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
         reading.say("omits", "volumes")  # It sees an image only as a guest's disk.

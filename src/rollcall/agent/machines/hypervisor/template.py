@@ -5,7 +5,7 @@ A template's card, and its disk with no source, are patterns for the VM's own. N
 
 import json
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from copy import deepcopy
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,6 +23,8 @@ from rollcall.model.tables import Tables
 
 _SYSTEM = "<os><type>hvm</type></os>", "<features><acpi/></features>"
 _UNITS_PER_CONTROLLER = 7  # As libvirt places SCSI disks.
+# libvirt makes the sockets in its own folders anew for each guest.
+_HARMLESS_END = re.compile(r"/dev/null|/(var/lib|(var/)?run)/libvirt/qemu/(channel/|domain-\d+-).+/.+")
 _DEVICE_PREFIX = {"scsi": "sd", "sata": "sd", "virtio": "vd"}
 
 
@@ -56,7 +58,23 @@ def read_template(folder: str | None, name: str) -> Element:
         raise ActionFailed(f"{path} names a writable disk, folder or NVRAM, which all its VMs would share")
     if options.may_write(each.get("value", "") for each in root.iterfind("{*}commandline/{*}arg")):
         raise ActionFailed(f"QEMU's arguments in {path} may add a writable disk, which all its VMs would share")
+    if end := next((each for each in _host_ends(root) if each and not _HARMLESS_END.fullmatch(each)), ""):
+        raise ActionFailed(f"{path} names {end}, which all its VMs would share; leave it out")
     return root
+
+
+def _host_ends(root: Element) -> Iterator[str]:
+    """The files, sockets and memory that its devices write to. A client of a socket has a connection of its own."""
+    for device in (each for each in root.iterfind("devices/*") if each.tag not in ("disk", "interface")):
+        if device.tag == "shmem":
+            yield f"the shared memory {device.get('name')}"
+        for part in device.iter():
+            is_client = "unix" in (device.get("type"), part.get("type")) and device.tag != "tpm"
+            is_own = device.get("type") == "pty" or ((is_client or device.tag == "rng") and part.get("mode") != "bind")
+            if not (part.tag == "source" and is_own):
+                yield from (part.get(key, "") for key in ("path", "socket", *["file"] * (part.tag == "log")))
+            if part.tag == "path":
+                yield (part.text or "").strip()
 
 
 def _disk_patterns(root: Element) -> list[Element]:

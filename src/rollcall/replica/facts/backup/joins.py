@@ -75,7 +75,12 @@ class Joins:
     """For one backup, and the operator's matches and subnets. Each index is built when a row first needs it."""
 
     def __init__(
-        self, backup: Columns, matches: Matches, given: dict[str, list[Given]], added: Iterable[SubnetRow], described: Described
+        self,
+        backup: Columns,
+        matches: Matches,
+        given: dict[str, list[Given]],
+        added: Iterable[SubnetRow],
+        described: Described,
     ) -> None:
         self.backup, self._matches, self._given = backup, matches, given
         self._described = described

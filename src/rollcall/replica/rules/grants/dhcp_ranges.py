@@ -42,7 +42,7 @@ def leave_none(world: World, subnets: list[Subnet], job: Job, host: str) -> bool
 
 
 def _leased(world: World, subnet: Subnet, told: str) -> list[range]:
-    """A server with the same address as the told host's cannot be on one wire with it, so it serves a separate copy."""
+    """Two hosts give their servers one name only if no wire joins them. Each then serves a separate copy."""
     networks, own, found = world.spaces.networks(subnet), set[str](), list[tuple[str, str]]()
     for word, hosts in world.topology.leasing.by_owner.items():
         network, _, served = word.rpartition("/")
