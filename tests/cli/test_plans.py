@@ -29,6 +29,7 @@ def plan(steps=1):
         ("plan leftovers --subnet s", Goal(goal="leftovers", ref=Ref(kind="subnet", id="s"))),
         ("plan hold --host a --host b", Goal(goal="hold", hosts=["a", "b"])),
         ("plan unhold", Goal(goal="unhold")),
+        ("plan unhold --resume", Goal(goal="unhold", resume=True)),
         ("plan stop v", Goal(goal="stop", ref=Ref(kind="vm", id="v"))),
         ("plan delete v", Goal(goal="delete", ref=Ref(kind="vm", id="v"))),
         ("plan detach v --volume d", Goal(goal="detach", ref=Ref(kind="attachment", id="v", within="d"))),

@@ -5,13 +5,12 @@ import pytest
 from rollcall.model import requests
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import answer, approved, ending, sent, start
-from tests.open_bugs import bug
 
 
-def is_held(leader, **guest):
+def is_held(leader, daemon="cloud-manager", **guest):
     desk = Desk(rows(hosts=[host_row("a"), host_row(leader)]))
     desk.join("a", rows(vms=[{"vm": "web", "host": "a", "power": "migrating-out", "manager": "none"} | guest]))
-    desk.join(leader, legacy=["cloud-manager"])
+    desk.join(leader, legacy=[daemon])
     desk.settle()
     start(desk, file := approved(desk, requests.Goal(goal="hold")))
     answer(desk)
@@ -19,7 +18,7 @@ def is_held(leader, **guest):
     return bool(sent(desk))
 
 
-@pytest.mark.parametrize("leader", ["sw-control", bug("hv-third", "hold-freezes-migrating-guest")])
+@pytest.mark.parametrize("leader", ["sw-control", "hv-third"])
 def test_it_is_not_held_meanwhile(leader):
     assert not is_held(leader)
 
@@ -27,3 +26,8 @@ def test_it_is_not_held_meanwhile(leader):
 @pytest.mark.parametrize("guest", [{"power": "running"}, {"manager": "nova"}, {"leftover": "true"}])
 def test_but_no_other_guest_bars_that(guest):
     assert is_held("sw-control", **guest)
+
+
+@pytest.mark.parametrize("daemon", ["nova-compute", "neutron-openvswitch-agent"])
+def test_openstacks_daemons_lead_no_other_hosts_migration(daemon):
+    assert is_held("hv-third", daemon)

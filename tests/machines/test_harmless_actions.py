@@ -15,7 +15,6 @@ from rollcall.agent.machines import keeper, legacy, processes
 from rollcall.agent.machines.hypervisor import qemu
 from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import APART
-from tests.open_bugs import bug
 
 ENDINGS = {
     "it fails": "exit 1",
@@ -27,11 +26,7 @@ ENDINGS = {
 
 @pytest.mark.parametrize(
     "case",
-    [
-        *(("firecracker", each) for each in ENDINGS),
-        ("unknown-monitor", "it fails"),
-        bug(("unknown-monitor", "it is killed"), "failed-script-has-its-guest-killed"),
-    ],
+    [(program, each) for program in ("firecracker", "unknown-monitor") for each in ENDINGS],
     ids=" ".join,
 )
 def test_a_guest_outlives_the_script_that_started_it(machine, tmp_path, case):

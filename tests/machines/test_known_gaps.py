@@ -68,11 +68,34 @@ def test_a_guest_in_such_a_container_is_a_doubt_until_that_has_an_agent(start, m
     assert not qemu.unwatched()
 
 
-def beside_a_folder(vm, mark=folder_mark):
-    """A's folder is on shared storage. The backup has this VM, and no host has a domain."""
+CONTAINER = [*APART, "unshare", "--pid", "--kill-child", "--mount-proc"]
+LOOK_AT_A_CONTAINER = f"""
+import subprocess, sys
+from rollcall.agent.machines.hypervisor import qemu
+from rollcall.agent.machines.legacy import Legacy
+from rollcall.model.machine import ActionFailed
+script = " | ".join(f"(exec -a {{name}} cat)" for name in sys.argv[1:])
+with subprocess.Popen({CONTAINER} + ["bash", "-c", script], stdin=-1, stdout=-1, bufsize=0) as container:
+    container.stdin.write(b"."), container.stdout.read(1)
+    print(*(legacy := Legacy(["podded"])).survey()[0], len(qemu.unwatched()))
+    try:
+        legacy.hold()
+    except ActionFailed:
+        print("refused")
+"""
+
+
+@pytest.mark.parametrize(("agents", "seen"), [([], "podded 1 refused"), (["/etc/agent.toml"], "0")])
+def test_a_container_with_its_own_process_table_is_a_doubt_until_it_has_an_agent(agents, seen):
+    command = [*CONTAINER, sys.executable, "-", *agents, "podded", "qemu-system-x86_64"]
+    assert subprocess.check_output(command, input=LOOK_AT_A_CONTAINER, text=True).split() == seen.split()
+
+
+def beside_a_folder(vm, mark=folder_mark, domains=()):
+    """A's folder is on shared storage. The backup has this VM."""
     desk = Desk(rows(hosts=[host_row("hv1")], vms=[{"vm": vm, "host": "hv1"}]))
     desk.connect("hv1")
-    desk.report("hv1", rows(hosts=[host_row("hv1") | {"folders": mark(A.vm)}]))
+    desk.report("hv1", rows(hosts=[host_row("hv1") | {"folders": mark(A.vm)}], vms=list(domains)))
     desk.settle()
     return desk
 
@@ -84,7 +107,7 @@ def test_the_cloud_is_not_complete_beside_a_vm_that_has_only_a_folder():
 def test_a_deleted_vm_is_not_taken_for_another_whose_id_begins_alike():
     deleted = A.vm[:8] + Guest(12).vm[8:]
     assert beside_a_folder(deleted).read("vm", deleted) == "absent"
-    assert beside_a_folder(deleted).read("scope", "cloud") == "complete"
+    assert beside_a_folder(deleted, domains=[{"vm": A.vm, "host": "hv1"}]).read("scope", "cloud") == "complete"
 
 
 def test_the_shorter_marks_of_older_agents_still_count():
@@ -92,6 +115,5 @@ def test_the_shorter_marks_of_older_agents_still_count():
     assert desk.read("vm", A.vm).startswith("unknown") and desk.read("scope", "cloud") != "complete"
 
 
-@OPEN
 def test_the_cloud_is_not_complete_beside_the_folder_of_a_vm_that_is_newer_than_the_backup():
     assert beside_a_folder(Guest(12).vm).read("scope", "cloud") != "complete"

@@ -126,14 +126,17 @@ def _in_bulk(goal: Literal["leftovers", "unhold"], help: str) -> None:
     def command(
         hosts: Hosts = None,
         subnet: Annotated[str | None, typer.Option(help="For leftovers: only in this subnet.")] = None,
+        resume: Annotated[bool, typer.Option("--resume", help="For unhold: let old orders run.")] = False,
         out: Out = DEFAULT_OUT,
         config: ConfigOption = None,
         json: JsonOption = False,
     ) -> None:
         if subnet is not None and goal != "leftovers":
             raise BadInput(f"{goal} acts on hosts, so it takes no --subnet")
+        if resume and goal != "unhold":
+            raise BadInput(f"{goal} wakes no daemon, so it takes no --resume")
         ref = None if subnet is None else make_ref("subnet", subnet)
-        _draft(Goal(goal=goal, ref=ref, hosts=hosts or []), out, config, json)
+        _draft(Goal(goal=goal, ref=ref, hosts=hosts or [], resume=resume), out, config, json)
 
 
 _on_one("stop", "vm", "Stop a VM. It keeps its addresses and volumes.")

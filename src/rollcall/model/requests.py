@@ -360,6 +360,7 @@ class Goal(Request, frozen=True, kw_only=True):
     like: Like | None = None
     choices: Annotated[list[Choice], Meta(max_length=10_000)] = []
     reversible: bool = False  # For conflicts: stop the other copies, or take the other links down. Remove nothing.
+    resume: bool = False  # unhold needs it: the daemons may carry out the orders that reached them while held.
 
 
 class ChangeMembers(Request, frozen=True, kw_only=True):

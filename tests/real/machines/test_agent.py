@@ -70,7 +70,7 @@ def test_provisioning_and_approved_plans_reach_real_domains(hv1, bare):
         assert site.ask("get", "vm", "new")["fields"]["power"] == "stopped"
         site.carry_out("plan", "delete", "new")
         wait_for("the VM to be absent", lambda: site.ask("get", "vm", "new")["state"] == "absent")
-        site.carry_out("plan", "unhold")
+        site.carry_out("plan", "unhold", "--resume")
         assert nova.status() != psutil.STATUS_STOPPED
 
     hv1.stop("nova")

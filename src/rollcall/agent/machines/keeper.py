@@ -23,6 +23,11 @@ QEMU = re.compile(r"qemu-system-.*|qemu-kvm|qemu|kvm")
 OTHER_MONITOR = re.compile("firecracker|cloud-hypervisor|crosvm|lkvm|VBoxHeadless|VirtualBoxVM|vmware-vmx")
 _KVM_CPU = "anon_inode:kvm-vcpu"
 _OF_GUESTS = (_KVM_CPU, "/dev/kvm", "/dev/net/tun", "/dev/tap", "/dev/vhost-", "/dev/xen/", "/dev/mshv")
+# Programs that run no guest themselves. Any other may be a monitor that we have never heard of.
+_NO_GUEST = re.compile(
+    r"(ba|da|a|k|z)?sh|sudo|env|timeout|flock|xargs|sleep|yes|cat|tee|head|tail|sort|cut|tr|grep|sed|[gm]?awk|jq"
+    r"|cp|mv|rm|dd|touch|mkdir|tar|ssh|scp|rsync|curl|wget|ip|virsh|qemu-img|ovs-vsctl|tgtadm|systemctl"
+)
 _COMPLAINT_BYTES = 400
 _LOOK_EVERY_S = 0.02
 _SEEK_GUESTS_EVERY_S = 0.2
@@ -69,7 +74,9 @@ def keep(command: Sequence[str], timeout_s: float, given: bytes, max_bytes: int,
                 arm(-process.pid)
                 output, complaint = _drain(process, timeout_s, max_bytes, arm if acting else None)
             except BaseException as error:
-                if runs_on := acting and _has_guest(process.pid):  # Nothing tells which of the rest the guest needs.
+                if runs_on := acting and _may_have_guest(
+                    process.pid
+                ):  # Nothing tells which of the rest the guest needs.
                     process.kill()
                     _let_go(pipe.fileno() for pipe in (process.stdout, process.stderr) if pipe)
                 else:
@@ -122,7 +129,7 @@ def _drain(
     while True:
         is_late = time.monotonic() > deadline
         if arm and time.monotonic() > seek_at:
-            arm(process.pid if _has_guest(process.pid) else -process.pid)
+            arm(process.pid if _may_have_guest(process.pid) else -process.pid)
             seek_at = time.monotonic() + _SEEK_GUESTS_EVERY_S
         ended = os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         if ended and ended.si_code != os.CLD_EXITED:
@@ -168,13 +175,19 @@ def _has_open(pid: int, *starts: str) -> bool:
     return False
 
 
-def _has_guest(session: int) -> bool:
+def _may_have_guest(session: int) -> bool:
     for pid in _members(session):
-        with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", errors="replace") as file:
-            program = os.path.basename(file.read().partition("\0")[0])
-            if QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or _has_open(pid, *_OF_GUESTS):
-                return True
+        program = os.path.basename((line := _command_line(pid)).partition("\0")[0])
+        is_unknown = pid != session and line and not _NO_GUEST.fullmatch(program)
+        if is_unknown or QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or _has_open(pid, *_OF_GUESTS):
+            return True
     return False
+
+
+def _command_line(pid: int) -> str:
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", errors="replace") as file:
+        return file.read()
+    return ""
 
 
 def _members(session: int) -> list[int]:

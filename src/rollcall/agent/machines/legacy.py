@@ -58,6 +58,11 @@ class Legacy:
     def hold(self) -> None:
         if unmatched := self._find()[1]:
             name, process = next(iter(unmatched.items()))
+            if not processes.is_here(process.pid):
+                raise ActionFailed(
+                    f"{name} runs, as process {process.pid}, in a container that may serve another cloud; stop it, "
+                    "give that container an agent, or leave the name out of `legacy`"
+                )
             raise ActionFailed(
                 f"{name} runs, as process {process.pid} ({process.program}), but nothing tells which of its "
                 "processes is the daemon, and others may be guests; stop it, or add the daemon's program to `legacy`"
@@ -97,7 +102,9 @@ class Legacy:
         return name or (NEUTRON_API if NEUTRON_API in self._names and is_neutron_api(process) else "")
 
     def _find(self) -> tuple[list[Process], dict[str, Process]]:
-        """The daemons. And by name, each service, shell script or Apache that runs with none of them in it."""
+        """The daemons. And by name, each service, shell script or Apache that runs with none of them in it,
+        and each daemon in a container that has nothing of this machine's and no agent."""
+        contained = []
         daemons, launchers, services = [], list[tuple[str, Process]](), dict[str, Process]()
         for process in processes.everywhere(lambda _: True) if self._names else ():
             names = daemon_names.of_launcher(process) & self._names
@@ -109,9 +116,13 @@ class Legacy:
                 daemons += [process] * is_daemon
                 launchers += [(name, process) for name in names]
                 services |= {service: process} if service in self._names and service not in services else {}
+            elif (is_daemon or names) and processes.is_contained(process.pid):
+                contained.append((self._name_of(process) or min(names), process))
         above = {pid for daemon in daemons for pid in processes.ancestors(daemon.pid)} if launchers else set()
         served = {processes.service_of(daemon.pid) for daemon in daemons}
         unmatched = {name: process for name, process in services.items() if name not in served and _is_active(name)}
+        unwatched = processes.without_agent([process for _, process in contained])
+        unmatched |= {name: process for name, process in contained if process in unwatched}
         return daemons, unmatched | {name: process for name, process in launchers if process.pid not in above}
 
 

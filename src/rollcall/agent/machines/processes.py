@@ -123,6 +123,39 @@ def is_here(pid: int) -> bool:
         return False
 
 
+def is_contained(pid: int) -> bool:
+    """Whether one that is not here is in a container of this machine's. Each of the two then has a process table of
+    its own, with the network of that table's first process. Machines that share a table have not."""
+    with contextlib.suppress(OSError):
+        tree = (each for each in (pid, *ancestors(pid)) if _inner_pids(each) == ["1"])
+        first = len(_inner_pids(pid)) == 1 and shares(1, "net") and next(tree, 0)
+        return bool(first) and _places(first)[:1] == _places(pid)[:1]
+    return False
+
+
+def _inner_pids(pid: int) -> list[str]:
+    """Its numbers in the process tables below ours."""
+    found = re.search(r"^NSpid:(.*)", text_of(Path(f"/proc/{pid}/status")), re.MULTILINE)
+    return found[1].split()[1:] if found else []
+
+
+def without_agent(apart: list[Process]) -> list[Process]:
+    agents = everywhere(_is_agent) if apart else []
+    watched = {place for each in agents for place in _places(each.pid)}
+    return [each for each in apart if (places := _places(each.pid)) and watched.isdisjoint(places)]
+
+
+def _is_agent(process: processes.Process) -> bool:
+    """A bundle's has only its file for an argument."""
+    return bool(re.search(r"rollcall\0agent(\0|$)|/agent\.toml$", "\0".join(process.arguments)))
+
+
+def _places(pid: int) -> list[str]:
+    with contextlib.suppress(OSError):
+        return [os.readlink(f"/proc/{pid}/ns/{each}") for each in ("net", "uts")]
+    return []
+
+
 def _has_ours(pid: int, path: str) -> bool:
     """An absolute link on the way would lead to the agent's own file."""
     with contextlib.suppress(OSError):

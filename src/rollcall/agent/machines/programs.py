@@ -71,8 +71,8 @@ def _keep_apart(host: str, job: bytes) -> keeper.Ending:
             status = subprocess.call(command, stdin=stdin, stdout=answer, start_new_session=True)
         except OSError as error:
             return keeper.NEVER_STARTED, b"", f"cannot run {command[0]}: {error.strerror}", False
-        if status:
-            return None, b"", f"the process that kept the program ended with status {status}", False
+        if status:  # It may have spared what could be a guest.
+            return None, b"", f"the process that kept the program ended with status {status}", True
         answer.seek(0)
         ending: keeper.Ending = marshal.load(answer)
         return ending

@@ -280,7 +280,7 @@ class Scopes:
                 doubt = "something is in conflict or moving"
             elif world.state.map.unsure_vms:
                 doubt = UNSURE_GUEST
-            elif unsure.vms_with_folder(world):
+            elif unsure.vms_with_folder(world) or unsure.stray_folders(world):
                 doubt = ONLY_A_FOLDER
             elif unsure.unproven_serial(world):
                 doubt = UNPROVEN_SERIAL

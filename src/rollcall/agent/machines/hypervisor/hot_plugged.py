@@ -65,7 +65,8 @@ def added_to(text: str, defined: str, now: str) -> str:
         elif device.tag == "disk" and not device.findall("transient"):
             raise _at_odds(f"another image as {name}")
         elif device.tag in ("interface", "filesystem"):
-            if _far_end(device) not in (_far_end(each) for each in saved if name_of(each) == name):
+            namesakes = [each for each in saved if name_of(each) == name]
+            if _far_end(device) not in map(_far_end, namesakes):
                 raise _at_odds(f"{name} otherwise")
     before, end, after = text.rpartition("</devices>")  # As text, which keeps the prefixes in others' metadata.
     return before + added + end + after

@@ -80,24 +80,16 @@ def running() -> list[Guest]:
 
 
 def unwatched() -> list[int]:
-    """Guests of this kernel's KVM in containers that share nothing with this machine, and have no agent."""
-    if not _KVM.is_char_device():
-        return []
-    apart = processes.everywhere(lambda each: not processes.is_here(each.pid))
-    watched = {place for each in apart if _is_agent(each) for place in _places(each.pid)}
-    guests = {each.pid: _places(each.pid) for each in apart if keeper.has_kvm_machine(each.pid)}
-    return [pid for pid, places in guests.items() if places and watched.isdisjoint(places)]
+    """Guests in containers that share nothing with this machine, and have no agent."""
+    has_kvm = _KVM.is_char_device()
 
+    def is_guest(process: processes.Process) -> bool:
+        is_monitor = keeper.QEMU.fullmatch(process.program) or keeper.OTHER_MONITOR.fullmatch(process.program)
+        if not (has_kvm or is_monitor) or processes.is_here(process.pid):
+            return False
+        return bool(is_monitor and processes.is_contained(process.pid)) or keeper.has_kvm_machine(process.pid)
 
-def _is_agent(process: processes.Process) -> bool:
-    """A bundle's has only its file for an argument."""
-    return bool(re.search(r"rollcall\0agent(\0|$)|/agent\.toml$", "\0".join(process.arguments)))
-
-
-def _places(pid: int) -> list[str]:
-    with contextlib.suppress(OSError):
-        return [os.readlink(f"/proc/{pid}/ns/{each}") for each in ("net", "uts")]
-    return []
+    return [each.pid for each in processes.without_agent(processes.everywhere(is_guest))]
 
 
 def as_domain(guest: Guest, host: str) -> Domain:

@@ -22,7 +22,6 @@ from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import Layout
 from rollcall.agent.machines.source import Fields
-from rollcall.model.actions import AUTOSTART
 from rollcall.model.machine import UNSTARTED, Blind
 
 _AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
@@ -274,7 +273,7 @@ def _read(
     if domain.power == "stopped" and handle.hasManagedSaveImage():
         domain.fields["saved"] = "true"
     if domain.power == "stopped" and handle.autostart():
-        domain.fields[AUTOSTART] = "true"
+        domain.fields["autostart"] = "true"
     if domain.has_another_definition:
         with contextlib.suppress(OSError, ParseError, libvirt.libvirtError):  # The rows then say that it is unsure.
             saved = _before_rescue(domain) if domain.fields["rescued"] else handle.managedSaveGetXMLDesc()

@@ -188,9 +188,10 @@ def _other_items(world: World, scopes: dict[str, ScopeView], waiting: _Waiting) 
     yield from _dispute_items(world)
     if world.state.map.unsure_vms:
         yield affected.owning(world, _unsure_vms_item(world, scopes), world.state.map.unsure_vms)
-    if vms := unsure.vms_with_folder(world) if world.cover.anywhere("hypervisor", table="vms").whole() else []:
-        item = blocking(_folders_item(vms), [scope for scope in scopes.values() if scope.because == ONLY_A_FOLDER])
-        yield affected.owning(world, item, vms)
+    vms, strays = unsure.vms_with_folder(world), unsure.stray_folders(world)
+    if (vms or strays) and world.cover.anywhere("hypervisor", table="vms").whole():
+        waiting = [scope for scope in scopes.values() if scope.because == ONLY_A_FOLDER]
+        yield affected.owning(world, blocking(_folders_item(vms, strays), waiting), vms)
     if disk := world.state.epoch.has_settled and unsure.unproven_serial(world):
         title = f"A disk of VM {disk.vm} could be any volume: its serial {disk.volume} is no known volume's id"
         mend = f"Name it in `volumes.source` or `plain_disks` on {disk.host}, or give its `path` in the backup."
@@ -261,13 +262,14 @@ def _unsure_vms_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
     return blocking(item, [scope for scope in scopes.values() if scope.because == UNSURE_GUEST])
 
 
-def _folders_item(vms: list[str]) -> QueueItem:
+def _folders_item(vms: list[str], strays: list[str]) -> QueueItem:
+    names = [*vms, *(f"{mark}*" for mark in strays)]
     evidence = [
-        f"{some(vms)}: nova may have died in a hard reboot. They read unknown, with their ports and volumes.",
+        f"{some(names)}: nova may have died in a hard reboot. What is on record of them reads unknown.",
         "Define each one's domain again. If nova has only left its folder behind, move that out of `instances_path`.",
     ]
-    title = f"VMs that have a folder on shared storage, but no domain: {len(vms):,}"
-    return make_item("folders", "", title, evidence, [command("explain", "vm", vms[0])])
+    title = f"VMs that have a folder on shared storage, but no domain: {len(names):,}"
+    return make_item("folders", "", title, evidence, [command("explain", "vm", vms[0]) if vms else command("hosts")])
 
 
 def _unconfirmed_vms(world: World) -> list[str]:

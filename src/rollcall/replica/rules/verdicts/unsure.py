@@ -31,6 +31,16 @@ def hosts_with_folder(world: World, vm: str) -> tuple[str, ...]:
     return tuple(sorted({host for hosts in found for host in hosts}))
 
 
+def stray_folders(world: World) -> list[str]:
+    """The marks that fit no VM of a host, the backup or history. Each may be that of a newer VM, in a hard reboot."""
+    marks = {mark for text in world.topology.folders.by_owner for mark in text.split()}
+    for side in (world.claims.columns, world.backup.columns):
+        vms = side.values("vms", 0)[0] if marks else []
+        for length in set(map(len, marks)):
+            marks.difference_update([vm[:length] for vm in vms])
+    return sorted(marks)
+
+
 def vms_with_folder(world: World) -> list[str]:
     """Those of the backup or of history for which `hosts_with_folder` names a host."""
     if not (lists := world.topology.folders.by_owner):
