@@ -145,7 +145,7 @@ def without_agent(apart: list[Process]) -> list[Process]:
     return [each for each in apart if (places := _places(each.pid)) and watched.isdisjoint(places)]
 
 
-def _is_agent(process: processes.Process) -> bool:
+def _is_agent(process: Process) -> bool:
     """A bundle's has only its file for an argument."""
     return bool(re.search(r"rollcall\0agent(\0|$)|/agent\.toml$", "\0".join(process.arguments)))
 
