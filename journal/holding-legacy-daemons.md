@@ -21,7 +21,7 @@ network namespace. It also counts if it has [the host's sockets](bugs/gaps-aroun
 guest without a network. This was reasoned, not tried; `hold` is refused while one of nova's VMs migrates.
 
 **Still open.** A stopped daemon's socket keeps receiving, so SIGCONT may run orders that a stale controller sent meanwhile.
-Killing it instead would be safe, but only where something restarts it. The manual tells the operator.
+Killing it instead would be safe, but only where something restarts it. So it takes `--resume`.
 
 ## How daemons and their unfinished work are found
 

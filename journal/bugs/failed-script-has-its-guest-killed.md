@@ -11,7 +11,7 @@ that is cut short, or whose keeper dies, is killed alone if a guest is among its
 
 **Cost.** The keeper lists the processes five times a second.
 
-**Still open.** A process of any name counts as a guest if it has KVM, a tap, vhost, or Xen's or Hyper-V's device open. One with none of these looks like any other child, and dies with a script that is cut short.
-Sparing all children would let a hung `ssh` act at any later time. tests/machines/test_harmless_actions.py has an expected failure, and tests/real/machines/test_legacy.py the case of a tap.
+**A monitor that nobody knows.** The children of a script that is cut short are killed only if all are shells or common tools, and none has a guest's device open. Otherwise all are spared, and the outcome is uncertain.
+So is that of any script whose keeper dies. The cost is that a hung helper of the site's own runs on, and must be ended by hand.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `failed_script_has_its_guest_killed` and its control pass.

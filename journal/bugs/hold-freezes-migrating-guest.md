@@ -13,7 +13,9 @@ resumed, and the hold fails.
 
 **From a third machine.** Its agent sees no guest. So the store sends no hold to a controller, switch or storage node while a guest of libvirt that is not nova's is migrating.
 
-**Still open.** A leader that runs on a third hypervisor, and a migration that begins after the last report. With that rule for every hypervisor, any migration would end the plan of a whole cloud.
-tests/ledger/test_hold_beside_a_migration.py has the first as an expected failure.
+A third hypervisor falls under the same rule, unless all its daemons are OpenStack's. So on plain libvirt any migration ends the plan, and the rest must be held by another.
+tests/ledger/test_hold_beside_a_migration.py has these cases. They were not run on real daemons.
+
+**Not covered.** A migration that a third machine begins after the last report.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

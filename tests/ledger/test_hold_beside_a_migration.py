@@ -3,6 +3,8 @@
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.errors import Refused
+from rollcall.replica.queries import plans
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import answer, approved, ending, sent, start
 
@@ -31,3 +33,13 @@ def test_but_no_other_guest_bars_that(guest):
 @pytest.mark.parametrize("daemon", ["nova-compute", "neutron-openvswitch-agent"])
 def test_openstacks_daemons_lead_no_other_hosts_migration(daemon):
     assert is_held("hv-third", daemon)
+
+
+def test_no_daemon_is_woken_unless_its_old_orders_are_accepted():
+    desk = Desk(rows(hosts=[host_row("a")]))
+    desk.connect("a")
+    desk.report("a", rows(hosts=[host_row("a") | {"held": "nova-compute"}]))
+    desk.settle()
+    with pytest.raises(Refused, match="orders that reached it"):
+        plans.draft(desk.world, requests.Goal(goal="unhold"))
+    assert [step.host for step in plans.draft(desk.world, requests.Goal(goal="unhold", resume=True)).steps] == ["a"]
