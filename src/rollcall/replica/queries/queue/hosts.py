@@ -190,8 +190,8 @@ def _other_items(world: World, scopes: dict[str, ScopeView], waiting: _Waiting) 
         yield affected.owning(world, _unsure_vms_item(world, scopes), world.state.map.unsure_vms)
     vms, strays = unsure.vms_with_folder(world), unsure.stray_folders(world)
     if (vms or strays) and world.cover.anywhere("hypervisor", table="vms").whole():
-        waiting = [scope for scope in scopes.values() if scope.because == ONLY_A_FOLDER]
-        yield affected.owning(world, blocking(_folders_item(vms, strays), waiting), vms)
+        blocked = [scope for scope in scopes.values() if scope.because == ONLY_A_FOLDER]
+        yield affected.owning(world, blocking(_folders_item(vms, strays), blocked), vms)
     if disk := world.state.epoch.has_settled and unsure.unproven_serial(world):
         title = f"A disk of VM {disk.vm} could be any volume: its serial {disk.volume} is no known volume's id"
         mend = f"Name it in `volumes.source` or `plain_disks` on {disk.host}, or give its `path` in the backup."
