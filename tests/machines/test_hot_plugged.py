@@ -43,6 +43,18 @@ def test_a_namesake_is_saved_and_the_same_image_is_not(source):
         after_saving(disk(source, 2, "vda"), saved)
 
 
+@pytest.mark.parametrize(
+    "part",
+    ["<readonly/>", "<link state='down'/>", "<port isolated='yes'/>"],
+)
+@pytest.mark.parametrize("tag", ["disk", "interface", "filesystem", "hostdev"])
+def test_a_restriction_is_not_lifted(tag, part):
+    device = f"<{tag}><mac address='02:00:00:00:00:01'/><source name='a'/><target dev='a' dir='a'/>{{}}</{tag}>"
+    assert part in after_saving(device.format(part), device.format(part))
+    with pytest.raises(ActionFailed, match="fewer restrictions"):
+        after_saving(device.format(part), device.format(""))
+
+
 def test_what_may_be_one_image_on_a_new_server_is_not_doubled():
     with pytest.raises(ActionFailed, match="otherwise"):
         after_saving(disk(SOURCES[1], 1, "vda"), disk(SOURCES[1], 2, "vdb"))

@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import setting_up
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
@@ -17,7 +16,7 @@ RESTRICTIONS = {
 }
 
 
-@pytest.mark.parametrize("how", ["--persistent", bug("--live", "stop-lifts-a-live-restriction")])
+@pytest.mark.parametrize("how", ["--persistent", "--live"])
 @pytest.mark.parametrize("what", RESTRICTIONS)
 def test_a_restricted_card_stays_so(hv1, what, how):
     old, new, sign = RESTRICTIONS[what]
@@ -36,7 +35,7 @@ def test_a_restricted_card_stays_so(hv1, what, how):
     assert (virsh(hv1, "domstate", vm).strip(), sign in virsh(hv1, "dumpxml", vm)) == ("running", True)
 
 
-@pytest.mark.parametrize("how", ["--persistent", bug("--live", "stop-lifts-a-live-restriction")])
+@pytest.mark.parametrize("how", ["--persistent", "--live"])
 def test_a_disk_that_was_made_read_only_stays_so(hv1, how):
     disk = "<disk type='file'><driver type='raw'/><source file='/run/evidence'/><target dev='sdb' bus='scsi'/></disk>"
     with setting_up():

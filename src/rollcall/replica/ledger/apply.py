@@ -11,6 +11,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, reservations
+from rollcall.replica.facts.rows import renaming
 from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, standby, trimming
 
 
@@ -26,6 +27,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
             before_trimming(content)
         facts.entry_format = bytes(entry.data[:1])
         _apply(facts, content)
+        renaming.rejoin_described(facts)
         facts.claims.changed = True
     elif entry.kind != "member":
         state.store = state.store or entry.data.hex()

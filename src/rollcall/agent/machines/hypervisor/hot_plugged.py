@@ -55,9 +55,13 @@ def added_to(text: str, defined: str, now: str) -> str:
     disks = [each for each in saved if each.tag == "disk"]
     unused = [each for each in disks if _far_end(each) not in map(_far_end, running.iterfind("devices/disk"))]
     for device in running.iterfind("devices/*"):
-        if (name := name_of(device)) in left_out or (device.tag == "disk" and _far_end(device) in map(_far_end, disks)):
+        if (name := name_of(device)) in left_out:
             continue
-        if name not in known:
+        peers = disks if device.tag == "disk" else [each for each in saved if name_of(each) == name]
+        if alike := [each for each in peers if _far_end(each) == _far_end(device)]:
+            if not any(_restrictions(device) <= _restrictions(each) for each in alike):
+                raise _at_odds(f"{name} with fewer restrictions")
+        elif name not in known:
             if any(_image_names(device) & _image_names(each) for each in unused):
                 raise _at_odds(f"the image of {name} otherwise")
             device[:] = [each for each in device if not (each.tag == "address" and each.attrib in taken)]
@@ -65,9 +69,7 @@ def added_to(text: str, defined: str, now: str) -> str:
         elif device.tag == "disk" and not device.findall("transient"):
             raise _at_odds(f"another image as {name}")
         elif device.tag in ("interface", "filesystem"):
-            namesakes = [each for each in saved if name_of(each) == name]
-            if _far_end(device) not in map(_far_end, namesakes):
-                raise _at_odds(f"{name} otherwise")
+            raise _at_odds(f"{name} otherwise")
     before, end, after = text.rpartition("</devices>")  # As text, which keeps the prefixes in others' metadata.
     return before + added + end + after
 
@@ -101,6 +103,11 @@ def _far_end(device: Element) -> list[str]:
     paths = "source", "vlan/tag", "target[@managed='no']"
     filters = [each.get("filter", "") for each in device.iterfind("filterref")]
     return sorted(filter(None, (_said_by(part) for path in paths for part in device.iterfind(path)))) + filters
+
+
+def _restrictions(device: Element) -> set[str]:
+    paths = "readonly", "link[@state='down']", "port[@isolated='yes']", "filterref/parameter"
+    return {_said_by(part) or part.tag for path in paths for part in device.iterfind(path)}
 
 
 def _said_by(part: Element) -> str:
