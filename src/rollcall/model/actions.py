@@ -14,7 +14,12 @@ Find = Callable[[str, int, str], Iterable[Row]]
 UNDONE_BY: dict[Changing, Changing] = {"stop": "start", "link-down": "link-up", "hold": "unhold"}
 UNDONE_BY |= {undoing: action for action, undoing in UNDONE_BY.items()}
 ON_LINKS = ("link-down", "link-up")
+AUTOSTART = "autostart"  # An attribute of a stopped VM that its host's next boot would start.
 LINK_DOWN = "link_down"  # An attribute of a port. It keeps its addresses, but has no traffic, as with its cable pulled.
+
+
+def starts_at_boot(vm: Row) -> bool:
+    return attribute(vm, AUTOSTART) == "true"
 
 
 def is_link_down(port: Row) -> bool:
@@ -46,7 +51,7 @@ RESULTS: dict[str, dict[str, Callable[[list[Row]], bool]]] = {
     "bind": {"ips": bool},
     "export": {"exports": bool},
     "start": {"vms": _is_on},
-    "stop": {"vms": lambda vms: set(map(_power, vms)) == {"stopped"}},
+    "stop": {"vms": lambda vms: set(map(_power, vms)) == {"stopped"} and not any(map(starts_at_boot, vms))},
     "link-down": {"ports": lambda ports: set(map(is_link_down, ports)) == {True}},
     "link-up": {"ports": lambda ports: set(map(is_link_down, ports)) == {False}},
     "delete": dict.fromkeys(("vms", "ports", "ips", "attachments"), not_),

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from itertools import islice
 
-from rollcall.model.actions import is_link_down
+from rollcall.model.actions import is_link_down, starts_at_boot
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import Choice, Goal
 from rollcall.model.signed import Changing
@@ -71,7 +71,7 @@ def _of_one(world: World, goal: Goal) -> Plan:
     elif goal.goal == "link-down" or goal.goal == "link-up":
         moves = [(goal.goal, claim) for claim in claims if is_link_down(claim.row) == (goal.goal == "link-up")]
     elif goal.goal == "stop":
-        moves = [("stop", claim) for claim in claims if claim.row.power != "stopped"]
+        moves = [("stop", claim) for claim in claims if claim.row.power != "stopped" or starts_at_boot(claim.row)]
     else:
         moves = [("delete" if goal.goal == "delete" else "detach", claim) for claim in claims]
     if not moves and not sides:
@@ -259,6 +259,12 @@ def _legacy(world: World, goal: Goal) -> Plan:
             held = unpack_attributes(row[-1]).get("held", "").split() if row else []
             if (daemons := source.legacy if action == "hold" else held) and (source.reachable or goal.hosts):
                 found.append(steps.on(source, action, host, f"{action} {', '.join(daemons)}", {}))
+    if found and action == "unhold" and not goal.resume:
+        raise Refused(
+            "A daemon that is woken carries out the orders that reached it while it was held, and may delete VMs.",
+            code="may-be-in-use",
+            next_step="`rollcall handback` starts them anew. Add --resume only if no old controller can have sent any.",
+        )
     return _plan(world, f"{action} the old management daemons", found)
 
 

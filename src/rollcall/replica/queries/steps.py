@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from functools import cached_property
 
-from rollcall.model.actions import ON_LINKS, UNDONE_BY, is_link_down, once_stopped, subject
+from rollcall.model.actions import ON_LINKS, UNDONE_BY, is_link_down, once_stopped, starts_at_boot, subject
 from rollcall.model.errors import Refused
 from rollcall.model.rows import AttachmentRow
 from rollcall.model.signed import Changing
@@ -191,7 +191,7 @@ class Steps:
         moves: list[Move] = []
         for claim in (claim for side in sides if side != keep for claim in sides[side] if claim.role == "claim"):
             if table == "vms":
-                moves += [("stop", claim)] if power_of(claim) != "stopped" else []
+                moves += [("stop", claim)] if power_of(claim) != "stopped" or starts_at_boot(claim.row) else []
             elif ports := self._rows.own(claim.source, "ports", (claim.row.port,)):
                 moves += [("link-down", ports[0])] if not is_link_down(ports[0].row) else []
             else:

@@ -161,7 +161,7 @@ def _prove(
         return f"two machines report as {step.host}"
     if place not in run.unheard and _has_changed_back(world, step, source) and not _follows_its_stop(run, place):
         return f"what it would {step.action} has changed since the draft"
-    if step.action == "hold" and place not in run.unheard and (vm := _may_lead(world, step.host)):
+    if step.action == "hold" and place not in run.unheard and (vm := _may_lead(world, source)):
         return f"VM {vm} is migrating, and holding a daemon that leads that could leave it paused; hold again later"
     if not needs_proof(step):
         return source
@@ -178,10 +178,11 @@ def _prove(
     return grounds.objection(step, witnesses, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
 
 
-def _may_lead(world: World, host: str) -> str:
-    """A VM of libvirt's whose migration a controller may be leading. nova leads its own from the hypervisor."""
-    if world.topology.hosts[host].kind == "hypervisor":
-        return ""  # Or no plan for thousands of them would get through.
+def _may_lead(world: World, source: Source) -> str:
+    """A VM of libvirt's whose migration its daemons may be leading. nova leads only its own host's."""
+    is_openstacks = all(name.startswith(("nova-", "neutron-", "cinder-")) for name in source.legacy)
+    if is_openstacks and world.topology.hosts[source.host].kind == "hypervisor":
+        return ""
     leaving = world.claims.columns.scan("vms", COLUMNS["vms"].index("power"), "migrating-out")
     for claim in world.claims.at("vms", leaving.tolist()):
         is_under_way = claim.source.reachable and not (claim.ending or attribute(claim.row, "leftover"))
