@@ -13,6 +13,8 @@ If the first subnet is called `public`, `get` is right, but the export has the a
 **Fix.** An address that no listed or added subnet of its network holds is joined to the one reported subnet that does. After each entry that changes such a range, the rows concerned are renamed.
 Calling `rejoin_subnets` there would have rebuilt every index of the backup for each switch's report, so the ranges have an index of their own.
 
+At first the address then read `absent` under the hypervisor's own id, as tests/ledger/test_made_up_bindings.py showed. A read now follows the join.
+
 **Cost.** Such an entry reads that network's addresses. Not measured.
 
 **Tests.** tests/ledger/test_second_subnets.py, and tests/real/machines/test_address_misses_its_subnet.py, with its control.

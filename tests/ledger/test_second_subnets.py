@@ -47,3 +47,10 @@ def test_it_follows_what_the_agent_says_of_the_subnet(change, restarts):
         desk.report("b", removed=rows(subnets=[old]), added=rows(subnets=[new]))
         desk.settle()
         assert [row["subnet"] for row in exported(desk, "ips")] == [subnet]
+
+
+def test_it_needs_no_backup():
+    desk = cloud({}, places={}, b=rows(subnets=[SECOND]))
+    desk.report("a", added=guest(1, "a", pinned=True), made_up=True)
+    desk.settle()
+    assert states(desk, "ip", subnet="second") == {"10.0.0.1": "live"}

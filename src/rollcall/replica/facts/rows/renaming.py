@@ -33,7 +33,8 @@ K = TypeVar("K")
 def rows_renamed(facts: Facts, report: Report) -> Report:
     """The same object if it is asked again under the same joins, so that threads can start on its blocks early."""
     state = facts.state
-    if not report.made_up or not (facts.backup.columns.layout or state.requests.given or state.map.added_subnets):
+    has_subnets = state.map.added_subnets or facts.described.subnets
+    if not report.made_up or not (facts.backup.columns.layout or state.requests.given or has_subnets):
         return report
     if (known := facts.renamed_reports.get(id(report))) and known[1] is facts.joins:
         return known[2]

@@ -16,6 +16,9 @@ def locate(world: World, table: str, key: Key) -> Key:
     if table in ("vms", "ports") and world.state.backup.meets_made_up_ids and not world.claims.find(table, key):
         return ((world.joins.vm if table == "vms" else world.joins.port)(key[0]),)
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
+    if table == "ips" and not subnet and world.state.backup.meets_made_up_ids and not world.claims.find(table, key):
+        subnet = world.topology.subnet(world.joins.subnet(*key))
+        key = (subnet.name, key[1]) if subnet else key
     if not subnet:
         return world.claims.names.own(table, key)
     found = _among_neighbours(world, subnet, key)
