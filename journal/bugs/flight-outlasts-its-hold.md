@@ -22,6 +22,9 @@ Entries of 0.5.0 mark no row, so they replay as they did.
 **What is left.** A migration with no id, a source whose `gap_s` is a false 0, and a twin that comes while its host's agent is away.
 There the reports of "it arrived and was deleted" and "a twin came and was deleted" are equal, so no rule can answer both rightly.
 To answer `unknown` to both [was tried](../holds.md#what-failed): every VM that is deleted after a migration then needs `abandon`.
+So was doubting only a copy that stood there from its host's first report. That keeps `a> call b!` with two copies `moving`. But a round trip between two reports
+leaves the same rows, so two stories of a deleted VM in tests/ledger/test_moves.py then needed `abandon`. It needs [reports that tell each stay apart](round-trip-of-a-duplicate.md) first.
+Untried: keeping a departure's destination, and counting no deleted copy until that host has had the VM.
 
 **Cost.** A deleted VM needs `abandon` if its script gave an id at the departure but not at the arrival, or if the only host that saw the arrival was retired before it told.
 

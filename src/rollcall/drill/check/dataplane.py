@@ -103,11 +103,11 @@ class DataPlane:
                     self.tally.require(Promise.UNDISTURBED, allowed, message)
 
     def _command_for(self, table: str, row: Row) -> Record | None:
-        """The accepted command that removes this row, if any."""
+        """The accepted command that removes this row, if any. A stop counts only if no delete does."""
         vm = row.get("vm", "")
         if table == "ips":
             vm = next((life.row["vm"] for life in self.truth.lives("ports", (row["port"],))), "")
-        for command in self.accepted[row["host"]]:
+        for command in sorted(self.accepted[row["host"]], key=lambda command: command["action"] == "stop"):
             action, resource = command["action"], command["resource"]
             if (
                 (action == "delete" and resource == vm)
