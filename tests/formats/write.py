@@ -73,14 +73,16 @@ def change_vms(desk, n):
     desk.roll_call()
     must(desk, requests.Abandon(vm=f"left{n}"))
     for host in "ab":
-        desk.report(host, merged(vm(f"split{n}", host), vm(f"mended{n}", host)))
+        desk.report(
+            host, merged(vm(f"split{n}", host), vm(f"mended{n}", host, "running" if host == "a" else "stopped"))
+        )
     goal = requests.Goal(goal="resolve", ref=requests.Ref(kind="vm", id=f"mended{n}"), keep="a")
     plan = PlanFile(plan=plans.draft(desk.world, goal))
     plan.approve(KEY, expires_at=3600)
     must(desk, requests.Apply(approvals=plan.approvals))
     done = [agent.Outcome(task.order.id, True) for task in desk.source("b").tasks]
     zombie = [agent.Rejection(desk.now, f"zombie{n}", 7, "delete", "web", "older-generation", 3)]
-    desk.report("b", removed=vm(f"mended{n}", "b"), why="deleted", outcomes=done, rejections=zombie)
+    desk.report("b", removed=vm(f"mended{n}", "b", "stopped"), why="deleted", outcomes=done, rejections=zombie)
 
 
 def have_trouble(desk, n):
