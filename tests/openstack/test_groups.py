@@ -7,7 +7,16 @@ import pytest
 from rollcall.agent.machines.network.firewall import listed, remote_group
 from tests.openstack.samples import Export, locked, section
 from tests.openstack.test_differences import ipv4
-from tests.openstack.test_kept_from_the_dump import DEFAULT, add_rule, held, lost, rules_written, tcp_rule, with_rows
+from tests.openstack.test_kept_from_the_dump import (
+    DEFAULT,
+    add_rule,
+    held,
+    listed_ports,
+    lost,
+    rules_written,
+    tcp_rule,
+    with_rows,
+)
 from tests.openstack.test_understood import groups_of, port_of, statements
 
 LOW = [f"10.0.0.{n}" for n in range(1, 40)]  # Of ports that no host has.
@@ -81,7 +90,7 @@ def test_a_former_member_beyond_them_leaves(alone, repair):
 def test_an_older_port_that_has_joined_does_not_hide_the_group(alone, repair):
     port = enforce(alone, 22, 22, "holder mover pioneer", LOW)
     script, _ = repair(alone, scene(alone, {"web": "holder"}, [(22, "web")]))
-    assert ipv4(alone, "mover")["ip"] in rules_written(script, port) and not left(script)
+    assert listed_ports(script, port, 22) == {port_of(alone, "mover")} and not left(script)
     assert "web" in groups_of(script, port_of(alone, "pioneer"))
 
 
@@ -100,7 +109,7 @@ def test_a_newer_port_does_not_join_a_group_whose_own_list_lacks_it(alone, repai
     enforce(alone, 80, 80, "holder pioneer")
     script, _ = repair(alone, scene(alone, {"web": "holder"}, [(22, "web")]))
     assert "web" not in groups_of(script, port_of(alone, "pioneer")) and not left(script)
-    assert f"'{ipv4(alone, 'pioneer')['ip']}/32', 'ingress', 'IPv4', '6', '80'" in rules_written(script, port)
+    assert listed_ports(script, port, 80) == {port_of(alone, "pioneer")}
 
 
 def test_a_newer_group_of_any_size_is_restored(alone, repair):

@@ -84,6 +84,15 @@ def rules_written(script, port):
     return "\n".join(line for lines in found for line in lines)
 
 
+def listed_ports(script, port, number):
+    """The ports that its new rules admit at this TCP port, by groups that are made for that."""
+    groups = re.findall(
+        rf"'([\w-]{{36}})', 'ingress', 'IPv4', '6', '{number}', '{number}'", rules_written(script, port)
+    )
+    rows = (statements(script, "INTO `neutron`.`securitygroupportbindings`", group) for group in groups)
+    return {line.split("'")[1] for lines in rows for line in lines}
+
+
 def with_rows(**rows):
     text = dump_text()
     for table, row in rows.items():
@@ -110,7 +119,7 @@ def test_a_rule_for_a_newer_group_admits_its_members_and_no_others(complete, rep
     port = port_of(complete, name)
     complete.change("ports", {"port": port}, firewall=f"egress,4,,,, ingress,4,6,22,22,@{ip}")
     script, report = repair(complete, edited(rf"\('{port_of(complete, 'holder')}','{DEFAULT}'\)", "('other','other')"))
-    assert f"'{ip}/32', 'ingress', 'IPv4', '6', '22', '22'" in rules_written(script, port)
+    assert listed_ports(script, port, 22) == {port_of(complete, "steady")} and ip not in rules_written(script, port)
     assert DEFAULT not in rules_written(script, port) and not held(report)
 
 

@@ -147,9 +147,45 @@ def test_a_newer_ports_pair_is_not_taken_for_a_deleted_member(complete, repair):
     assert f"A host lists {pair}" not in repair(complete)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/group-of-newer-members-is-not-known.md")
-def test_a_group_whose_members_are_all_newer_gets_no_rule_that_would_outlast_one(complete, repair):
-    port, own = port_of(complete, "diskless"), ipv4(complete, "diskless")["ip"]
-    complete.list_members(without=port)
-    complete.change("ports", {"port": port}, firewall=f"egress,4,,,, egress,6,,,, ingress,4,,,,@self+{own}")
-    assert not statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", f"'{own}/32'")
+def members_of(script, group):
+    rows = statements(script, "INTO `neutron`.`securitygroupportbindings`", group)
+    return {row.split("'")[1] for row in rows}
+
+
+def list_newer_members(export, holder, more=""):
+    """The holder's host admits two newer VMs, as a group of which the dump knows nothing."""
+    ports = {port_of(export, name): ipv4(export, name)["ip"] for name in ("diskless", "pioneer")}
+    for port in ports:
+        export.change("ports", {"port": port}, firewall="none")
+    for row in export.rows("ports"):
+        listed = "|".join(re.escape(each["ip"]) for port in ports for each in export.rows("ips", port=port))
+        export.change("ports", {"port": row["port"]}, firewall=re.sub(rf"\+({listed})\b", "", row["firewall"]))
+    own = export.one("ports", vm=export.vm(holder))
+    members = "+".join(["self"] * (own["port"] in ports) + list(ports.values())) + more
+    export.change("ports", {"port": own["port"]}, firewall=f"{own['firewall']} ingress,4,6,22,22,@{members}")
+    return ports
+
+
+@pytest.mark.parametrize("holder", ["diskless", "steady"], ids=["a-member", "an-outsider"])
+@pytest.mark.parametrize("may_be_unseen", [False, True])
+def test_a_group_whose_members_are_all_newer_gets_no_rule_that_would_outlast_one(
+    complete, repair, holder, may_be_unseen
+):
+    ports = list_newer_members(complete, holder)
+    if may_be_unseen:
+        complete.forget_roster()
+    script, _ = repair(complete)
+    (rule,) = statements(script, "INTO `neutron`.`securitygrouprules`")
+    (group,) = (row.split("'")[1] for row in statements(script, "INTO `neutron`.`securitygroups`", "'members-"))
+    assert "/32" not in rule and group in rule and members_of(script, group) == set(ports)
+
+
+@pytest.mark.parametrize("trait", ["an unlisted pair", "another project", "a rule of its own"])
+def test_a_listed_port_keeps_a_rule_for_its_address_if_a_group_would_admit_otherwise(complete, repair, trait):
+    port, ip = complete.one("ports", vm=complete.vm("pioneer")), ipv4(complete, "pioneer")["ip"]
+    list_newer_members(complete, "diskless", f" ingress,4,6,22,22,{ip}" * (trait == "a rule of its own"))
+    if trait == "an unlisted pair":
+        complete.change("ports", {"port": port["port"]}, unclaimed=f"10.8.0.1,{port['mac']},flows")
+    elif trait == "another project":
+        complete.change("vms", {"name": "pioneer"}, project="other")
+    assert statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", f"'{ip}/32'")

@@ -209,7 +209,9 @@ def test_a_port_does_not_join_a_group_that_opens_more_than_it_had(complete, repa
     script, _ = repair(complete)
     rules = statements(script, "INTO `neutron`.`securitygrouprules`")
     (rule,) = (each for each in rules if "'22'" in each)
-    assert groups_of(script, port) == [rule.split("'")[5]] and (others_list_it or len(rules) == 1)
+    lists = {line.split("'")[1] for line in statements(script, "INTO `neutron`.`securitygroups`", "'members-")}
+    assert lists.isdisjoint(each.split("'")[5] for each in rules)
+    assert set(groups_of(script, port)) - lists == {rule.split("'")[5]} and (others_list_it or len(rules) == 1)
 
 
 @pytest.mark.parametrize("rules", ["", "ingress,4,,,,@10.9.9.9+more"])

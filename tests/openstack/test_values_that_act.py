@@ -13,6 +13,7 @@ from tests.openstack import tenants
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.tenants import IDS, Tenants
 from tests.openstack.test_policy import GUEST, NETWORK, undo
+from tests.openstack.test_repair import SPARE
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import edited, statements
 
@@ -221,3 +222,17 @@ def test_a_newer_vm_that_names_an_image_and_runs_from_a_volume_is_locked(complet
 def test_a_subnet_pool_is_not_shared_on_the_dumps_word(complete, repair):
     text = with_row(dump_text(), "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'")
     assert statements(repair(complete, text)[0], "`subnetpoolrbacs`", "'pooled'")
+
+
+@pytest.mark.parametrize("holder", ["its owner", "another project", "nobody"])
+def test_a_guess_at_the_owner_of_a_held_volume_or_of_its_newer_snapshot_is_named(complete, repair, holder):
+    volume = complete.one("attachments", vm=complete.vm("diskless"))["volume"] if holder == "its owner" else SPARE
+    snapshot = "9b065c72-3d3e-4b77-a843-a96d7e554e39"
+    complete.change("volumes", {"volume": volume}, snapshots=f"{snapshot},1073741824")
+    if holder == "another project":
+        complete.change("vms", {"name": "diskless"}, project=GUEST)
+        complete.change("attachments", {"vm": complete.vm("diskless")}, volume=SPARE)
+    complete.forget_roster()
+    _, report = repair(complete)
+    assert (f"Snapshot {snapshot} has lost its owner" in report) == (holder != "its owner")
+    assert (f"No machine shows the owner of volume {volume}" in report) == (holder == "nobody")

@@ -22,6 +22,7 @@ from tests.openstack import samples, tenants
 from tests.openstack.samples import Export, locked, section
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_differences import SPARE
+from tests.openstack.test_lists_of_members import list_newer_members
 from tests.openstack.test_policy import GUEST, NETWORK
 from tests.openstack.test_values_that_act import give_disks
 from tests.real.machines.test_verify import differences, verify
@@ -234,3 +235,11 @@ def test_a_wrong_value_in_a_shown_column_of_neutron_is_found(tmp_path):
     (mend := tmp_path / "mend.sql").write_text(";\n".join(f"UPDATE neutron.{flaw}" for flaw in flaws))
     differences(export.folder, [samples.DUMP], out, mend=mend)
     assert not [words for words in flaws.values() if words not in (out / "differences.txt").read_text()]
+
+
+@pytest.mark.parametrize("holder", ["diskless", "steady"])
+def test_a_group_that_is_made_of_listed_ports_is_no_difference(tmp_path, holder):
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    list_newer_members(export, holder, "+198.51.100.29")
+    write_repair(export.folder, [samples.DUMP], out)
+    assert "'members-" in (out / "repair.sql").read_text() and not verify(export.folder, [samples.DUMP], out).locked

@@ -28,7 +28,8 @@ _IN_IPTABLES = PROTOCOLS | {"ipip": "94"}  # Neutron hands it the name, which /e
 # The unspecified address, which no member has, stands for that.
 _FORWARDED = {4: "0.0.0.0", 6: "::"}
 _ANY = {4: "0.0.0.0/0", 6: "::/0"}
-_FOR_RULES, _FOR_A_MEMBER = "security group", "member"  # The ids of the groups that repairs make follow from these.
+# The ids of the groups that repairs make follow from these.
+_FOR_RULES, _FOR_A_MEMBER, _FOR_A_LIST = "security group", "member", "list"
 
 
 class Rule(NamedTuple):
@@ -138,7 +139,7 @@ class Security:
         self._lifted: set[tuple[str, str]] = set()  # Each a port and a group.
         stand_ins = {row.id for row in database.rows(schema.Port) if row.device_owner == STAND_IN}  # Made anew.
         bindings = (row for row in database.rows(schema.GroupBinding) if row.port_id not in stand_ins)
-        remotes = {rule.group for rules in self._rules.values() for rule in rules}
+        remotes = {rule.group for rules in self._rules.values() for rule in rules if not self._is_a_list(rule.group)}
         memberships = self._lift(bindings)
         # Members' addresses are of use only beside the rules that a host shows. Under OVN none does.
         self._needs_addresses = bool(self._lifted) or any(fact["firewall"] for fact in work.evidence.ports.values())
@@ -156,7 +157,7 @@ class Security:
                     self._at[self._projects.get(group, ""), ip].add(group)
             else:  # A host may still list an address that has been released, and that needs no rule.
                 held = addresses.of_port.get(port, ())
-                for _, ip in held:
+                for _, ip in () if self._is_a_list(group) else held:
                     self._last_at[self._projects.get(group, ""), ip].add(group)
                 self._further[port] += [ip for subnet, ip in held if (subnet.space, ip) in work.evidence.released]
                 fact = work.evidence.ports.get(port, Fact())
@@ -179,6 +180,7 @@ class Security:
         self._outlived: dict[tuple[str, Range], set[Rule]] = defaultdict(set)  # Former rules for those, by project.
         self._filtered: list[tuple[str, Fact, Server]] = []  # The ports whose rules are known.
         self._unread: list[tuple[str, Fact, Server]] = []  # The others, unless they have no firewall.
+        self._stand_ins: set[str] = set()
         self._resting: set[str] = set()  # Stopped VMs' ports. The dump may be newer than what their agents remember.
         self._behind = {server.host for server in work.servers.values() if server.was_locked}
         self._missed = _made_since_the_last_repair(work) if self._behind else set()
@@ -231,11 +233,8 @@ class Security:
         why += f". It keeps the rules, in security group {_copy_of(group)}"
         self.work.change(Topic.LOST, f"Port {port} is unseen, and is kept out of security group {group}. {why}.")
         if (copy := _copy_of(group)) not in self._projects:
-            self._projects[copy], self._rules[copy] = self._projects[group], set(self._rules[group])
-            row = {"id": copy, "project_id": self._projects[group], "name": f"withheld-{group[:8]}"}
-            insert_resource(
-                self.sql, "securitygroups", {**row, "stateful": group not in self._stateless}, self.revision
-            )
+            self._rules[copy] = set(self._rules[group])
+            self._insert_group(copy, self._projects[group], "withheld", group in self._stateless)
             for rule in sorted(self._rules[copy]):
                 self._insert_rule(derived_id(copy, *rule), copy, rule)
         self._stateless |= {copy} if group in self._stateless else set()
@@ -421,6 +420,7 @@ class Security:
         """Comes when every port has its groups and addresses, since a rule that names a group admits those."""
         self._drop_former_pairs()
         self._enlist(stand_ins)
+        self._stand_ins = set(stand_ins)
         self._vacated = self._former_addresses()
         if self.work.evidence.has_blind_spot or any(self.work.evidence.is_in_use(fact) for _, fact, _ in self._unread):
             self._unheld = self._held_by_none(self._listed_members())
@@ -437,6 +437,7 @@ class Security:
         self._sure_of.clear()
         self._group_of.cache_clear()
         wider, lacking, is_unsure = cache(self._wider), cache(self._lacking), cache(self._may_lack_newer)
+        by_port = cache(self._by_port)
         for port, fact, server in self._filtered:
             self.work.script.about(f"The firewall of port {port}")
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
@@ -461,7 +462,7 @@ class Security:
             if port in self._resting:
                 self._check_past_rules(port, fact, server, rules)
                 continue
-            for kind, part in self._apart(rules):
+            for kind, part in self._apart(by_port(view, frozenset(own), tuple(rules)) if rules else []):
                 recovered = self._recovered(server.project, part, is_stateless=view.is_stateless, kind=kind)
                 self._join(port, {recovered})
                 self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}{homes}")
@@ -481,7 +482,89 @@ class Security:
     def _is_for_addresses(self, group: str) -> bool:
         """Whether an earlier repair made all of it, perhaps for members of a group that it could not see."""
         is_ours = is_derived(group) and group not in self._named and all(map(is_derived, self._rule_ids[group]))
-        return is_ours and all(rule.remote and not rule.group for rule in self._rules[group])
+        rules = self._rules[group]
+        return is_ours and bool(rules) and all(self._is_a_list(it.group) if it.group else it.remote for it in rules)
+
+    def _is_a_list(self, group: str) -> bool:
+        """Whether a repair made it only for rules to name. No host's list is taken for it, so it hides no other."""
+        return is_derived(group) and group in self._projects and not self._rules.get(group)
+
+    def _by_port(self, view: View, groups: frozenset[str], lacking: tuple[Rule, ...]) -> list[Rule]:
+        """The same rules, but they name listed members by a group. One for an address would admit its next owner."""
+        needed, seen = set(lacking), _parse(view.firewall)
+        plain = {rule._replace(remote=_range(rule.remote)) for rule in seen if not rule.members}
+        for rule in (each for each in seen if each.members):
+            known = self._ports.get(self._group_of(rule, view, groups), ())
+            ports = {port: ranges for port, ranges in self._ports_in(rule, view.project).items() if port not in known}
+            replaced = {rule._replace(remote=_range(str(each))) for each in chain(*ports.values())} - plain
+            if replaced.isdisjoint(needed):
+                continue
+            needed -= replaced
+            for is_stateless in sorted(set(map(self._is_stateless, ports))):  # neutron lets no port have both kinds.
+                alike = {port for port in ports if self._is_stateless(port) == is_stateless}
+                group = self._list_of(alike, view.project, is_stateless)
+                if not rule.is_within(each for own in groups for each in self._rules[own] if each.group == group):
+                    needed.add(rule._replace(remote=f"@{group}"))
+        return sorted(needed)
+
+    def _ports_in(self, rule: Rule, project: str) -> dict[str, set[Range]]:
+        """The project's ports of which the list has all that a group would admit, each with that."""
+        listed, found = _admitted(rule).ranges, {}
+        for port in {port for ip in rule.members for port in self._holders.get(ip, ()) if self._is_of(port, project)}:
+            texts = chain((ip for _, ip in self.addresses.of_port[port]), self._pairs.get(port, ()), self._usable(port))
+            ranges = {each for each in map(_network, texts) if str(each.version) == rule.version}
+            if all(each.prefixlen and each in listed for each in ranges):
+                found[port] = ranges
+        return found
+
+    @cached_property
+    def _holders(self) -> dict[str, list[str]]:
+        """By listed address, the ports that have it, on any network."""
+        holders: dict[str, list[str]] = {ip: [] for ip in self.listed()}
+        for port, held in self.addresses.of_port.items():
+            for ip in (ip for _, ip in held if ip in holders):
+                holders[ip].append(port)
+        return holders
+
+    @cached_property
+    def _networks_in_use(self) -> set[tuple[str, str]]:
+        return {(server.project, fact["network"]) for _, fact, server in self._filtered}
+
+    def _is_of(self, port: str, project: str) -> bool:
+        """Another project's port may only happen to have a listed address, and could widen the group by a pair."""
+        if port in self._stand_ins:
+            return any((project, subnet.network) in self._networks_in_use for subnet, _ in self.addresses.of_port[port])
+        fact, groups = self.work.evidence.ports.get(port, Fact()), self._groups.get(port, ())
+        if fact.reported and (server := self.work.servers.get(fact["vm"])):
+            is_filtered = fact["firewall"] not in ("", "off") and not (
+                port in self._resting and port in self._unsecured
+            )
+            return server.project == project and (is_filtered or bool(groups))
+        return any(self._projects.get(group) == project for group in groups)
+
+    def _is_stateless(self, port: str) -> bool:
+        is_shown = "stateless" in self.work.evidence.ports.get(port, Fact())["firewall"]
+        return is_shown or not self._stateless.isdisjoint(self._groups.get(port, ()))
+
+    def _list_of(self, ports: set[str], project: str, is_stateless: bool) -> str:
+        """A group with just these members, and no rules. Stand-ins are made anew by each repair, and join it again."""
+        group = derived_id(_FOR_A_LIST, project, *sorted(ports))
+        while group in self._projects and (
+            self._rules[group] or not ports - self._stand_ins <= self._ports[group] <= ports
+        ):  # Its owner has changed it since.
+            group = derived_id(group)
+        if group not in self._projects:
+            self.work.change(Topic.ADDED, f"security group {group}, of the ports that a host lists as a group's")
+            self._insert_group(group, project, "members", is_stateless)
+        for port in sorted(ports - self._ports[group] - self._stand_ins):
+            vm = self.work.evidence.ports.get(port, Fact())["vm"]
+            about = f"port {port}" + f" of VM {vm}" * bool(vm)
+            self.work.note(Topic.REGROUPED, f"{about} is admitted by such a rule, as a member of {group}")
+        for port in sorted(ports):
+            self._join(port, {group})
+        for is_hybrid in (False, True):
+            self._members_of.pop((group, is_hybrid), None)
+        return group
 
     def _former_addresses(self) -> set[Range]:
         """Those that a port had before it was renumbered, and that none has now."""
@@ -523,8 +606,8 @@ class Security:
         homes = defaultdict(set)
         for group in filter(self._is_for_addresses, self._projects):
             beside = set[str]().union(*(self._groups[port] for port in self._ports[group]))
-            for rule in (each for each in self._rules[group] if _network(each.remote).num_addresses == 1):
-                if self._named_for(rule, beside):
+            for rule in (each for each in self._rules[group] if not each.group):
+                if _network(rule.remote).num_addresses == 1 and self._named_for(rule, beside):
                     homes[rule.remote.partition("/")[0]].add(group)
         for ip in sorted(str(each.network_address) for each in self._free(set(homes))) if homes else ():
             for group in sorted(homes[ip]):
@@ -533,8 +616,13 @@ class Security:
                 self.work.note(Topic.LOST, f"Security group {group} admits {ip}, {why}.")
 
     def _listed_members(self) -> set[str]:
-        rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
-        return self.listed().union(*(rule.members for rule in rules if "self" in rule.members))
+        views = {(fact["firewall"], frozenset(self._groups[port])) for port, fact, _ in self._filtered}
+        lists = (rule.members for text, own in views for rule in _parse(text) if self._lists_ports(rule, own))
+        return {ip for _, ip in self._listed_in}.union(*lists)
+
+    def _lists_ports(self, rule: Rule, own: frozenset[str]) -> bool:
+        """Any other list of an unknown group may be an address group's."""
+        return "self" in rule.members or (bool(rule.members) and any(map(self._is_a_list, self._named_for(rule, own))))
 
     def _free(self, listed: set[str]) -> set[Range]:
         return self._assignable(self._held_by_none(listed))
@@ -603,7 +691,8 @@ class Security:
 
     def listed(self) -> set[str]:
         """The addresses that hosts admit as members of some group."""
-        return {ip for _, ip in self._listed_in}
+        rules = chain.from_iterable(map(_parse, {fact["firewall"] for _, fact, _ in self._filtered}))
+        return {ip for _, ip in self._listed_in}.union(*(rule.members for rule in rules))
 
     def _enlist(self, stand_ins: list[str]) -> None:
         """A stand-in takes its guest's place in the groups that list it, so that others go on admitting the guest."""
@@ -733,7 +822,7 @@ class Security:
             unmet = [ip for ip in gateways if not rule.is_within(each for each, its in given if its.has_gateway(ip))]
             rest |= forwarded if unmet else set()
             group = self._group_of(rule, view, groups) if rest else ""
-            rest -= self._vacated if group or "self" in rule.members else set()
+            rest -= self._vacated if rest and (group or self._lists_ports(rule, groups)) else set()
             is_named = bool(group) and rule.is_within(each for each, _ in given if each.group == group)
             if group and not is_named and self._has_pair_beyond(group, rule, view):
                 group = ""  # Each listed member gets a rule of its own.
@@ -810,13 +899,17 @@ class Security:
             group = derived_id(group)
         if group in self._projects:
             return group
-        self._projects[group], self._rules[group] = project, set(rules)
+        self._rules[group] = set(rules)
         self.work.change(Topic.ADDED, f"security group {group}, with the rules that a host enforces")
-        row = {"id": group, "project_id": project, "name": f"recovered-{group[:8]}", "stateful": int(not is_stateless)}
-        insert_resource(self.sql, "securitygroups", row, self.revision)
+        self._insert_group(group, project, "recovered", is_stateless)
         for rule in rules:
             self._insert_rule(derived_id(group, *rule), group, rule)
         return group
+
+    def _insert_group(self, group: str, project: str, kind: str, is_stateless: bool) -> None:
+        self._projects[group] = project
+        row = {"id": group, "project_id": project, "name": f"{kind}-{group[:8]}", "stateful": not is_stateless}
+        insert_resource(self.sql, "securitygroups", row, self.revision)
 
     def _insert_rule(self, rule_id: str, group: str, rule: Rule) -> None:
         kind = "remote_group_id" if rule.group in self._projects else "remote_address_group_id"

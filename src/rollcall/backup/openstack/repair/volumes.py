@@ -156,6 +156,9 @@ class Volumes:
             self._snapshots[row.id].append(snapshot)
             if not row.project_id:
                 self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, as its volume has.")
+            elif not self._owner(row.id) or self._newer_project(row):
+                guess = "gets that of its volume in the dump, which may have been transferred since"
+                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, and {guess}.")
             self.work.change(Topic.ADDED, f"snapshot {snapshot} of volume {row.id}")
             of_volume = ("project_id", "user_id", "volume_type_id")
             columns: dict[str, object] = {name: self.sql.select("volumes", name, {"id": row.id}) for name in of_volume}
@@ -190,7 +193,10 @@ class Volumes:
         if fact.live and fact["size_gb"]:
             wanted["size"] = str(max(_size(fact), int(row.size or 0)))  # Volumes only grow.
         if is_held or self._may_be_anothers(row, status):
-            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, self._with_snapshots(row.id))
+            about = self._with_snapshots(row.id)
+            if is_held and self._may_be_anothers(row, status) and not fact.absent:
+                self.work.note(Topic.LOST, f"No machine shows the owner of volume {about}. It may be another by now.")
+            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, about)
             wanted["status"] = "maintenance"
             self._hold(row.id, status)
             if not is_held:
