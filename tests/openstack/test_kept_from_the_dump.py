@@ -1,5 +1,7 @@
 """What has changed since the dump does not come back unannounced."""
 
+import re
+
 import pytest
 
 from tests.openstack.samples import dump_text, locked, section

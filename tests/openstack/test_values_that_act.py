@@ -12,8 +12,8 @@ from rollcall.client.standby import written_at
 from tests.openstack import tenants
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.tenants import IDS, Tenants
+from tests.openstack.test_differences import SPARE
 from tests.openstack.test_policy import GUEST, NETWORK, undo
-from tests.openstack.test_repair import SPARE
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import edited, statements
 
@@ -89,9 +89,8 @@ def test_another_way_to_ceph_is_taken_from_a_vm_that_moved_and_locks_any_other(c
 def test_an_external_network_is_not_shared_with_a_project_that_has_no_router_there(complete, repair):
     text = with_row(dump_text(), "networkrbacs", f"'own','{NETWORK}','owner','{GUEST}','access_as_external'")
     text = with_row(text, "networkrbacs", f"'public','{NETWORK}','owner','*','access_as_external'")
-    script, report = repair(complete, with_row(text, "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'"))
+    script, _ = repair(complete, text)
     assert [line.split()[-1] for line in statements(script, "rbacs`")] == ["'own';", "'public';"]
-    assert [line.split()[2] for line in section(report, "Kept as") if "RBAC" in line] == ["pooled,"]
 
 
 @pytest.mark.parametrize("name", ["complete", "dark"])
@@ -218,10 +217,15 @@ def test_a_newer_vm_that_names_an_image_and_runs_from_a_volume_is_locked(complet
     assert vm in locked(repair(complete)[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-share-returns.md")
-def test_a_subnet_pool_is_not_shared_on_the_dumps_word(complete, repair):
-    text = with_row(dump_text(), "subnetpoolrbacs", "'owner','pooled','*','access_as_shared','p'")
-    assert statements(repair(complete, text)[0], "`subnetpoolrbacs`", "'pooled'")
+@pytest.mark.parametrize("kind", ["subnetpool", "addressscope", "addressgroup", "qospolicy"])
+@pytest.mark.parametrize("project", ["*", GUEST])
+def test_nothing_else_is_shared_on_the_dumps_word(complete, repair, tmp_path, kind, project):
+    table, text = f"{kind}rbacs", dump_text()
+    row = {"id": "ended", "target_project": project, "action": "access_as_shared"}
+    columns = re.findall(r"(?m)^  `(\w+)`", re.search(rf"CREATE TABLE `{table}`[^;]*", text)[0])
+    script, _ = repair(complete, with_row(text, table, ",".join(f"'{row.get(each, 'p')}'" for each in columns)))
+    assert statements(script, f"`{table}` SET `target_project` = CONCAT", "'ended'")
+    assert statements(undo(tmp_path), f"`{table}` SET `target_project` = '{project}'", "'ended'")
 
 
 @pytest.mark.parametrize("holder", ["its owner", "another project", "nobody"])
@@ -236,3 +240,11 @@ def test_a_guess_at_the_owner_of_a_held_volume_or_of_its_newer_snapshot_is_named
     _, report = repair(complete)
     assert (f"Snapshot {snapshot} has lost its owner" in report) == (holder != "its owner")
     assert (f"No machine shows the owner of volume {volume}" in report) == (holder == "nobody")
+
+
+def test_a_newer_volume_in_another_pool_than_its_hosts_only_backend_is_held(complete, repair):
+    newer = {each["volume"] for each in complete.rows("attachments", state="live") if each["volume"] not in dump_text()}
+    volume = min(newer)
+    assert volume not in "".join(section(repair(complete)[1], "Volumes put"))
+    complete.change("volumes", {"volume": volume}, attribute_source=f"other/volume-{volume}")
+    assert volume in "".join(section(repair(complete)[1], "Volumes put"))

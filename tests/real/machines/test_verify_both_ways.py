@@ -53,7 +53,14 @@ FLAWS = {
     "instance_mappings": {"instance_uuid": "other", "cell_id": "", "queued_for_delete": "1"},
     "compute_nodes": {"hypervisor_hostname": "other"},
     "allocations": {"consumer_id": "other", "resource_provider_id": "77"},
-    "volumes": {"deleted": "1", "status": "available", "attach_status": "detached", "_name_id": "other"},
+    "volumes": {
+        "deleted": "1",
+        "status": "available",
+        "attach_status": "detached",
+        "_name_id": "other",
+        "host": "other@lvm#lvm",
+        "size": "0",
+    },
     "volume_attachment": {
         **dict.fromkeys(("volume_id", "instance_uuid", "attached_host"), "other"),
         "deleted": "1",
@@ -121,10 +128,19 @@ def test_a_wrong_value_in_a_shown_column_of_nova_or_cinder_is_found(repaired, ta
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/verifying-both-ways.md")
-def test_so_is_a_volumes_wrong_backend(repaired):
+def test_so_is_a_volumes_wrong_owner(repaired):
     evidence, databases = repaired[0], copy.deepcopy(repaired[1])
-    corrupt(databases, "cinder", "volumes", host="other@lvm#lvm")
+    corrupt(databases, "cinder", "volumes", project_id="other")
     assert objections(evidence, databases)
+
+
+@pytest.mark.parametrize("change", [{"snapshots": "newer,1073741824"}, {"attribute_source": f"other/volume-{SPARE}"}])
+def test_and_what_storage_has_beyond_cinders_records(repaired, tmp_path, change):
+    export = Export("complete", tmp_path / "export")
+    assert not list(domains.beyond_a_lock(Work(Evidence(export.folder), repaired[1], Gone(None))))
+    export.change("volumes", {"volume": SPARE}, **change)
+    (line,) = domains.beyond_a_lock(Work(Evidence(export.folder), repaired[1], Gone(None)))
+    assert SPARE in line
 
 
 @pytest.mark.parametrize("power", ["stopped", "running"])

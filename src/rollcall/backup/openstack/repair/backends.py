@@ -42,6 +42,9 @@ class Backends:
     def of(self, volume: Fact) -> set[str]:
         return {host for host, pool in self._homes.items() if pool == _pool(volume)}
 
+    def has_another_pool(self, backend: str, volume: Fact) -> bool:
+        return volume.live and backend in self._homes and self._homes[backend][1] != _pool(volume)[1]
+
     def is_misplaced(self, row: schema.Volume, fact: Fact) -> bool:
         """Whether cinder may look for it in a pool that lacks it."""
         return fact.live and self._homes.get(row.host) != _pool(fact)

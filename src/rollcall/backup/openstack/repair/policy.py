@@ -108,18 +108,22 @@ UNGROUPED = Safe(
 )
 NO_CONSISTENCY_GROUP = replace(UNGROUPED, effect=UNGROUPED.effect.replace("group_id", "consistencygroup_id"))
 _NOBODY = Raw("CONCAT('withheld-', id)")  # An object can be shared with a project only once.
-UNSHARED_NETWORK = Safe(
-    schema.NetworkShare,
-    _NOBODY,
-    ("id",),
-    "network {object_id} is not shared with project {target_project}, since no VM shows that it still is",
-)
-UNSHARED_GROUP = Safe(
-    schema.GroupShare,
-    _NOBODY,
-    ("id",),
-    "security group {object_id} is not shared with project {target_project}, since no VM shows that it still is",
-)
+UNSHARED = [
+    Safe(
+        kind,
+        _NOBODY,
+        ("id",),
+        what + " {object_id} is not shared with project {target_project}, since no VM shows that it still is",
+    )
+    for what, kind in (
+        ("network", schema.NetworkShare),
+        ("security group", schema.GroupShare),
+        ("address group", schema.AddressGroupShare),
+        ("address scope", schema.ScopeShare),
+        ("subnet pool", schema.PoolShare),
+        ("QoS policy", schema.QosShare),
+    )
+]
 
 _Tables = dict[str, dict[Treatment, str]]
 
@@ -235,8 +239,7 @@ _NEUTRON: _Tables = {
         LABEL: "name",
     },
     "networksecuritybindings": {FOR_LATER: "network_id port_security_enabled"},
-    "networkrbacs": {UNSHARED_NETWORK: "target_project", FIXED: "object_id project_id action"},
-    "securitygrouprbacs": {UNSHARED_GROUP: "target_project", FIXED: "object_id project_id action"},
+    **{each.kind.table: {each: "target_project", FIXED: "object_id project_id action"} for each in UNSHARED},
     "ml2_flat_allocations": {NETWORKS: "physical_network"},
     "ml2_vlan_allocations": {NETWORKS: "physical_network vlan_id allocated"},
     "ml2_vxlan_allocations": {NETWORKS: "vxlan_vni allocated"},
@@ -256,11 +259,6 @@ _NEUTRON: _Tables = {
         LABEL: "name",
     },
     "subnetpoolprefixes": {PREFIXES: "subnetpool_id cidr"},
-    # These let no project reach another's VM. The report names each.
-    **{
-        f"{kind}rbacs": {FOR_LATER: "target_project", FIXED: "object_id project_id action"}
-        for kind in ("addressgroup", "addressscope", "subnetpool", "qospolicy")
-    },
     "subnetroutes": {DHCP_OPTIONS: "subnet_id destination nexthop"},
     "dnsnameservers": {DHCP_OPTIONS: "subnet_id address order"},
     "ipallocationpools": {FOR_LATER: "subnet_id first_ip last_ip"},

@@ -42,6 +42,5 @@ def _tests(shares: Shares) -> dict[policy.Safe, Callable[[Any], object]]:
         policy.NO_TRANSFER: lambda row: not is_deleted(row),
         policy.UNGROUPED: lambda row: row.group_id and not is_deleted(row),
         policy.NO_CONSISTENCY_GROUP: lambda row: row.consistencygroup_id and not is_deleted(row),
-        policy.UNSHARED_NETWORK: shares.may_have_ended,
-        policy.UNSHARED_GROUP: shares.may_have_ended,
+        **dict.fromkeys(policy.UNSHARED, shares.may_have_ended),
     }

@@ -12,17 +12,7 @@ def note_unconfirmed(work: Work) -> None:
     for vm in sorted(work.doubts.keys() - work.servers.keys()):  # Its host's word is not taken.
         for port in work.evidence.ports_by_vm.get(vm, ()) if vm else ():
             work.note(Topic.UNCONFIRMED, f"port {port['port']} of the locked VM {vm}")
-    _of_shares(work)
     _of_cinder(work)
-
-
-def _of_shares(work: Work) -> None:
-    """Any other gets a safe value."""
-    neutron = work.databases.one("neutron")
-    for kind in (schema.AddressGroupShare, schema.ScopeShare, schema.PoolShare, schema.QosShare):
-        for row in neutron.rows(kind):
-            shares = f"which shares {row.object_id} with project {row.target_project}"
-            work.note(Topic.UNCONFIRMED, f"RBAC policy {row.id}, {shares}")
 
 
 def _of_neutron(work: Work) -> None:

@@ -136,7 +136,7 @@ class Volumes:
         service = self._services.get(backend.partition("#")[0])
         shared = any(each["shareable"] == "true" for each in holders)
         boots = any(is_root(each, self.work.evidence.vms.get(each["vm"], Fact())) for each in holders)
-        size = _size(fact) or 1
+        size = size_of(fact) or 1
         row: dict[str, object] = {**NEW, "id": volume, "host": backend, "size": size}
         row |= {"project_id": project or None, "user_id": user or None, "volume_type_id": volume_type}
         row |= {"service_uuid": service and service.uuid, "availability_zone": service and service.availability_zone}
@@ -146,6 +146,8 @@ class Volumes:
         row |= {"multiattach": shared, "bootable": boots, "shared_targets": 0, "use_quota": 1, "launched_at": NOW}
         self.sql.insert("volumes", row)
         self.rows[volume] = schema.Volume("0", volume, backend, str(size), "detached", "available", project)
+        if self._backends.has_another_pool(backend, fact):  # Its own may be newer than the dump.
+            self._misplaced.add(volume)
 
     def _add_snapshots(self, row: schema.Volume, known: set[str]) -> None:
         """cinder refuses to delete a volume only for the snapshots that it knows."""
@@ -191,7 +193,7 @@ class Volumes:
             status = "in-use" if is_attached else "available"
         wanted = {"status": status, "attach_status": "attached" if is_attached else "detached"}
         if fact.live and fact["size_gb"]:
-            wanted["size"] = str(max(_size(fact), int(row.size or 0)))  # Volumes only grow.
+            wanted["size"] = str(max(size_of(fact), int(row.size or 0)))  # Volumes only grow.
         if is_held or self._may_be_anothers(row, status):
             about = self._with_snapshots(row.id)
             if is_held and self._may_be_anothers(row, status) and not fact.absent:
@@ -245,7 +247,7 @@ class Volumes:
         return not row.encryption_key_id and (is_unexplored or any(each["encryption"] for each in holders))
 
 
-def _size(fact: Fact) -> int:
+def size_of(fact: Fact) -> int:
     """Agents round up, and give the exact size of an image that is not whole GiB."""
     has_header = 0 < int(fact["size_bytes"] or 0) % (1 << 30) <= MAX_HEADER_BYTES
     return int(fact["size_gb"] or 0) - has_header

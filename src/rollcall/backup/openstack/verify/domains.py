@@ -17,6 +17,7 @@ from rollcall.backup.openstack.repair.resizes import Derived, own_flavor
 from rollcall.backup.openstack.repair.servers import FINISHED_MIGRATIONS
 from rollcall.backup.openstack.repair.understood import NOT_ITS_DISKS
 from rollcall.backup.openstack.repair.work import Work
+from rollcall.backup.openstack.verify.volumes import unlike_their_storage
 
 _POWERED_OFF = ("stopped", "suspended", "shelved", "shelved_offloaded", "soft-delete")
 _AT_REST = ("active", "paused", "stopped", "suspended", "rescued", "error")  # In any other, nova has work to do.
@@ -68,10 +69,7 @@ def beyond_a_lock(work: Work) -> Iterator[str]:
     for move in (row for cell in cells for row in cell.current(schema.Migration)):
         if move.migration_type == "evacuation" and move.status not in FINISHED_MIGRATIONS:
             yield f"VM {move.instance_uuid}: its evacuation is unfinished in nova, so its source host would destroy it"
-    attached = {each["volume"] for each in evidence.attachments if each.live}
-    for volume in work.databases.one("cinder").current(schema.Volume):
-        if volume.id in attached and volume.status in ("available", "deleting"):
-            yield f"volume {volume.id}: a VM has it, and it is {volume.status} in cinder"
+    yield from unlike_their_storage(work)
 
 
 class _Records:
