@@ -134,13 +134,14 @@ def test_so_is_a_volumes_wrong_owner(repaired):
     assert objections(evidence, databases)
 
 
-@pytest.mark.parametrize("change", [{"snapshots": "newer,1073741824"}, {"attribute_source": f"other/volume-{SPARE}"}])
+@pytest.mark.parametrize("change", [{"snapshots": "newer,1073741824"}, {"attribute_source": "other/image"}])
 def test_and_what_storage_has_beyond_cinders_records(repaired, tmp_path, change):
     export = Export("complete", tmp_path / "export")
     assert not list(domains.beyond_a_lock(Work(Evidence(export.folder), repaired[1], Gone(None))))
-    export.change("volumes", {"volume": SPARE}, **change)
+    volume = export.one("attachments", vm=export.vm("diskless"))["volume"]
+    export.change("volumes", {"volume": volume}, **change)
     (line,) = domains.beyond_a_lock(Work(Evidence(export.folder), repaired[1], Gone(None)))
-    assert SPARE in line
+    assert volume in line
 
 
 @pytest.mark.parametrize("power", ["stopped", "running"])

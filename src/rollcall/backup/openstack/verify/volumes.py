@@ -22,11 +22,12 @@ def unlike_their_storage(work: Work) -> Iterator[str]:
         if volume.id in attached and volume.status in ("available", "deleting"):
             yield f"{about}: a VM has it, and it is {volume.status} in cinder"
         fact = evidence.volumes.get(volume.name_id) or evidence.volumes.get(volume.id)
-        if not (fact and fact.live) or volume.status == "maintenance":
+        if not (fact and fact.live):
             continue
-        pools[volume.host].setdefault(fact.location.rpartition("/")[0], volume.id)
-        if storage_host(volume.host) not in hosts:
-            yield f"{about}: {fact['host']} has it, and cinder would ask {volume.host}"
+        if volume.status != "maintenance":
+            pools[volume.host].setdefault(fact.location.rpartition("/")[0], volume.id)
+            if storage_host(volume.host) not in hosts:
+                yield f"{about}: {fact['host']} has it, and cinder would ask {volume.host}"
         if size_of(fact) > int(volume.size or 0):
             yield f"{about}: it has {size_of(fact)} GiB, and {volume.size} in cinder, whose extending could cut it"
         for snapshot in sorted({word.partition(",")[0] for word in gathered(fact, "snapshots")} - snapshots):
