@@ -13,7 +13,8 @@
 **External networks.** At first their share with `*` was only named, to spare new projects the wait. But a project that had been shut out could put a router there.
 Now it is withheld too, and each project that has a router there gets a share of its own. A project with none cannot use the network until that line is applied.
 
-**Only named.** The shares of QoS policies, address groups, scopes and subnet pools, which let no project reach another's VM. The report lists each.
+**Other shares.** Those of QoS policies, address groups, scopes and subnet pools were at first only named, so a project that had been shut out of a pool could take its prefixes again.
+Now all are withheld, also from their users. Nobody but the owner can make new use of one until its line is applied. This part has not been run under real services.
 
 **Tests.** tests/openstack/test_policy.py, tests/openstack/test_values_that_act.py and tests/real/machines/test_verify_both_ways.py.
 
