@@ -189,3 +189,10 @@ def test_a_listed_port_keeps_a_rule_for_its_address_if_a_group_would_admit_other
     elif trait == "another project":
         complete.change("vms", {"name": "pioneer"}, project="other")
     assert statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", f"'{ip}/32'")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/group-of-newer-members-is-not-known.md")
+def test_a_member_in_another_project_gets_no_rule_that_would_outlast_it(complete, repair):
+    list_newer_members(complete, "diskless")
+    complete.change("vms", {"name": "pioneer"}, project="other")
+    assert not statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", "/32")

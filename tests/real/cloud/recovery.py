@@ -88,7 +88,10 @@ class Operator:
             seal_if_asked(self)
             return self.ask("status")["cloud"] == "complete"
 
-        wait_for("the cloud to be complete", is_complete)
+        try:
+            wait_for("the cloud to be complete", is_complete)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}. The queue has {self.ask('queue')}") from error
 
     def request_hold(self):
         plan = self.folder / "hold.json"
