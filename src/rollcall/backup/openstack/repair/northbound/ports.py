@@ -71,6 +71,24 @@ class OvnPorts(Ports):
         for port, wired in sorted(self.running.ports.items()):
             self._follow_port(port, wired, is_plugged=port in plugged)
         self._follow_trunks()
+        self._follow_unseen_vms(reported)
+
+    def _follow_unseen_vms(self, reported: dict[str, Fact]) -> None:
+        """nova-compute binds the ports of each VM on its record to itself, also of one in ERROR that runs elsewhere."""
+        hosts: dict[str, set[str]] = {}
+        for port, wired in self.running.ports.items():
+            vm = self.running.about[port].device
+            if wired.host and port not in reported and vm in self.work.doubts and vm not in self.work.servers:
+                hosts.setdefault(vm, set()).add(wired.host)
+        for cell in self.work.databases.all("nova") if hosts else ():
+            nodes = {row.host: row.hypervisor_hostname for row in cell.current(schema.ComputeNode)}
+            for row in cell.current(schema.Instance):
+                is_unseen = not self.work.evidence.vms.get(row.uuid, Fact()).reported
+                if is_unseen and row.host and row.host not in (found := hosts.get(row.uuid, {row.host})):
+                    host = min(found)
+                    self.work.change(Topic.CORRECTED, f"VM {row.uuid} is unseen, and on {host}, from ovn")
+                    place = {"host": host, "node": nodes.get(host, host)}
+                    self.work.writer(cell).update("instances", {"uuid": row.uuid}, place)
 
     def _follow_port(self, port: str, wired: wiring.Port, *, is_plugged: bool) -> None:
         about, changes = self.running.about[port], wired.unlike(self.recorded.ports.get(port))
