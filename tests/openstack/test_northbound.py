@@ -115,6 +115,26 @@ def test_a_silent_hosts_ports_are_restored_and_bound_to_it(cloud, repair):
     assert statements(script, "`fixed_port_id` =", IDS["newborn"]) and not section(report, "Stand-in")
 
 
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_an_unseen_vm_is_not_left_with_a_host_that_would_take_its_port(cloud, repair, has_moved):
+    vm, former = cloud.vm("steady"), Recorded(Databases([DUMP], TABLES).one("neutron"), "Zed").ports[IDS["steady"]].host
+    cloud.port("steady")["options"] = ["map", [["requested-chassis", "hv9" if has_moved else former]]]
+    cloud.save()
+    cloud.darken(cloud.one("vms", vm=vm)["host"])
+    script, report = repair(cloud, dump_text(), northbound=cloud.copy)
+    moves = statements(script, "`instances` SET `host`", vm)
+    assert ["'hv9'" in each for each in moves] == [True] * has_moved and vm in locked(report)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unused-newer-subnet-stops-verify.md")
+def test_a_newer_subnet_that_no_port_uses_is_restored(cloud, repair):
+    new = "11111111-2222-4333-8444-555555555555"
+    row = {"cidr": "2001:db8:49::/64", "options": ["map", [["server_id", "fa:16:3e:b6:c6:74"]]]}
+    cloud.add_to_ovn("DHCP_Options", row | {"external_ids": ["map", [["subnet_id", new]]]})
+    cloud.save()
+    assert statements(repair(cloud, dump_text(), northbound=cloud.copy)[0], "INTO `neutron`.`subnets`", new)
+
+
 def test_a_subnet_that_was_made_anew_replaces_the_dumps(cloud, repair):
     new = "11111111-2222-4333-8444-555555555555"
     cloud.reword(IDS["blue4"], new)
