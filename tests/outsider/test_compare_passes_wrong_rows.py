@@ -2,11 +2,10 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, rebuilt, setting_up
 
-NAME, RESERVED = "compare-passes-wrong-rows", "10.1.0.40"
+RESERVED = "10.1.0.40"
 WEB = guest("web", "a", "10.1.0.5")
 BACKUP = in_backup(WEB) | {"subnets": [SUBNET]}
 HELD = BACKUP["ips"][0] | {"ip": RESERVED, "port": ""}
@@ -35,6 +34,6 @@ def matches(cloud, folder, tables):
         return "The database matches" in cloud.cli("compare", folder / "reloaded", codes=(0, 1))
 
 
-@pytest.mark.parametrize("fault", [*list(WRONG)[:1], *(bug(each, NAME) for each in list(WRONG)[1:])])
+@pytest.mark.parametrize("fault", WRONG)
 def test_a_wrong_database_does_not_match(cloud, tmp_path, fault):
     assert not matches(cloud, tmp_path, RIGHT | WRONG[fault])

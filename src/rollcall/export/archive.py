@@ -42,6 +42,7 @@ class Manifest(msgspec.Struct):
     backup: str = ""  # The one that the store was rebuilt from.
     backup_unchecked: bool = False  # No report ties it to this cloud.
     backup_bare: bool = False  # It has no VM and no subnet, so no report can.
+    backup_vouched: bool = False  # By the operator, or by a standby that held it against the one before.
     rows: dict[str, int] = {}
     terms: list[tuple[int, str]] = []  # The log's: each one's first index, and a mark that no other history has.
     recent: dict[str, Recent] = {}
@@ -130,12 +131,16 @@ def why_poorer_than(earlier: Manifest, new: Manifest, compare_rows: Callable[[],
     if new.backup_bare and not is_same_store and _may_have_more(earlier, new):
         return _UNCHECKED
     if is_same_store:
-        return ""
+        return compare_rows() if _has_dropped_a_backup(earlier, new) else ""
     return compare_rows() if new.backup else "of another store, and this one was rebuilt with no backup"
 
 
+def _has_dropped_a_backup(earlier: Manifest, new: Manifest) -> bool:
+    return earlier.backup not in ("", new.backup) and not new.backup_vouched
+
+
 def _why_it_has_more(earlier: Path, new: Path) -> str:
-    """Two stores' log positions do not compare, so their rows must."""
+    """Across two stores or two backups, a later log position need not know more."""
     from pyarrow import ArrowException  # Most exports need no Arrow, which is slow to import.
 
     from rollcall.export.lost_rows import first_lost
@@ -143,8 +148,8 @@ def _why_it_has_more(earlier: Path, new: Path) -> str:
     try:
         lost = first_lost(earlier, new)
     except ArrowException:
-        return "of another store, whose tables cannot be read"
-    return lost and f"of another store, with rows that this one lacks, such as {lost}"
+        return "whose tables cannot be read"
+    return lost and f"with rows that this one lacks, such as {lost}"
 
 
 def _may_have_more(earlier: Manifest, new: Manifest) -> bool:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator
 import msgspec
 import numpy as np
 
+from rollcall.model import blocks
 from rollcall.model.made_up import FROM_REQUEST, attribute
 from rollcall.model.protocol import log
 from rollcall.model.requests import Kind, Provision, Ref
@@ -57,7 +58,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     shared = {key for key in holders if any(row.shared == "true" for row in _rows_of_address(copy, key))}
     subnets, baseline = _subnets_on_record(copy), copy.backup.columns
     kept_back = {name: ranges.kept_back(row) for name, row in copy.state.map.backup_subnets.items()}
-    last_owners = _last_owners(copy)
+    last_owners, listed_before, reserved_for = _last_owners(copy), _merged_rows(copy), _held(copy)
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     _replace_backup(copy, parts)
     excused = _excused(copy, unproven) | (renumbered & unproven)
@@ -83,6 +84,8 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         *_reassigned(copy, holders, attached, shared),
         *_unvouched_subnets(copy, subnets, kept_back),
         *_rival_subnets(copy, subnets),
+        *_contradictions(copy, parts, listed_before),
+        *_on_another_vm(copy, reserved_for),
     )
     for each in doubts:
         if (name := (each.kind, each.id, each.within)) not in listed:
@@ -205,7 +208,7 @@ def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Rec
         if not copy.backup.find(table, key):
             yield _doubt(table, key, "the store holds it reserved. Add it to the database, or release it")
     for table, key, values in on_record:
-        for fields in (row_fields(table, row) for row in copy.backup.find(table, key)[:1]):
+        for fields in (row_fields(table, row) for row in copy.backup.find(table, key)):
             if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
                 yield _doubt(table, key, f"the store has {', '.join(other)}, which no machine shows")
 
@@ -243,6 +246,29 @@ def _reassigned(
             yield _doubt("ips", key, "the store holds it for a port that is live, and the database for none")
         elif key not in shared and any(row.shared == "true" for row in rows):
             yield _doubt("ips", key, "the store holds it reserved, and only the database calls it shared")
+
+
+def _on_another_vm(copy: World, reserved_for: dict[tuple[str, Key], Provision]) -> Iterator[Difference]:
+    """A reservation's address, on a port that a machine shows with some other VM."""
+    for (table, key), request in reserved_for.items():
+        for row in copy.backup.find(table, key) if table == "ips" else ():
+            if any(claim.row.vm not in ("", request.vm) for claim in copy.claims.current("ports", (row.port,))):
+                yield _doubt(table, key, f"the store holds it reserved, but not for port {row.port}")
+
+
+def _merged_rows(world: World) -> dict[str, dict[str, Row]]:
+    return {"hosts": dict(world.state.map.backup_hosts), "subnets": dict(world.state.map.backup_subnets)}
+
+
+def _contradictions(copy: World, parts: list[bytes], before: dict[str, dict[str, Row]]) -> Iterator[Difference]:
+    """The store goes by the safer of two rows for a host or subnet. Whatever reads the database need not."""
+    now = _merged_rows(copy)
+    for table, rows in blocks.decode(parts, now).items():
+        kind: Kind = "host" if table == "hosts" else "subnet"
+        for name, count in sorted(Counter(row[0] for row in set(rows)).items()):
+            if count > 1 and now[table].get(name) != before[table].get(name):
+                why = f"the database has {count} rows for it, which differ"
+                yield Difference(kind=kind, id=name, project="", change="unknown", after={"why": why})
 
 
 def _subnets_on_record(world: World) -> dict[str, SubnetRow]:

@@ -390,6 +390,7 @@ def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]
     manifest = {"format": FORMAT, "index": state.index, "generation": state.epoch.generation, "rows": counts}
     manifest |= {"store": state.store, "backup": state.backup.id, "backup_unchecked": foreign.is_unchecked(world)}
     manifest["backup_bare"] = foreign.is_bare(world)
+    manifest["backup_vouched"] = bool(state.backup.taken_at) or "" != state.backup.trusted == state.backup.id
     manifest["terms"] = [(first, hashlib.sha256(nonce).hexdigest()[:16]) for first, _, nonce in state.terms]
     manifest["recent"] = {"decisions": _recent(state.audit.decisions), "provisions": _recent(state.audit.provisions)}
     manifest["hosts_whole"] = world.cover.hosts_whole()
