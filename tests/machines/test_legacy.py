@@ -1,3 +1,5 @@
+import os
+import signal
 import subprocess
 import sys
 import uuid
@@ -108,3 +110,30 @@ def test_a_hold_stops_only_the_daemon_and_outlasts_the_agent(machine, tmp_path):
             assert "held" not in one(scan.whole, "hosts", unheld=name)
         finally:
             daemon.kill()
+
+
+SCRIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unsupervised-daemon-is-killed.md")
+
+
+@pytest.mark.parametrize("parent", ["supervisor", "terminal", "systemd", pytest.param("script", marks=SCRIPT)])
+def test_a_daemon_that_nothing_would_start_again_is_not_killed(tmp_path, monkeypatch, parent):
+    monkeypatch.setattr(processes, "service_of", lambda pid: "")
+    (daemon := tmp_path / f"daemon-{uuid.uuid4()}").write_text("import os, signal; print(os.getpid()); signal.pause()")
+    (shell := tmp_path / ("systemd" if parent == "systemd" else "sh")).symlink_to("/bin/sh")
+    line = f"{sys.executable} -u {daemon}; " * (2 if parent == "supervisor" else 1) + "exit\n"
+    command = [shell] if parent == "terminal" else [shell, "-c", line]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True) as launcher:
+        try:
+            launcher.stdin.write(line.encode())
+            launcher.stdin.flush()
+            pid, daemons = int(launcher.stdout.readline()), legacy.Legacy([daemon.name])
+            daemons.hold()
+            if parent in ("terminal", "systemd"):
+                with pytest.raises(ActionFailed, match="nothing would start"):
+                    daemons.restart()
+                assert processes.is_stopped(pid)
+            else:
+                daemons.restart()
+                assert launcher.stdout.readline().strip() not in (b"", str(pid).encode())
+        finally:
+            os.killpg(launcher.pid, signal.SIGKILL)

@@ -13,6 +13,13 @@ VERDICT = "verdict.json"
 _MAX_BYTES = 1 << 30
 
 
+class Stamp(msgspec.Struct, frozen=True):
+    """What a verified script leaves in a database."""
+
+    database: str
+    name: str
+
+
 class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     generation: int
     sha256: str  # Of the repair that was tried.
@@ -20,6 +27,7 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     accepted: list[str]
     waiting: dict[str, list[str]]  # The other differences, each with the hosts whose daemons would act on it.
     index: int = 0  # The log position of the export that the repair was written from.
+    stamp: Stamp | None = None  # 0.5.0 left none.
 
     @property
     def held(self) -> dict[str, list[str]]:

@@ -9,6 +9,12 @@ from rollcall.cli.common import JsonOption, UncheckedOption, print_json, print_t
 from rollcall.model.errors import BadInput
 
 app = typer.Typer(no_args_is_help=True)
+DefaultsFileOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="FILE", exists=True, dir_okay=False, help="How to reach the server, if not as `mariadb` does."
+    ),
+]
 DumpsArgument = Annotated[
     list[Path], typer.Argument(metavar="FILE...", exists=True, dir_okay=False, help="Dumps, or archives of them.")
 ]
@@ -58,12 +64,7 @@ def restore(
     only: Annotated[
         list[str] | None, typer.Option(metavar="DATABASE", help="Restore this one, and no other. Repeatable.")
     ] = None,
-    defaults_file: Annotated[
-        Path | None,
-        typer.Option(
-            metavar="FILE", exists=True, dir_okay=False, help="How to reach the server, if not as `mariadb` does."
-        ),
-    ] = None,
+    defaults_file: DefaultsFileOption = None,
     connections: Annotated[int, typer.Option(min=1, max=64, help="About as many as the server has cores.")] = 8,
     aside: Annotated[
         bool, typer.Option("--aside", help="Load under other names. A later restore then only renames the tables.")
@@ -74,9 +75,9 @@ def restore(
     """Load a mysqldump into a server that lacks its databases, many tables at a time."""
     from rollcall.backup.openstack.restore import steps
     from rollcall.backup.openstack.restore.aside import load_aside, move_into_place
-    from rollcall.backup.openstack.restore.client import Server
+    from rollcall.backup.openstack.restore.client import operators_server
 
-    server = Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
+    server = operators_server(defaults_file)
     if aside:
         restored = load_aside(files, server, connections, only or (), unchecked=unchecked)
     else:

@@ -9,6 +9,7 @@ import msgspec
 import typer
 
 from rollcall.cli import compare
+from rollcall.cli.backup import DefaultsFileOption
 from rollcall.cli.common import (
     ConfigOption,
     ExactIdsOption,
@@ -46,6 +47,7 @@ def handback(
         Path | None,
         typer.Option(metavar="FOLDER", help="OpenStack's, in place of --backup. What `verify` found open stays held."),
     ] = None,
+    defaults_file: DefaultsFileOption = None,
     accept: Annotated[int, typer.Option(min=0, metavar="N", help="Go on despite N findings of `compare`.")] = 0,
     no_compare: Annotated[bool, typer.Option("--no-compare", help="Release without a --backup.")] = False,
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
@@ -76,6 +78,11 @@ def handback(
         return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
     verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
+    if verdict and verdict.stamp and has_work:
+        from rollcall.backup.openstack.restore.client import operators_server
+        from rollcall.backup.openstack.verify.applied import require_applied
+
+        require_applied(operators_server(defaults_file), verdict.stamp)
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work:

@@ -21,6 +21,7 @@ class Operator:
         self.cloud = cloud
         self.folder = lab_folder() / "logs" / "rollcall"  # Exports and plans are worth keeping with the logs.
         self.folder.mkdir()
+        (self.folder / "my.cnf").write_text(f"[client]\nsocket={cloud.database.socket}\n")
         self.site = lab_folder() / "site"
         self._inputs = {}  # Of each repair: its dump, and whether OVN survives.
         clients = {node.address: name for name, node in cloud.hypervisors.items()}
@@ -37,6 +38,7 @@ class Operator:
 
     def run(self, *arguments):
         env = {"ROLLCALL_SITE": str(self.site), "ROLLCALL_CONFIG": str(self.site / "clients/operate/client.toml")}
+        env["MARIADB_HOME"] = str(self.folder)
         return self.cloud.controller.run(ROLLCALL, *arguments, env=env)
 
     def ask(self, *arguments):

@@ -7,6 +7,7 @@ from tests.outsider.cloud import ORDER, Cloud, until
 from tests.outsider.small_cloud import setting_up
 
 REPAIR = ("export", "--format", "openstack", "--dump", samples.DUMP, "--out", "repair", "--verify")
+HAND_BACK = ("handback", "--repair", "repair", "--watch", 1, "--defaults-file")
 _OF_THE_EXPORT = ("state", "reason", "source", "report", "from_backup", "proof")
 
 
@@ -19,6 +20,13 @@ def _machines(export):
                 own = {k.removeprefix("attribute_"): v for k, v in cells.items() if v and k not in left}
                 found[host][1].setdefault(table, []).append(own)
     return found
+
+
+def restore(cloud, server, folder):
+    """Returns the file that says how to reach the server."""
+    (login := folder / "my.cnf").write_text(f"[client]\nsocket={server.folder}/socket\n")
+    cloud.cli("backup", "restore", samples.DUMP, "--defaults-file", login)
+    return login
 
 
 @contextlib.contextmanager

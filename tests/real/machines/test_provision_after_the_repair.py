@@ -3,7 +3,6 @@
 import pytest
 
 from rollcall.backup.openstack.verify.scratch import scratch_server
-from tests.openstack import samples
 from tests.outsider.small_cloud import provision, setting_up
 from tests.real.machines import sampled
 
@@ -29,10 +28,9 @@ def test_the_cloud_is_not_handed_back_with_a_running_vms_address_free(tmp_path, 
             if not late:
                 assert made["outcome"] == "created", made
                 cloud.cli(*sampled.REPAIR)
-            (login := tmp_path / "my.cnf").write_text(f"[client]\nsocket={server.folder}/socket\n")
-            cloud.cli("backup", "restore", samples.DUMP, "--defaults-file", login)
+            login = sampled.restore(cloud, server, tmp_path)
             server.execute([(tmp_path / "repair/verified.sql").read_text()], "the repair")
-            said = cloud.cli("handback", "--repair", "repair", "--watch", 1, codes=(0, 1, 3) if late else (0,))
+            said = cloud.cli(*sampled.HAND_BACK, login, codes=(0, 1, 3) if late else (0,))
             is_handed_back = not cloud.read(0, "status")["generation"]
         is_free = made["outcome"] == "created" and is_free_for_neutron(server, made["ip"])
         assert not (is_handed_back and is_free), (made, said)

@@ -9,7 +9,7 @@ from rollcall.agent.machines.processes import Process
 _PYTHON = re.compile(r"(platform-)?python[\d.]*|pypy[\d.]*")
 _INTERPRETER = re.compile(r"(ruby|perl|php|node|nodejs|lua|tclsh|mono|dotnet)[\d.]*")
 _JAVA = ("java", "jsvc", "jsvc.exec")
-_SHELLS = ("sh", "bash", "dash", "ksh", "zsh")
+SHELLS = ("sh", "bash", "dash", "ksh", "zsh")
 _CLASS_PATH = ("-cp", "-classpath", "--class-path", "-p", "--module-path")
 # The options whose value is the next word.
 _OF_PYTHON, _OF_OTHERS = ("-W", "-X"), ("-I", "-r", "--require", "-d")
@@ -38,7 +38,7 @@ def of_daemon(process: Process) -> set[str]:
 def of_launcher(process: Process) -> set[str]:
     """A shell script's. It may only have started the daemon."""
     program, *rest = words(process)
-    return _of_script(_first_operand(rest, ("-o",))) if program in _SHELLS else set()
+    return _of_script(_first_operand(rest, ("-o",))) if program in SHELLS else set()
 
 
 def words(process: Process) -> list[str]:

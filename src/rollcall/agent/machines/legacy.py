@@ -10,6 +10,7 @@ import os
 import signal
 import time
 from collections.abc import Collection
+from pathlib import Path
 
 from rollcall.agent.machines import daemon_names, processes, programs
 from rollcall.agent.machines.neutron_api import is_neutron_api, mounts_neutron_api
@@ -33,6 +34,7 @@ _OPENSTACK = (
 DAEMONS = dict.fromkeys(KINDS, _OPENSTACK)
 
 _HOLD_WITHIN_S = 3
+_WRAPPERS = ("sudo", "su", "runuser")
 _INACTIVE = (3, 4)  # What `systemctl is-active` answers for a service that is stopped, and for one that it lacks.
 
 
@@ -90,6 +92,12 @@ class Legacy:
             if (service := processes.service_of(guest.pid)) in services:
                 raise ActionFailed(f"systemd may end process {guest.pid}, a guest, with {service}; use --resume")
         for process in held:
+            if _is_unsupervised(process):
+                raise ActionFailed(
+                    f"nothing would start {self._name_of(process)} (process {process.pid}) again, so no daemon was "
+                    "killed; kill it and start it as a service"
+                )
+        for process in held:
             _signal(process, signal.SIGKILL)
         deadline = time.monotonic() + _HOLD_WITHIN_S  # Or the next scan could take a dying daemon for a new one.
         while any(processes.arguments_of(each.pid) == each.arguments for each in held) and time.monotonic() < deadline:
@@ -124,6 +132,17 @@ class Legacy:
         unwatched = processes.without_agent([process for _, process in contained])
         unmatched |= {name: process for name, process in contained if process in unwatched}
         return daemons, unmatched | {name: process for name, process in launchers if process.pid not in above}
+
+
+def _is_unsupervised(process: Process) -> bool:
+    """Whether it is an orphan, or was started from a terminal. Any other parent may be a supervisor."""
+    for pid in processes.ancestors(process.pid):
+        program, *rest = daemon_names.words(Process(pid, processes.arguments_of(pid)))
+        if program not in _WRAPPERS:
+            if processes.text_of(Path(f"/proc/{pid}/comm")).strip() == "systemd":
+                return not ((service := processes.service_of(process.pid)) and _main(service))
+            return program.lstrip("-") in daemon_names.SHELLS and set(rest) <= {"-i", "-l", "--login"}
+    return False
 
 
 def _is_active(service: str) -> bool:

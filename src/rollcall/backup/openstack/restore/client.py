@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from rollcall.backup.openstack.repair import sql
 from rollcall.model.errors import BadInput, RollcallError
@@ -44,6 +45,10 @@ class Server:
         query = f"SELECT {', '.join(f'HEX({column})' for column in columns)} FROM {source};"
         lines = self.execute([*sql.SESSION, query], "listing the tables").splitlines()[1:]
         return [tuple(bytes.fromhex(value).decode() for value in line.split("\t")) for line in lines]
+
+
+def operators_server(defaults_file: Path | None) -> Server:
+    return Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
 
 
 def program(name: str) -> str:

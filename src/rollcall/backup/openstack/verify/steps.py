@@ -30,6 +30,7 @@ from rollcall.backup.openstack.repair.steps import (
     write_files,
 )
 from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, is_provisioned
+from rollcall.backup.openstack.verify import applied
 from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.backup.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.backup.openstack.verify.rehearsal import Rehearsal, rehearsing
@@ -111,14 +112,14 @@ def verify_on(
         )
     generation, digest = msgspec.convert(evidence.manifest["generation"], int), hashlib.sha256(script.encode())
     waiting = {line: list(each.hosts) for line, each in found.items()}
-    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index).accepting(agreed)
+    stamp = applied.stamp_for(work.databases.one("placement").name, [head, *locks])
+    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index, stamp).accepting(agreed)
     if not key:
         return verdict
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]
     about += [f"-- Accepted: {line}" for line in verdict.accepted]
-    write_files(
-        repair, {VERIFIED: [*about, IS_VERIFIED, head, *locks, end + tail], VERDICT: [verdict.signed_with(key)]}
-    )
+    lines = [*about, IS_VERIFIED, head, *locks, *applied.stamping(stamp), end + tail]
+    write_files(repair, {VERIFIED: lines, VERDICT: [verdict.signed_with(key)]})
     return verdict
 
 
