@@ -1,0 +1,130 @@
+"""Volumes and locks through two repairs, with hv2 silent at the first. Each case has its control in the same cloud."""
+
+# Clouds: 2025.1-ovs
+
+import pytest
+
+from tests.open_bugs import bug
+from tests.outsider.small_cloud import setting_up
+from tests.real.cloud.scene import Scene
+from tests.real.lab.api import ApiError
+from tests.real.lab.nodes import wait_for
+from tests.real.lab.openstack import together
+
+
+class Tenant(Scene):
+    def order(self, volume, action, **body):
+        self.api.post("volumev3", f"/volumes/{self.volumes[volume]}/action", {action: body})
+
+    def make_single(self, volume):
+        self.order(volume, "os-retype", new_type="__DEFAULT__")
+        wait_for("the retyping", lambda: not self.volume(volume)["multiattach"])
+        self.wait_for_volume(volume, "available")
+
+    def use_newer_volume(self, host):
+        self.create_volume(host, volume_type="multi")
+        self.api.post("volumev3", "/snapshots", {"snapshot": {"volume_id": self.volumes[host]}})
+        wait_for("its snapshot", lambda: self.snapshots(host) == ["available"])
+        self.attach(host, host)
+
+    def snapshots(self, volume):
+        return [each["status"] for each in self.api.get("volumev3", f"/snapshots?volume_id={self.volumes[volume]}")]
+
+    def boot_from_volume(self, label, image):
+        root = {"source_type": "image", "destination_type": "volume", "boot_index": 0, "volume_size": 1}
+        server = {"name": label, "flavorRef": self.flavor, "imageRef": image, "host": "hv1", "networks": "none"}
+        server["block_device_mapping_v2"] = [root | {"uuid": self.image}]
+        self.vms[label] = self.api.post("compute", "/servers", {"server": server})["id"]
+        self.wait_for_server(label, "ACTIVE")
+
+    def before_the_backup(self):
+        self.image, self.flavor = self.create_image(), self.create_flavor("tiny", 64)
+        self.blue = self.create_network("blue", "198.51.100.0/26")
+        multi = {"name": "multi", "extra_specs": {"multiattach": "<is> True"}}
+        self.api.post("volumev3", "/types", {"volume_type": multi})
+        hosts = {"hv1": "hv1", "hv2": "hv2", "rival": "hv1", "shelf": "hv1"}
+        together(
+            *(lambda label=label: self.boot(label, hosts[label]) for label in hosts),
+            *(lambda name=name: self.create_volume(name, volume_type="multi") for name in ("before", "after")),
+            lambda: self.create_volume("reset"),
+        )
+        self.make_single("before")
+
+    def after_the_backup(self):
+        self.make_single("after")
+        together(
+            lambda: (self.attach("before", "hv1"), self.attach("after", "hv1"), self.use_newer_volume("hv1")),
+            lambda: self.use_newer_volume("hv2"),
+            lambda: self.boot_from_volume("no-image", ""),
+            lambda: self.boot_from_volume("an-image", self.image),
+        )
+
+
+@pytest.fixture(scope="module")
+def tenant(cloud, operator):
+    tenant, dark = Tenant(cloud), cloud.hypervisors["hv2"]
+    with setting_up():
+        tenant.play()
+        dark.cut()
+        cloud.lose_databases()
+        operator.install(tenant.dump)
+        operator.rebuild(tenant.dump, silent=[dark])
+        operator.hold(silent=[dark])
+        repair = operator.export("first", tenant.dump, "--isolated=hv2", "--verify")
+        cloud.restore(tenant.dump)
+        operator.apply(repair)
+        cloud.start_control_plane()
+        cloud.start_daemons([cloud.hypervisors["hv1"], cloud.network, cloud.storage])
+
+        tenant.order("reset", "os-reset_status", status="available")
+        tenant.create_volume("never-held")
+        for volume in ("reset", "never-held"):
+            tenant.attach(volume, "shelf")
+        tenant.act("shelf", "shelve", None, "SHELVED_OFFLOADED")
+        owner = tenant.api.as_member()
+        for host in ("hv1", "hv2"):
+            tenant.request(host, "unlock", None)
+            owner.post("compute", f"/servers/{tenant.vms[host]}/action", {"lock": None})
+
+        cloud.stop_control_plane()
+        dark.heal()
+        operator.wait_for_hosts()
+        operator.hold()
+        operator.apply(operator.export("second", operator.dump_again(), "--verify"))
+        cloud.start_control_plane()
+        cloud.start_daemons()
+    return tenant
+
+
+def status_of(request):
+    try:
+        request()
+    except ApiError as error:
+        return error.status
+    return 200
+
+
+@pytest.mark.parametrize("retyped", ["before", bug("after", "repair-makes-a-volume-multi-attach")])
+def test_a_single_attach_volume_goes_to_no_second_vm(tenant, retyped):
+    assert status_of(lambda: tenant.attach(retyped, "rival")) == 400
+
+
+@pytest.mark.parametrize("volume", ["never-held", bug("reset", "second-repair-trusts-old-marks")])
+def test_a_shelved_vms_volume_cannot_be_deleted(tenant, volume):
+    assert status_of(lambda: tenant.api.call("DELETE", "volumev3", f"/volumes/{tenant.volumes[volume]}")) == 400
+
+
+@pytest.mark.parametrize("host", ["hv1", bug("hv2", "second-repair-trusts-old-marks")])
+def test_an_owners_lock_that_the_second_dump_has_stays(tenant, host):
+    assert tenant.server(host)["locked"]
+
+
+@pytest.mark.parametrize("host", ["hv1", bug("hv2", "second-repair-completes-no-volume")])
+def test_a_newer_volume_has_its_kind_and_its_owner_has_its_snapshot(tenant, host):
+    assert (tenant.volume(host)["multiattach"], tenant.snapshots(host)) == (True, ["available"])
+
+
+@pytest.mark.parametrize("named", ["no-image", bug("an-image", "vm-on-a-volume-gets-two-roots")])
+def test_a_newer_vm_on_a_volume_has_that_as_its_only_root(cloud, tenant, named):
+    mappings = f"FROM nova.block_device_mapping WHERE instance_uuid = '{tenant.vms[named]}' AND deleted = 0"
+    assert cloud.database.rows("destination_type, boot_index", mappings) == [["volume", 0]]
