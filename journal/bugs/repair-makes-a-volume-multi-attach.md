@@ -11,4 +11,4 @@
 
 **Cause.** `repair/policy.py` calls `volumes.multiattach` harmless. Each domain shows the kind as `shareable`, but `repair/volumes.py` uses that only for a volume that it adds, and `verify` does not compare it.
 
-**Tests.** tests/real/cloud/test_volumes_through_two_repairs.py and test_volume_that_became_shared.py. Their controls retype before the dump.
+**Test.** tests/real/cloud/test_volumes_through_two_repairs.py shows the first way. Its control retypes before the dump. The resize was seen once, with no control.
