@@ -5,7 +5,7 @@ import re
 from collections import defaultdict
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.repair import connections, understood
+from rollcall.backup.openstack.repair import connections, understood, volume_kinds
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import GONE, NEW, disks, root_disk
 from rollcall.backup.openstack.repair.sql import NOW, Columns
@@ -29,6 +29,7 @@ class Attachments:
         self._vms = {row.uuid for cell in work.databases.all("nova") for row in cell.current(schema.Instance)}
         self.attached: set[str] = set()  # The volumes that have an attachment after the repair.
         self.users: dict[str, set[str]] = defaultdict(set)  # By volume, the VMs that have it after the repair.
+        self.reserved: set[str] = set()  # Those that are kept for a VM that has not connected them, as a shelved one.
         self.changed: set[str] = set()
         self.held: set[str] = set()  # The volumes whose record may not be true after the repair.
 
@@ -51,6 +52,8 @@ class Attachments:
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
             self.attached.add(volume)
+        elif self._records.get((volume, vm)) and (volume, vm) in self._devices:
+            self.reserved.add(volume)
         if is_seen or not self._is_anothers(volume):
             return
         if vm in self._vms or vm in self.work.servers:
@@ -161,6 +164,7 @@ class Attachments:
         records = self._records.get((fact["volume"], fact["vm"]), ())
         pairs = [(device.device_name.removeprefix("/dev/"), fact["device"]), (device.disk_bus, fact["bus"])]
         pairs += [(each.attach_mode.replace("null", ""), mode) for each in records if each.id == device.attachment_id]
+        pairs.append((connections.recorded_kind(device), volume_kinds.of_disk(fact)))
         return any(old and new and old != new for old, new in pairs)
 
     def _add(self, fact: Fact, server: Server, device: schema.BlockDevice | None, mode: str) -> None:

@@ -3,6 +3,7 @@
 import msgspec
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.repair import volume_kinds
 from rollcall.backup.openstack.repair.evidence import Fact
 
 
@@ -16,6 +17,17 @@ class _Ceph(msgspec.Struct, frozen=True):
 
 class _Recorded(msgspec.Struct, frozen=True):
     data: _Ceph = _Ceph()
+
+
+class _Kind(msgspec.Struct, frozen=True):
+    driver_volume_type: str | None = None
+    multiattach: bool | None = None
+
+
+def recorded_kind(device: schema.BlockDevice) -> str:
+    """Empty if it is not connected. nova turns off the host's cache only for a disk that this calls multi-attach."""
+    old = msgspec.json.decode(device.connection_info or "null", type=_Kind | None)
+    return volume_kinds.named(is_multi=bool(old.multiattach)) if old and old.driver_volume_type else ""
 
 
 def as_seen(fact: Fact) -> dict[str, object]:

@@ -9,7 +9,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database
 from rollcall.backup.openstack.repair.evidence import Fact
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.backup.openstack.repair.work import Server, derived_id
 
 
 @dataclass(frozen=True, slots=True)
@@ -81,8 +81,9 @@ class Flavors:
         return Flavor(name, vcpus, memory, root, ephemeral, swap, flavor_id, extra_specs=specs)
 
 
-def request_spec(vm: Fact, flavor: Flavor, project: str, user: str, hardware: dict[str, str]) -> dict[str, object]:
+def request_spec(server: Server, flavor: Flavor, hardware: dict[str, str], *, from_volume: bool) -> dict[str, object]:
     """A request with no constraints: the zone, hints and server group that the owner asked for are lost."""
+    vm = server.fact
     properties = _versioned("ImageMetaProps", "1.34", {key.removeprefix("image_"): hardware[key] for key in hardware})
     image = {"properties": properties} | ({"id": vm["image"]} if vm["image"] else {})
     unset = ("numa_topology", "availability_zone", "ignore_hosts", "force_hosts", "force_nodes", "retry")
@@ -94,11 +95,11 @@ def request_spec(vm: Fact, flavor: Flavor, project: str, user: str, hardware: di
         {
             **fields,
             "instance_uuid": vm["vm"],
-            "project_id": project,
-            "user_id": user,
+            "project_id": server.project,
+            "user_id": server.user,
             "flavor": flavor.primitive(),
             "image": _versioned("ImageMeta", "1.8", dict(image)),
-            "is_bfv": not vm["image"],
+            "is_bfv": from_volume,
             "num_instances": 1,
             "pci_requests": _versioned("InstancePCIRequests", "1.1", {"requests": []}),
             "limits": _versioned("SchedulerLimits", "1.0", dict(limits)),

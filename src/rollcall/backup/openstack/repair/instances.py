@@ -49,9 +49,17 @@ def disks(vm: Fact) -> list[Disk]:
     return msgspec.json.decode(vm["disks"] or "[]", type=list[Disk])
 
 
+def has_local_root(vm: Fact) -> bool:
+    """A VM on a volume names an image too, if its owner's request did."""
+    found = disks(vm) if vm["image"] else []
+    own = (disk for disk in found if not disk.volume and not _BESIDE_THE_ROOT.search(disk.source))
+    return any(own) if any(disk.volume for disk in found) else bool(vm["image"])
+
+
 def root_disk(vm: Fact) -> Disk | None:
     """The first device of its bus. The domain's order tells nothing: nova lists a config drive before any volume."""
-    fitting = (disk for disk in disks(vm) if not (vm["image"] and disk.volume))
+    is_local = has_local_root(vm)
+    fitting = (disk for disk in disks(vm) if not (is_local and disk.volume))
     firsts = [disk for disk in fitting if disk.device[2:] == "a" and not _BESIDE_THE_ROOT.search(disk.source)]
     return firsts[0] if len(firsts) == 1 else None
 
@@ -104,7 +112,7 @@ def launch_columns(server: Server) -> Columns:
 
 
 def insert_root_device(sql: Writer, vm: Fact) -> None:
-    if vm["image"]:
+    if has_local_root(vm):
         key = derived_id(vm["vm"], f"/dev/{_root(vm).device}")
         kind = {"source_type": "image", "image_id": vm["image"], "boot_index": 0}
         insert_local_device(sql, vm["vm"], _root(vm), {"uuid": key, **kind})
@@ -124,7 +132,7 @@ def changed_hardware(vm: Fact, ports: list[Fact], recorded: dict[str, str], buse
     usual = USUAL_HARDWARE | ({"image_hw_cdrom_bus": "sata"} if "q35" in vm["machine_type"] else {})
     seen, recorded = hardware_of(vm, ports), usual | recorded
     root = _root(vm)
-    if not vm["image"] or buses.get(f"/dev/{root.device}") == root.bus:  # A volume's bus is always in its mapping.
+    if not has_local_root(vm) or buses.get(f"/dev/{root.device}") == root.bus:  # A volume's bus is in its mapping.
         seen = {key: value for key, value in seen.items() if not key.endswith("_bus")} | _drive_bus(vm)
     if vm["machine_type"]:
         seen.setdefault("image_hw_firmware_type", "bios")
@@ -176,7 +184,8 @@ def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, port
     api.delete("instance_mappings", key)
     owner = {"project_id": server.project, "user_id": server.user}
     api.insert("instance_mappings", {"created_at": NOW, **key, **owner, "cell_id": cell_id, "queued_for_delete": 0})
-    spec = request_spec(server.fact, flavor, server.project, server.user, _properties(server.fact, flavor, ports))
+    hardware = _properties(server.fact, flavor, ports)
+    spec = request_spec(server, flavor, hardware, from_volume=not has_local_root(server.fact))
     api.insert("request_specs", {"created_at": NOW, **key, "spec": spec}, unless=key)
 
 

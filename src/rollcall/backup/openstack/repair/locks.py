@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
 from rollcall.backup.openstack.repair.instances import NEW
-from rollcall.backup.openstack.repair.sql import Columns, label
+from rollcall.backup.openstack.repair.sql import Columns, Writer, label
 from rollcall.backup.openstack.repair.work import MARK, REASON, Doubt, Topic, Work
 
 INEXACT = "rollcall_inexact"  # A later repair finds the record in the dump, and could not tell that it is a sketch.
@@ -15,7 +15,7 @@ HARMLESS_TASKS = ("", "powering-off", "powering-on", "deleting")
 
 @dataclass(frozen=True, slots=True)
 class Before:
-    """How a VM stood when a repair first locked it. It is kept in the VM's system metadata."""
+    """How a VM would stand but for a repair's lock. It is kept in the VM's system metadata."""
 
     vm_state: str
     locked_by: str
@@ -27,8 +27,11 @@ class Locks:
         self._locked_by = "owner" if lock_all else ""  # Of a VM that is in no doubt, and that the dump has unlocked.
         notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
         ours = [row for row in notes if row.key in (MARK, INEXACT, "locked_reason")]
+        self._locked: set[str] = set()  # By this repair.
         self._noted = {(row.instance_uuid, row.key) for row in ours}
         self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}
+        self._reasons = {row.instance_uuid: row.value for row in ours if row.key == "locked_reason"}
+        self.unproven: dict[str, str] = {}  # By VM, what is right only if the dump is as new as the loss.
         self._inexact = {row.instance_uuid: row.value for row in ours if row.key == INEXACT}
 
     def has_locked(self, uuid: str) -> bool:
@@ -36,7 +39,22 @@ class Locks:
 
     def state_of(self, row: schema.Instance) -> str:
         """The state that the VM would have but for our lock."""
-        return self._before[row.uuid].vm_state if row.uuid in self._before and row.vm_state == "error" else row.vm_state
+        is_our_error = row.uuid in self._before and row.vm_state == "error" and row.host
+        return self._before[row.uuid].vm_state if is_our_error else row.vm_state
+
+    def _locker_of(self, row: schema.Instance) -> str:
+        """Whose lock the VM would have but for ours. Unlocking leaves our mark, but removes the lock's reason."""
+        before, reason = self._before.get(row.uuid), self._reasons.get(row.uuid)
+        if before and row.locked_by == "admin" and (reason == REASON or (reason and before.locked_by)):
+            return before.locked_by
+        return row.locked_by
+
+    def _without_our_lock(self, row: schema.Instance | None) -> Before:
+        """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
+        if row is None or is_deleted(row):
+            return Before("active", self._locked_by)
+        is_in_doubt = row.host and row.task_state not in HARMLESS_TASKS
+        return Before("error" if is_in_doubt else self.state_of(row), self._locker_of(row) or self._locked_by)
 
     def repair(self, rows: dict[str, tuple[Database, schema.Instance]]) -> None:
         """Comes last, when every doubt is known."""
@@ -51,10 +69,14 @@ class Locks:
             # Unlocking it is how an operator accepts an inexact record.
             if row and uuid in self._inexact and row.locked_by == "admin" and uuid not in work.deleted:
                 doubts = {self._inexact[uuid]: Doubt.INEXACT} | doubts
+            if doubts and uuid in self.unproven and uuid not in self._before:  # It must outlast the other doubts.
+                doubts = doubts | {self.unproven[uuid]: Doubt.INEXACT}
             if doubts:
                 self.lock(cell, uuid, row, doubts)
             else:
-                self._lift(cell, uuid)
+                self._lift(cell, uuid, row)
+        for uuid in sorted(self.unproven.keys() - self._locked - work.deleted.keys()):
+            self._lock_until_vouched_for(*rows[uuid])
         if self._locked_by:
             work.change(Topic.CORRECTED, "every other VM is locked in its owner's name, as you have asked")
             for cell in work.databases.all("nova"):
@@ -68,26 +90,39 @@ class Locks:
         sql, child = self.work.writer(cell), {"instance_uuid": uuid}
         is_placed = row is None or bool(row.host) or uuid in self.work.servers
         state: Columns = {"vm_state": "error"} if is_placed and set(doubts.values()) != {Doubt.LEFTOVER} else {}
-        sql.update("instances", {"uuid": uuid}, {**state, "task_state": None, "locked": 1, "locked_by": "admin"})
+        sql.update("instances", {"uuid": uuid}, {**state, "task_state": None, **_lock_of("admin")})
         lasting = "; ".join(why for why, doubt in doubts.items() if doubt is Doubt.INEXACT)
-        notes = {INEXACT: label(lasting)} if lasting else {}
-        if uuid not in self._before:
-            before = _before(row) if row and not is_deleted(row) else Before("active", "")
-            notes |= {MARK: f"{before.vm_state} {before.locked_by or self._locked_by}", "locked_reason": REASON}
+        notes, before = {INEXACT: label(lasting)} if lasting else {}, self._without_our_lock(row)
+        notes |= {MARK: f"{before.vm_state} {before.locked_by}", "locked_reason": REASON}
+        outdated = {MARK: before != self._before.get(uuid), INEXACT: row is not None and row.locked_by != "admin"}
+        for key, is_outdated in outdated.items():
+            if is_outdated and (uuid, key) in self._noted:
+                self._noted.remove((uuid, key))
+                sql.delete("instance_system_metadata", {**child, "key": key})
+        self._locked.add(uuid)
         for key, value in notes.items():
             if (uuid, key) not in self._noted:
                 self._noted.add((uuid, key))
                 sql.insert("instance_system_metadata", {**NEW, **child, "key": key, "value": value})
 
-    def _lift(self, cell: Database, uuid: str) -> None:
+    def _lock_until_vouched_for(self, cell: Database, row: schema.Instance) -> None:
+        """A safe value, with no mark: no later repair knows better, and only the operator knows a dump to be fresh."""
+        if (locked_by := self._without_our_lock(row).locked_by) == "admin":
+            return
+        about = f"VM {row.uuid} is locked: {self.unproven[row.uuid]}"
+        self.work.change(Topic.SAFE, about)
+        self.work.writer(cell).update("instances", {"uuid": row.uuid}, _lock_of("admin"))
+        self.work.undo.about(about)
+        where = {"uuid": row.uuid, "locked_by": "admin", "vm_state": row.vm_state}
+        Writer(self.work.undo, cell.name).update("instances", where, _lock_of(locked_by))
+
+    def _lift(self, cell: Database, uuid: str, row: schema.Instance | None) -> None:
         self.work.change(Topic.LIFTED, f"VM {uuid}")
-        sql, locked_by = self.work.writer(cell), self._before[uuid].locked_by
-        sql.update("instances", {"uuid": uuid}, {"locked": bool(locked_by), "locked_by": locked_by or None})
+        sql = self.work.writer(cell)
+        sql.update("instances", {"uuid": uuid}, _lock_of(self._without_our_lock(row).locked_by))
         for ours in ({"key": [MARK, INEXACT]}, {"key": "locked_reason", "value": REASON}):
             sql.delete("instance_system_metadata", {"instance_uuid": uuid, **ours})  # nova ignores `deleted` here.
 
 
-def _before(row: schema.Instance) -> Before:
-    """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
-    is_in_doubt = row.host and row.task_state not in HARMLESS_TASKS
-    return Before("error" if is_in_doubt else row.vm_state, row.locked_by)
+def _lock_of(locked_by: str) -> Columns:
+    return {"locked": bool(locked_by), "locked_by": locked_by or None}

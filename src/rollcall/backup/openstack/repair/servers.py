@@ -26,6 +26,9 @@ FINISHED_MIGRATIONS = ("completed", "confirmed", "reverted", "error", "failed", 
 NEVER = "2200-01-01 00:00:00"
 # Until a resize or a cold migration is confirmed, the old host keeps a stopped domain.
 MAY_RUN_ELSEWHERE = "it is stopped here, but may run on a host that has not reported"
+_SHELVED_AGAIN = (
+    "its disk is image {}, unless it was shelved again since. If glance has a newer one of it, set its shelved_image_id"
+)
 _UNKNOWN_BASE = "Set image_ref to the image whose id has, as its SHA-1, the name of the file that its disk rests on"
 
 
@@ -213,7 +216,7 @@ class Servers:
         self._place(server, hypervisor, flavor, resized=True)
 
     def _place(self, server: Server, hypervisor: Hypervisor, flavor: Flavor, *, resized: bool) -> None:
-        resources = flavor.resources(from_volume=not server.fact["image"])
+        resources = flavor.resources(from_volume=not instances.has_local_root(server.fact))
         self.placement.put(server, hypervisor.provider, resources, resized=resized)
         if resized and (further := " ".join(flavor.further_resources())):
             remedy = f"nova-manage placement heal_allocations --force --instance {server.fact['vm']}"
@@ -362,6 +365,8 @@ class Servers:
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"its record keeps its former flavor's {' and '.join(kept)}")
 
     def _unreported(self, cell: Database, row: schema.Instance, fact: Fact) -> None:
+        if not row.host and (snapshot := self.snapshots.get(row.uuid)):
+            self.locks.unproven[row.uuid] = _SHELVED_AGAIN.format(snapshot)
         is_in_sight = not row.host or self.hypervisors.is_in_sight(row.host)
         # The store proves absence without the hosts that were left out.
         is_absent = fact.absent and not self.work.evidence.left_out
