@@ -4,7 +4,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import setting_up
 from tests.real.cloud.scene import Scene
 from tests.real.lab.api import ApiError
@@ -16,9 +15,12 @@ class Tenant(Scene):
     def order(self, volume, action, **body):
         self.api.post("volumev3", f"/volumes/{self.volumes[volume]}/action", {action: body})
 
-    def make_single(self, volume):
-        self.order(volume, "os-retype", new_type="__DEFAULT__")
-        wait_for("the retyping", lambda: not self.volume(volume)["multiattach"])
+    def shelve(self, vm):
+        self.act(vm, "shelve", None, "SHELVED_OFFLOADED")
+
+    def retype(self, volume, kind="__DEFAULT__"):
+        self.order(volume, "os-retype", new_type=kind)
+        wait_for("the retyping", lambda: self.volume(volume)["multiattach"] == (kind == "multi"))
         self.wait_for_volume(volume, "available")
 
     def use_newer_volume(self, host):
@@ -42,17 +44,20 @@ class Tenant(Scene):
         self.blue = self.create_network("blue", "198.51.100.0/26")
         multi = {"name": "multi", "extra_specs": {"multiattach": "<is> True"}}
         self.api.post("volumev3", "/types", {"volume_type": multi})
-        hosts = {"hv1": "hv1", "hv2": "hv2", "rival": "hv1", "shelf": "hv1"}
+        hosts = {"hv1": "hv1", "hv2": "hv2", "rival": "hv1", "shelf": "hv1", "sharer": "hv1"}
         together(
             *(lambda label=label: self.boot(label, hosts[label]) for label in hosts),
             *(lambda name=name: self.create_volume(name, volume_type="multi") for name in ("before", "after")),
-            lambda: self.create_volume("reset"),
+            *(lambda name=name: self.create_volume(name) for name in ("reset", "shared")),
+            *(lambda vm=vm: (self.boot(vm, "hv1"), self.shelve(vm)) for vm in ("once", "twice")),
         )
-        self.make_single("before")
+        self.retype("before")
 
     def after_the_backup(self):
-        self.make_single("after")
+        self.retype("after")
         together(
+            lambda: (self.retype("shared", "multi"), self.attach("shared", "rival"), self.attach("shared", "sharer")),
+            lambda: (self.act("twice", "unshelve", None), self.shelve("twice")),
             lambda: (self.attach("before", "hv1"), self.attach("after", "hv1"), self.use_newer_volume("hv1")),
             lambda: self.use_newer_volume("hv2"),
             lambda: self.boot_from_volume("no-image", ""),
@@ -80,7 +85,7 @@ def tenant(cloud, operator):
         tenant.create_volume("never-held")
         for volume in ("reset", "never-held"):
             tenant.attach(volume, "shelf")
-        tenant.act("shelf", "shelve", None, "SHELVED_OFFLOADED")
+        tenant.shelve("shelf")
         owner = tenant.api.as_member()
         for host in ("hv1", "hv2"):
             tenant.request(host, "unlock", None)
@@ -104,27 +109,57 @@ def status_of(request):
     return 200
 
 
-@pytest.mark.parametrize("retyped", ["before", bug("after", "repair-makes-a-volume-multi-attach")])
+@pytest.mark.parametrize("retyped", ["before", "after"])
 def test_a_single_attach_volume_goes_to_no_second_vm(tenant, retyped):
     assert status_of(lambda: tenant.attach(retyped, "rival")) == 400
 
 
-@pytest.mark.parametrize("volume", ["never-held", bug("reset", "second-repair-trusts-old-marks")])
+@pytest.mark.parametrize("volume", ["never-held", "reset"])
 def test_a_shelved_vms_volume_cannot_be_deleted(tenant, volume):
     assert status_of(lambda: tenant.api.call("DELETE", "volumev3", f"/volumes/{tenant.volumes[volume]}")) == 400
 
 
-@pytest.mark.parametrize("host", ["hv1", bug("hv2", "second-repair-trusts-old-marks")])
+@pytest.mark.parametrize("host", ["hv1", "hv2"])
 def test_an_owners_lock_that_the_second_dump_has_stays(tenant, host):
     assert tenant.server(host)["locked"]
 
 
-@pytest.mark.parametrize("host", ["hv1", bug("hv2", "second-repair-completes-no-volume")])
+@pytest.mark.parametrize("host", ["hv1", "hv2"])
 def test_a_newer_volume_has_its_kind_and_its_owner_has_its_snapshot(tenant, host):
     assert (tenant.volume(host)["multiattach"], tenant.snapshots(host)) == (True, ["available"])
 
 
-@pytest.mark.parametrize("named", ["no-image", bug("an-image", "vm-on-a-volume-gets-two-roots")])
+@pytest.mark.parametrize("named", ["no-image", "an-image"])
 def test_a_newer_vm_on_a_volume_has_that_as_its_only_root(cloud, tenant, named):
     mappings = f"FROM nova.block_device_mapping WHERE instance_uuid = '{tenant.vms[named]}' AND deleted = 0"
     assert cloud.database.rows("destination_type, boot_index", mappings) == [["volume", 0]]
+    assert not tenant.server(named)["locked"]
+    tenant.act(named, "reboot", {"type": "HARD"})
+
+
+def test_a_vm_can_move_with_a_volume_that_has_become_shared(tenant):
+    assert tenant.volume("shared")["multiattach"]
+    tenant.act("sharer", "migrate", {"host": "hv2"}, "VERIFY_RESIZE")
+
+
+@pytest.mark.parametrize("shelved", ["once", "twice"])
+def test_a_shelved_vm_is_named_and_stays_locked_since_its_disk_may_be_another_image(operator, tenant, shelved):
+    lines = (operator.folder / "first/report.txt").read_text().splitlines()
+    assert [line for line in lines if tenant.vms[shelved] in line and "shelved again" in line]
+    action = f"/servers/{tenant.vms[shelved]}/action"
+    assert status_of(lambda: tenant.api.as_member().post("compute", action, {"unshelve": None})) == 409
+
+
+def test_the_manuals_remedy_gives_it_its_disk(cloud, tenant):
+    vm = tenant.vms["twice"]
+    (image,) = cloud.api.get("image", f"/images?instance_uuid={vm}")["images"]
+    note = f"instance_uuid = '{vm}' AND `key` = 'shelved_image_id'"
+    cloud.database.execute(f"UPDATE nova.instance_system_metadata SET value = '{image['id']}' WHERE {note}")
+    tenant.request("twice", "unlock", None)
+    tenant.act("twice", "unshelve", None)
+
+
+def test_one_of_a_fresh_dump_is_unlocked_with_its_flags(cloud, operator, tenant):
+    assert tenant.server("shelf")["locked"]
+    cloud.database.execute((operator.folder / "second/restore-flags.sql").read_text())
+    assert not tenant.server("shelf")["locked"] and tenant.server("once")["locked"]

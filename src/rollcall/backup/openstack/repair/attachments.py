@@ -49,6 +49,10 @@ class Attachments:
             if key in facts or key in self._devices:
                 self.users[volume].add(vm)
 
+    def status_of(self, volume: str) -> str:
+        """As cinder works it out from the records that stay. It deletes only an `available` one."""
+        return "in-use" if volume in self.attached else "reserved" if volume in self.reserved else "available"
+
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
             self.attached.add(volume)

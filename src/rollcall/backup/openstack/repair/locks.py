@@ -108,6 +108,7 @@ class Locks:
     def _lock_until_vouched_for(self, cell: Database, row: schema.Instance) -> None:
         """A safe value, with no mark: no later repair knows better, and only the operator knows a dump to be fresh."""
         if (locked_by := self._without_our_lock(row).locked_by) == "admin":
+            self.work.note(Topic.UNCONFIRMED, f"VM {row.uuid}: {self.unproven[row.uuid]}")
             return
         about = f"VM {row.uuid} is locked: {self.unproven[row.uuid]}"
         self.work.change(Topic.SAFE, about)
