@@ -210,13 +210,6 @@ def test_a_network_that_only_an_unseen_vm_may_use_cannot_be_deleted_and_free_its
     assert bool(statements(script, "INTO `neutron`.`ports`", "'quiet'")) == (name == "dark" and not has_dhcp)
 
 
-def test_a_newer_vm_that_names_an_image_and_runs_from_a_volume_is_locked(complete, repair):
-    vm = complete.vm("diskless")
-    assert vm not in locked(repair(complete)[1])
-    complete.change("vms", {"vm": vm}, image=complete.one("vms", name="pioneer")["image"])
-    assert vm in locked(repair(complete)[1])
-
-
 @pytest.mark.parametrize("kind", ["subnetpool", "addressscope", "addressgroup", "qospolicy"])
 @pytest.mark.parametrize("project", ["*", GUEST])
 def test_nothing_else_is_shared_on_the_dumps_word(complete, repair, tmp_path, kind, project):

@@ -58,6 +58,7 @@ FLAWS = {
         "status": "available",
         "attach_status": "detached",
         "_name_id": "other",
+        "multiattach": "1",
         "host": "other@lvm#lvm",
         "size": "0",
     },

@@ -6,6 +6,7 @@ from collections import defaultdict
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import storage_host
 from rollcall.backup.openstack.dump.databases import is_deleted
+from rollcall.backup.openstack.repair import volume_kinds
 from rollcall.backup.openstack.repair.attachments import CINDER_GONE, Attachments, image_of, is_root
 from rollcall.backup.openstack.repair.backends import Backends
 from rollcall.backup.openstack.repair.evidence import Fact
@@ -50,8 +51,7 @@ class Volumes:
                     self._add(fact)
         for row in self.rows.values():
             if not row.project_id and (owner := self._owner(row.id)):  # An earlier repair could not see its VM.
-                self.work.change(Topic.CORRECTED, f"volume {row.id} belongs to project {owner.project}")
-                self.sql.update("volumes", {"id": row.id}, {"project_id": owner.project, "user_id": owner.user})
+                self._complete(row.id, owner)
         known = set(self.cinder.column(schema.Snapshot, "id"))
         for row in self.rows.values():
             self._add_snapshots(row, known)
@@ -78,7 +78,8 @@ class Volumes:
                 self.work.note(Topic.LOST, f"Volume {row.id} {why}.")
                 is_held = True
             is_held = is_held or self._may_be_held_unseen(row, self._fact(row)) or self._may_lack_its_key(row)
-            self._settle(row, is_attached, row.id in attachments.changed, is_held)
+            volume_kinds.repair(self.work, self.sql, row, is_used=attachments.status_of(row.id) != "available")
+            self._settle(row, attachments, is_held)
             # For a resize, nova stops the guest, and only then finds that cinder refuses it a new attachment.
             for vm in attachments.users.get(row.id, ()) if is_held else ():
                 self.work.doubt(vm, Doubt.LEFTOVER, f"volume {row.id} is in maintenance, so do not resize or move it")
@@ -101,7 +102,7 @@ class Volumes:
 
     def _newer_project(self, row: schema.Volume) -> str:
         """It was transferred, or an administrator attached it. One project could clone the other's data."""
-        is_held = row.id in self._withheld and row.status == "maintenance"
+        is_held = self._is_still_held(row)
         for each in self.work.evidence.attachments_by_volume.get(row.id, ()) if row.project_id else ():
             server = self.work.servers.get(each["vm"]) if each.reported else None
             record = self._attached.get((row.id, each["vm"]))
@@ -134,8 +135,8 @@ class Volumes:
         self.work.change(Topic.ADDED, about)
         self.work.note(Topic.LOST, f"Volume {volume} has lost its name and type{'' if owner else ', and its owner'}.")
         service = self._services.get(backend.partition("#")[0])
-        shared = any(each["shareable"] == "true" for each in holders)
-        boots = any(is_root(each, self.work.evidence.vms.get(each["vm"], Fact())) for each in holders)
+        shared = volume_kinds.shown(self.work, volume) == volume_kinds.MULTI
+        boots = self._boots(volume)
         size = size_of(fact) or 1
         row: dict[str, object] = {**NEW, "id": volume, "host": backend, "size": size}
         row |= {"project_id": project or None, "user_id": user or None, "volume_type_id": volume_type}
@@ -145,9 +146,27 @@ class Volumes:
         row |= {"status": "available", "attach_status": "detached", "display_name": f"recovered-{volume[:8]}"}
         row |= {"multiattach": shared, "bootable": boots, "shared_targets": 0, "use_quota": 1, "launched_at": NOW}
         self.sql.insert("volumes", row)
-        self.rows[volume] = schema.Volume("0", volume, backend, str(size), "detached", "available", project)
+        self.rows[volume] = schema.Volume(
+            "0", volume, backend, str(size), "detached", "available", project, "1" * shared
+        )
         if self._backends.has_another_pool(backend, fact):  # Its own may be newer than the dump.
             self._misplaced.add(volume)
+
+    def _complete(self, volume: str, owner: Server) -> None:
+        """With what `_add` learns only from a VM. Its kind is compared in every repair."""
+        self.work.change(Topic.CORRECTED, f"volume {self._with_snapshots(volume)} belongs to project {owner.project}")
+        owners = {"project_id": owner.project, "user_id": owner.user}
+        self.sql.update("volumes", {"id": volume}, {**owners, "bootable": True} if self._boots(volume) else owners)
+        if volume in self._snapshots:
+            self.sql.update("snapshots", {"volume_id": volume, "deleted": 0}, owners)
+
+    def _boots(self, volume: str) -> bool:
+        holders = (each for each in self.work.evidence.attachments_by_volume.get(volume, ()) if each.reported)
+        return any(is_root(each, self.work.evidence.vms.get(each["vm"], Fact())) for each in holders)
+
+    def _is_still_held(self, row: schema.Volume) -> bool:
+        """By an earlier repair. Resetting its state leaves the mark, which then tells nothing."""
+        return row.id in self._withheld and row.status == "maintenance"
 
     def _add_snapshots(self, row: schema.Volume, known: set[str]) -> None:
         """cinder refuses to delete a volume only for the snapshots that it knows."""
@@ -185,12 +204,13 @@ class Volumes:
         self.work.change(Topic.DELETED, f"volume {row.id}")
         self.sql.update("volumes", {"id": row.id}, {**CINDER_GONE, "status": "deleted", "attach_status": "detached"})
 
-    def _settle(self, row: schema.Volume, is_attached: bool, has_changed: bool, is_held: bool) -> None:
-        fact, status = self._fact(row), self._withheld.get(row.id, row.status)
+    def _settle(self, row: schema.Volume, attachments: Attachments, is_held: bool) -> None:
+        fact, status = self._fact(row), self._withheld[row.id] if self._is_still_held(row) else row.status
+        is_attached, has_changed = row.id in attachments.attached, row.id in attachments.changed
         if status in HALF_WRITTEN and not is_attached:
             status = "error"
         elif has_changed or status in (*ABANDONED, *HALF_WRITTEN, "available", "in-use", "deleted"):
-            status = "in-use" if is_attached else "available"
+            status = attachments.status_of(row.id)
         wanted = {"status": status, "attach_status": "attached" if is_attached else "detached"}
         if fact.live and fact["size_gb"]:
             wanted["size"] = str(max(size_of(fact), int(row.size or 0)))  # Volumes only grow.

@@ -9,7 +9,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
 from rollcall.backup.openstack.ovn.recorded import grouped
-from rollcall.backup.openstack.repair import connections, instances, local_disks, properties
+from rollcall.backup.openstack.repair import connections, instances, local_disks, properties, volume_kinds
 from rollcall.backup.openstack.repair.attachments import image_of, mode_of
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.placement import Placement
@@ -161,12 +161,15 @@ class _Records:
                 yield Mismatch(what, fact[what], built)
         if members := connections.unlike(device, fact):  # Their values are kept from every output.
             yield Mismatch(" and ".join(members), "one value", "another")
+        if kind := connections.recorded_kind(device):
+            yield Mismatch("kind", volume_kinds.of_disk(fact), kind)
         if not self.has_cinder:
             return
         volume, record = self.volumes.get(device.volume_id), self.records.get(device.attachment_id)
         yield Mismatch("cinder's status", "attached", volume.attach_status if volume else "")
         if volume:
             yield Mismatch("image", image_of(fact), volume.name_id or volume.id)
+            yield Mismatch("cinder's kind", volume_kinds.of_disk(fact), volume_kinds.of_row(volume))
         if not record or (record.volume_id, record.instance_uuid) != (device.volume_id, row.uuid):
             yield Mismatch("cinder's attachment", "one", "")
             return
