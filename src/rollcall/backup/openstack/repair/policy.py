@@ -320,14 +320,14 @@ _NEUTRON: _Tables = {
 }
 _CINDER: _Tables = {
     "volumes": {
-        VOLUMES: "deleted host size status attach_status _name_id encryption_key_id project_id",
+        VOLUMES: "deleted host size status attach_status _name_id encryption_key_id project_id multiattach",
         FIXED: "snapshot_id source_volid availability_zone shared_targets use_quota provider_id provider_geometry",
         RENEWED: "provider_location provider_auth service_uuid cluster_name replication_status "
         "replication_extended_status replication_driver_data",
         UNGROUPED: "group_id",
         NO_CONSISTENCY_GROUP: "consistencygroup_id",
         # cinder refuses to delete a volume that seems to be migrating.
-        FOR_LATER: "volume_type_id bootable multiattach migration_status",
+        FOR_LATER: "volume_type_id bootable migration_status",
         LABEL: "display_name display_description",
         UNUSED: "ec2_id user_id scheduled_at launched_at terminated_at previous_status",
     },
