@@ -2,12 +2,11 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.estate import write_tables
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, roll_call, setting_up
 
 
-@pytest.mark.parametrize("text", ["10.1.0.1-10.1.0.3", bug("10.1.0.1 - 10.1.0.3", "spaced-gateway-range")])
+@pytest.mark.parametrize("text", ["10.1.0.1-10.1.0.3", "10.1.0.1 - 10.1.0.3", "10.1.0.1/10.1.0.2"])
 def test_a_range_of_gateways_is_refused_or_kept_back(tmp_path, text):
     backup = {"subnets": [SUBNET | {"gateway_ip": "10.1.0.1 10.1.0.2 10.1.0.3"}]}
     with rebuilt(tmp_path, {"a": ("hypervisor", {})}, backup) as cloud, setting_up():

@@ -59,6 +59,8 @@ def check_pools(piece: Piece) -> None:
     """The store takes a word that it cannot read for a pool with no address, so none may reach it by a slip."""
     _rewrite(piece, _POOLS, partial(_allowed, piece))
     _rewrite(piece, "kept_back", partial(_kept_back, piece))
+    for name in GATEWAYS:
+        _rewrite(piece, name, partial(_listed_gateways, piece))
 
 
 def _rewrite(piece: Piece, name: str, read: Callable[[str], list[str]]) -> None:
@@ -89,6 +91,17 @@ def _kept_back(piece: Piece, text: str) -> list[str]:
         piece.remarks[f"{piece.sheet.path.name}:", "of its kept_back cannot be read, and so allow no address"] += 1
         return _EVERYTHING
     raise BadInput("write each as an address or as FIRST-LAST, with a space between two")
+
+
+def _listed_gateways(piece: Piece, text: str) -> list[str]:
+    """An export is never refused, since earlier releases passed a range on."""
+    try:
+        read_gateways(text)
+    except BadInput:
+        if not is_exported(piece.sheet):
+            raise
+        piece.remarks[f"{piece.sheet.path.name}:", "of its gateways may be ranges, but only their ends count"] += 1
+    return [text]
 
 
 def _read(row: dict[str, str], names: list[str], read: Callable[[str], list[str]]) -> list[str]:
