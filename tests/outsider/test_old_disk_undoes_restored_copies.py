@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud
 from tests.outsider.small_cloud import SUBNET, decide, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
@@ -12,7 +11,7 @@ def only_the_last(step):
     return lambda data, kept: kept.name == "copy-4" and step(data, kept.with_name("old-disk"))
 
 
-@pytest.mark.parametrize("is_from_before", [False, bug(True, "old-disk-undoes-restored-copies")])
+@pytest.mark.parametrize("is_from_before", [False, True])
 def test_one_old_disk_loses_no_decision(tmp_path, is_from_before):
     with Cloud(tmp_path, replicas=5) as cloud:
         with setting_up():

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, decide, provision, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
@@ -10,7 +9,7 @@ from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_th
 IP = "10.1.0.9"
 
 
-@pytest.mark.parametrize("b_was_off", [False, bug(True, "silent-host-vouches-for-an-attestation")])
+@pytest.mark.parametrize("b_was_off", [False, True])
 def test_no_address_is_given_twice(tmp_path, b_was_off):
     with Cloud(tmp_path) as cloud:
         with setting_up():

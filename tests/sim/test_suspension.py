@@ -72,3 +72,27 @@ def test_but_not_if_a_lost_history_gave_that_host_an_address(word, agents):
         sim.decide(word(hosts=["hv1"]) if word is requests.Attest else requests.Roster())
         sim.clock.run(12)
         assert sim.provision("", ip="10.0.0.6").outcome == "created"
+
+
+@each_word
+def test_hosts_that_were_off_throughout_vouch_for_nothing(word):
+    sim = without_hv1(word)
+    told, *off = [agent for agent in sim.agents.values() if agent.life]
+    for agent in off:
+        agent.kill()
+    sim.clock.run(12)
+    copy = copy_of_store(sim)
+    told.kill()
+    roll_back(sim, *copy)
+    for agent in off:
+        agent.start()
+    sim.clock.run(20)
+    offered = "rollcall attest" if word is requests.Attest else "rollcall roster confirm"
+    assert any(offered in each for item in sim.reader().queue() for each in item.commands)
+    state = sim.reader().world.state
+    assert not state.operator.attested["hv1"] if word is requests.Attest else state.gaps.list_in_doubt
+    if word is requests.Retire:
+        sim.destroyed.add("hv1")
+    told.start()
+    sim.clock.run(15)
+    assert sim.provision(ip=IP).outcome == "created"

@@ -17,6 +17,7 @@ class Suspension(msgspec.Struct):
     vouched: set[str] = set()
     attested: set[str] = set()
     of_the_list: bool = False
+    awaited: set[str] = set()  # However many others vouch, each of these may be the only one that was told.
 
 
 class Inquiry(msgspec.Struct):

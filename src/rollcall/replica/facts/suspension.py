@@ -1,11 +1,13 @@
 """The operator's word that a host is off, gone or does not exist is suspended at a cold start.
 
 A lost history may have taken that host back and given it an address, which nobody else knows of. So a host that comes
-back gets no VM until every reachable agent has synced a later position. No such history is lost, then, if half of
-them remember a position from before the cold start, and accept the store. Otherwise the operator must speak again.
+back gets no VM until every reachable agent has synced a later position, and one of the `witnesses` is among them. No
+such history is lost, then, if each witness, and half of all agents, remember a position from before the cold start and
+accept the store. Otherwise the operator must speak again.
 """
 
 from rollcall.model.protocol.agent import Hello
+from rollcall.replica.facts import entries, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.gaps import Suspension
@@ -21,7 +23,10 @@ def begin(facts: Facts) -> None:
     pending = gaps.suspension or Suspension(dict.fromkeys(sorted(heard), _ANY_POSITION), (len(heard) + 1) // 2)
     if not pending.witnesses:  # No agent has obeyed it yet, so it is like a new store.
         return
+    known = {*pending.witnesses, *pending.awaited}
     pending.witnesses = {host: min(index, state.index) for host, index in pending.witnesses.items()}
+    pending.awaited |= (gaps.witnesses or heard) | (witnesses.connected_hosts(state) & heard)
+    pending.witnesses |= dict.fromkeys(sorted((pending.awaited & heard) - known), state.index)
     pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
     pending.attested |= _suspend(facts)
     gaps.suspension = pending if pending.attested or gaps.list_in_doubt else None
@@ -85,7 +90,12 @@ def note_baseline(facts: Facts, source: Source) -> None:
     if not pending or state.gaps.rolled_back or source.host not in pending.witnesses:
         return
     pending.vouched.add(source.host)
+    pending.awaited.discard(source.host)
     if len(pending.vouched) < pending.needed:
+        return
+    if pending.awaited and facts.entry_format == entries.FORMAT:  # 0.5.0's later entries rest on what it believed.
+        if not pending.awaited <= pending.witnesses.keys():
+            state.gaps.suspension = None
         return
     state.gaps.suspension = None
     if pending.of_the_list:

@@ -22,7 +22,7 @@ from rollcall.replica.facts.state import State
 _HAS_SPOKEN = 1 << 62
 
 
-def _connected(state: State) -> set[str]:
+def connected_hosts(state: State) -> set[str]:
     """These need not come back before they get a VM."""
     sources = state.fleet.sources.values()
     return {each.host for each in sources if each.baseline and not each.quiet and (each.obeys or each.unfit)}
@@ -50,7 +50,7 @@ def _appoint(facts: Facts) -> None:
         state.gaps.witnesses = {
             host for host, last in reports if last and last.generation > state.epoch.last_generation
         }
-        _drop_the_silent(state, _connected(state))
+        _drop_the_silent(state, connected_hosts(state))
 
 
 def _drop_the_silent(state: State, connected: set[str]) -> None:
@@ -65,7 +65,7 @@ def tick(facts: Facts) -> None:
         _appoint(facts)
     if not (gaps.witnesses or gaps.untold):
         return
-    connected = _connected(facts.state)
+    connected = connected_hosts(facts.state)
     if connected == gaps.witnesses and not gaps.untold:
         return
     synced = max((each.round for each in agents(facts)), default=0)
@@ -99,7 +99,7 @@ def begin_era(facts: Facts) -> None:
     """Whoever has yet to vouch for the last cold start must vouch for both."""
     state, gaps = facts.state, facts.state.gaps
     _appoint(facts)
-    asked = gaps.witnesses | _connected(state) if state.epoch.signed else set()
+    asked = gaps.witnesses | connected_hosts(state) if state.epoch.signed else set()
     gaps.to_vouch = {
         host: min(gaps.to_vouch.get(host, gaps.cold), gaps.cold) for host in sorted({*asked, *gaps.to_vouch})
     }

@@ -6,7 +6,7 @@ from random import Random
 from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, Job, Save, State, Stored, Write, WriteChunk
-from rollcall.replica.log.core.messages import STAMP_BITS, Record, Snapshot, term_of
+from rollcall.replica.log.core.messages import STAMP_BITS, ColdStart, Record, Snapshot, term_of
 from rollcall.replica.log.core.overrides import known_to, term_at
 from rollcall.replica.log.frames import checksum
 from rollcall.replica.log.storage import Storage
@@ -35,6 +35,7 @@ def begin_at(
     next_term = max(term, term_of(last)) + (2 if last else 1)  # One with no log knows least of the present.
     state = State(cluster, old.replica, old.size, max(next_term, old.term + 1, term_at(unix_time)), changed=old.changed)
     state = replace(state, restored_over=tuple(sorted(known_to(old.overrides).union(old.restored_over or ()))))
+    state = replace(state, cold_starts=tuple(ColdStart(0, each.stamp) for each in old.cold_starts))
     jobs = deque[Job](
         [
             Save(replace(state, empty=True)),  # Until it is whole.

@@ -12,7 +12,7 @@ import msgspec
 
 from rollcall.model.protocol.log import Opaque
 from rollcall.replica.log.core.configuration import Configuration, Version
-from rollcall.replica.log.core.messages import Override, Record, Snapshot
+from rollcall.replica.log.core.messages import ColdStart, Override, Record, Snapshot
 
 NO_ROOM, HUNG = "no room", "a sync does not return"
 
@@ -28,6 +28,7 @@ class State(msgspec.Struct, frozen=True):
     changed: Configuration | None = None  # None until the members are first changed.
     # From a restore until it rejoins: the overrides of the log before. No other state has it on disk.
     restored_over: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
+    cold_starts: tuple[ColdStart, ...] = ()  # The last few, oldest first. Each is saved before its entry.
 
     @property
     def is_restored(self) -> bool:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, WriteChunk
 from rollcall.replica.log.core.member import Chase, Diverged, Member
-from rollcall.replica.log.core.messages import Ack, Append, Beat, Chunk, ChunkAck, Record, Reject, Snapshot, term_of
+from rollcall.replica.log.core.messages import Ack, Append, Beat, Chunk, ChunkAck, ColdStart, Record, Reject, Snapshot, term_of
 from rollcall.replica.log.core.spread import Spread
 
 
@@ -24,6 +24,7 @@ class Follower:
         self._round = 0
         self._configured = (0, 0)  # The version of the leader's configuration.
         self._overrides = member.state.overrides  # The leader's.
+        self._cold_starts: tuple[ColdStart, ...] | None = None  # Likewise, from its first heartbeat on.
         self._acked = (0, member.standing)
         self._acked_received = 0
         self._answer = False
@@ -43,7 +44,14 @@ class Follower:
         self._rejoin_at = self._rejoin_at or beat.rejoin_at
         self._configured = max(self._configured, beat.configured)
         self._answer |= beat.answer
-        self._overrides = beat.overrides
+        self._overrides, self._cold_starts = beat.overrides, beat.cold_starts
+        self._learn_cold_starts()
+
+    def _learn_cold_starts(self) -> None:
+        """A snapshot does not show those that it covers."""
+        if self._cold_starts is not None and self._received:
+            own = [each for each in self.member.state.cold_starts if each.index > self._received]
+            self.member.note_cold_starts([each for each in self._cold_starts if each.index <= self._received] + own)
 
     def on_append(self, append: Append) -> None:
         member, parked = self.member, self._parked
@@ -167,3 +175,4 @@ class Follower:
             member.log.reset(snapshot)
             member.listed_by = None
             member.commit = self._received = snapshot.index
+            self._learn_cold_starts()

@@ -179,8 +179,8 @@ class Leader:
             progress.flush()
             if self._beat_due or progress.told != (member.commit, member.released):
                 progress.told = (member.commit, member.released)
-                due, passed, version = self._beat_due, member.state.overrides, member.configuration.version
-                beat = Beat(member.commit, self._round, progress.rejoin_at, due, member.released, passed, version)
+                passed = member.state.overrides, member.configuration.version, member.state.cold_starts
+                beat = Beat(member.commit, self._round, progress.rejoin_at, self._beat_due, member.released, *passed)
                 member.send(number, beat)
         self._beat_due = False
 

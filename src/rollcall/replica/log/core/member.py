@@ -13,12 +13,13 @@ from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import HUNG, Job, Jobs, OutsideJobs, Save, SaveOutside, Stored
 from rollcall.replica.log.core.history import History
-from rollcall.replica.log.core.messages import Body, Envelope, Hello, Lineage, Record, Standing, StoreProgress
+from rollcall.replica.log.core.messages import Body, ColdStart, Envelope, Hello, Lineage, Record, Standing, StoreProgress
 from rollcall.replica.log.core.pool import Pool
 from rollcall.replica.log.core.tuning import Tuning
 
 NEVER = float("-inf")
 _BOOTS_REMEMBERED = 4
+_COLD_STARTS_REMEMBERED = 16
 
 
 class Diverged(Exception):
@@ -72,6 +73,7 @@ class Member:
         self.standing = Standing.EMPTY if self.state.empty else Standing.RESTARTED
         self.jobs, self.outside = Jobs[Job](), OutsideJobs()
         self.log = History(stored, self.jobs, tuning)
+        self.state = replace(self.state, cold_starts=tuple(filter(self._went_through, self.state.cold_starts)))
         self.pool = Pool(tuning)
         self.found = self.log.last
         self.commit = self.log.base
@@ -127,7 +129,7 @@ class Member:
 
     @property
     def lineage(self) -> Lineage:
-        return Lineage(self.log.position, self.state.overrides)
+        return Lineage(self.log.position, self.state.overrides, tuple(each.stamp for each in self.state.cold_starts))
 
     @property
     def disk_full(self) -> bool:
@@ -147,8 +149,20 @@ class Member:
         for number in self.peers:
             self.send(number, body)
 
+    def _went_through(self, start: ColdStart) -> bool:
+        return start.index < self.log.base or self.log.stamp_at(start.index) == start.stamp
+
+    def note_cold_starts(self, starts: Iterable[ColdStart]) -> None:
+        if (kept := tuple(starts)[-_COLD_STARTS_REMEMBERED:]) != self.state.cold_starts:
+            self.save(cold_starts=kept)
+
     def write(self, first: int, records: list[Record]) -> None:
+        cuts = first <= self.log.last
+        if new := [ColdStart(index, each.stamp) for index, each in enumerate(records, first) if each.kind == "cold"]:
+            self.note_cold_starts([*self.state.cold_starts, *new])
         self.log.write(first, records)
+        if cuts:
+            self.note_cold_starts(filter(self._went_through, self.state.cold_starts))
         for index, record in enumerate(records, first):
             if record.ref:
                 self.pool.written(index, record.ref, record.data, self.now)
@@ -214,6 +228,7 @@ class Member:
             self.recorded,
             self.clock,
             self.state.is_restored,
+            self.lineage.cold_starts,
         )
 
     def present(self) -> dict[int, Standing]:

@@ -61,11 +61,17 @@ class Override(msgspec.Struct, frozen=True, array_like=True):
     is_a_restore: bool = False  # It was the cold start after a snapshot was restored.
 
 
+class ColdStart(msgspec.Struct, frozen=True, array_like=True):
+    index: int  # Of its entry. 0 for one of a log that a restored snapshot replaced.
+    stamp: int
+
+
 class Lineage(msgspec.Struct, frozen=True, array_like=True):
-    """Where a log ends, and the overrides that it went through."""
+    """Where a log ends, and the overrides and cold starts that it went through."""
 
     last: tuple[int, int]
     overrides: tuple[Override, ...]
+    cold_starts: tuple[int, ...] = ()  # The stamps of the last few, oldest first.
 
 
 class _Body(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -94,10 +100,11 @@ class Hello(_Body, frozen=True):
     recorded: Version = (0, 0)  # and of the last one that it has saved.
     clock: float = float("-inf")  # Its steady one.
     is_restored: bool = False  # And it has not rejoined since, so its overrides may lack that restore.
+    cold_starts: tuple[int, ...] = ()  # As in `Lineage`.
 
     @property
     def lineage(self) -> Lineage:
-        return Lineage(self.last, self.overrides)
+        return Lineage(self.last, self.overrides, self.cold_starts)
 
 
 class Configure(_Body, frozen=True):
@@ -135,6 +142,7 @@ class AskVote(_Body, frozen=True):
     last: tuple[int, int]
     overrides: tuple[Override, ...] = ()
     configured: Version = (0, 0)
+    cold_starts: tuple[int, ...] = ()
 
 
 class Vote(_Body, frozen=True):
@@ -153,6 +161,7 @@ class Beat(_Body, frozen=True):
     released: int = 0
     overrides: tuple[Override, ...] = ()
     configured: Version = (0, 0)
+    cold_starts: tuple[ColdStart, ...] | None = None  # 0.5.0 sends none.
 
 
 class Append(_Body, frozen=True):

@@ -7,9 +7,11 @@ replicas, and runs faster than elections can use terms up.
 No saved write rests on that. Clocks can be wrong and disks can return, so a log gives way only to one that knew of its
 last override. Between other logs, which are *rivals*, an operator chooses.
 
-A restored snapshot begins a new history too, and counts as an override here.
+A restored snapshot begins a new history too, and counts as an override here. Restored copies leave no such record, and
+are known by their `cold_starts`.
 """
 
+from rollcall.replica.log.core import cold_starts
 from rollcall.replica.log.core.member import Member
 from rollcall.replica.log.core.messages import Beat, Hello, Lineage, Override, Standing
 
@@ -61,7 +63,17 @@ def knows_of(overrides: tuple[Override, ...], log: Lineage) -> bool:
 
 
 def may_replace(member: Member, winner: Lineage, loser: Lineage) -> bool:
-    return winner.last >= loser.last and (knows_of(winner.overrides, loser) or _outnumbers(member, winner, loser))
+    if not (knows_of(winner.overrides, loser) or _outnumbers(member, winner, loser)):
+        return False
+    if winner.last < loser.last:
+        return outvotes(member, winner, loser)
+    return not cold_starts.would_undo(member.configuration, present_logs(member), winner, loser)
+
+
+def outvotes(member: Member, winner: Lineage, loser: Lineage) -> bool:
+    """Whether the loser gives way whatever its stamp. An override needs only a majority, so no count undoes one."""
+    logs = present_logs(member)
+    return knows_of(winner.overrides, loser) and cold_starts.outvotes(member.configuration, logs, winner, loser)
 
 
 def _outnumbers(member: Member, winner: Lineage, loser: Lineage) -> bool:

@@ -398,12 +398,17 @@ class Raft:
         if self._warm_possible():
             return member.current
         settled = member.is_alone or member.now >= member.last_boot_seen_at + member.tuning.settle
-        return settled and all(hello.last <= member.log.position for hello in member.hellos())
+        return settled and all(hello.last <= member.log.position for hello in self._contenders())
+
+    def _contenders(self) -> list[Hello]:
+        member = self.member
+        return [hello for hello in member.hellos() if not overrides.outvotes(member, member.lineage, hello.lineage)]
 
     def _has_the_log_to_keep(self) -> bool:
         """Under an override, a replica with no vote leads if its log is the longest, until the voters have a copy."""
         member, logs = self.member, overrides.present_logs(self.member)
-        ranks = {number: (log.last, number in member.configuration.voting) for number, log in logs.items()}
+        stands = {n: not any(overrides.outvotes(member, each, log) for each in logs.values()) for n, log in logs.items()}
+        ranks = {n: (stands[n], log.last, n in member.configuration.voting) for n, log in logs.items()}
         return member.belongs and ranks[member.id] == max(ranks.values())
 
     def _must_lend_its_log(self) -> bool:
@@ -411,7 +416,7 @@ class Raft:
         member = self.member
         if not member.disk_trouble or member.is_alone or self._warm_possible() or member.overridden():
             return False
-        hellos, unheard = member.hellos(), [number for number, peer in member.peers.items() if not peer.hello]
+        hellos, unheard = self._contenders(), [number for number, peer in member.peers.items() if not peer.hello]
         able = [hello for hello in hellos if not hello.disk_trouble]
         longest = all(h.last <= member.log.position for h in hellos) and all(h.last < member.log.position for h in able)
         return longest and member.configuration.is_majority(
@@ -425,8 +430,8 @@ class Raft:
             campaign.votes[member.id] = member.standing
         if not campaign.trial:
             self._enter_term(campaign.term, member.id)
-        self.campaign, version = campaign, member.configuration.version
-        member.broadcast(AskVote(campaign.term, campaign.trial, member.log.position, member.state.overrides, version))
+        self.campaign, version, own = campaign, member.configuration.version, member.lineage
+        member.broadcast(AskVote(campaign.term, campaign.trial, own.last, own.overrides, version, own.cold_starts))
         if campaign.trial:
             own_vote()
         else:
@@ -438,7 +443,7 @@ class Raft:
 
     def _is_fit(self, ask: AskVote) -> bool:
         member = self.member
-        has_the_log = overrides.may_replace(member, Lineage(ask.last, ask.overrides), member.lineage)
+        has_the_log = overrides.may_replace(member, Lineage(ask.last, ask.overrides, ask.cold_starts), member.lineage)
         return has_the_log and ask.configured >= member.configuration.version
 
     def _on_ask_vote(self, envelope: Envelope, ask: AskVote) -> None:

@@ -60,9 +60,12 @@ def of_random_uuids(world: World) -> Doubt | None:
 def unwitnessed(world: World, request: Provision, host: str) -> int:
     """When this host came back, if it may not have the request's VM until a witness has synced that."""
     known, source = world.state.gaps.witnesses, world.topology.agent(host)
-    if not (known and source) or host in known or (era_of(request.request) and has_derived_vm(request)):
+    if not (known and source) or host in known:
         return 0
-    return 0 if witnesses.has_synced(world, since := witnesses.back_at(source)) else since
+    since = world.state.gaps.returned.get(host, 0)  # See `facts.suspension`.
+    if not (era_of(request.request) and has_derived_vm(request)):
+        since = max(since, witnesses.back_at(source))
+    return since if since and not witnesses.has_synced(world, since) else 0
 
 
 def to_call(world: World) -> tuple[str, ...]:

@@ -1,0 +1,118 @@
+"""What is saved after a restore of copies outlasts any minority of disks from the history that it replaced."""
+
+import pytest
+
+from tests.log.fakes import FakeFolder
+from tests.log.test_given_up import waits_for_a_choice
+from tests.log.test_scenarios import restart, started
+
+
+def save(cluster, count=12):
+    assert cluster.clock.run(15, lambda: cluster.leader() and cluster.serving())
+    for _ in range(count):
+        assert cluster.commit(cluster.leader(), 5)
+    cluster.clock.run(1)
+
+
+def power_cut(cluster, disks, kept=None):
+    for machine in cluster.up():
+        machine.kill(power_loss=True)
+    cluster.clock.run(5)  # A message that is still on its way would tell of the old term.
+    if kept:
+        cluster.forget_after(kept)
+    for machine in cluster.machines:
+        machine.folder = disks.get(machine.number, machine.folder)
+        machine.start()
+
+
+def copies(cluster):
+    return {machine.number: machine.folder.copy() for machine in cluster.machines}
+
+
+def elections(cluster):
+    for _ in range(12):
+        restart(cluster.leader())
+        save(cluster, 3)
+
+
+def power_cuts(cluster):
+    for _ in range(20):  # More than a log remembers.
+        power_cut(cluster, {})
+        save(cluster, 1)
+
+
+def an_override(cluster):
+    power_cut(cluster, {})
+    cluster.machines[0].kill()
+    cluster.clock.run(3)
+    cluster.machines[1].node.override()
+    save(cluster)
+    cluster.machines[0].start()
+    save(cluster)
+
+
+def restored(size, compact_every, go_on):
+    """Also gives the disks from just before the restore."""
+    cluster, _ = started(size, compact_every=compact_every)
+    save(cluster)
+    disks, kept = copies(cluster), len(cluster.entries)
+    go_on(cluster)
+    given_up, reached = copies(cluster), cluster.leader().node.member.log.position
+    power_cut(cluster, disks, kept)
+    save(cluster)
+    assert cluster.leader().node.member.log.position < reached
+    return cluster, given_up
+
+
+def goes_on_whole(cluster):
+    """Each store checks what it is told against all that was acknowledged."""
+    save(cluster)
+    return all(machine.store.state == cluster.states[-1] for machine in cluster.machines)
+
+
+@pytest.mark.parametrize("compact_every", [5, 10**9])
+@pytest.mark.parametrize("go_on", [elections, power_cuts, an_override])
+@pytest.mark.parametrize(("size", "old"), [(3, [0]), (5, [4]), (5, [0, 1])])
+def test_old_disks_lose_a_cold_start(size, old, go_on, compact_every):
+    cluster, given_up = restored(size, compact_every, go_on)
+    power_cut(cluster, {number: given_up[number] for number in old})
+    if go_on is an_override:  # It may as well have come after the restore, on disks that have since gone back.
+        waits_for_a_choice(cluster)
+        cluster.machines[2].node.override(keep_own=True)
+    assert goes_on_whole(cluster)
+
+
+@pytest.mark.parametrize("restarted", [[0], [0, 1], [0, 1, 2], [0, 1, 2, 3]])
+def test_an_old_disk_loses_however_many_stayed_up(restarted):
+    cluster, given_up = restored(5, 5, elections)
+    for number in restarted:
+        restart(cluster.machines[number], None if number else given_up[0])
+    assert goes_on_whole(cluster)
+
+
+def test_disks_that_were_filled_from_a_snapshot_know_of_the_restore():
+    cluster, given_up = restored(3, 5, elections)
+    for machine in cluster.machines[1:]:
+        restart(machine, FakeFolder())
+        save(cluster)
+    power_cut(cluster, {0: given_up[0]})
+    assert goes_on_whole(cluster)
+
+
+def test_with_no_majority_for_either_history_an_operator_chooses():
+    cluster, given_up = restored(3, 5, elections)
+    power_cut(cluster, {0: given_up[0], 1: FakeFolder()})
+    waits_for_a_choice(cluster)
+    cluster.machines[2].node.override(keep_own=True)
+    assert goes_on_whole(cluster)
+
+
+def test_an_override_keeps_the_majoritys_history():
+    cluster, given_up = restored(5, 5, elections)
+    power_cut(cluster, {0: given_up[0]})
+    cluster.machines[4].kill()
+    cluster.clock.run(3)
+    cluster.machines[0].node.override()
+    save(cluster)
+    cluster.machines[4].start()
+    assert goes_on_whole(cluster)
