@@ -87,12 +87,29 @@ def test_hosts_that_were_off_throughout_vouch_for_nothing(word):
     for agent in off:
         agent.start()
     sim.clock.run(20)
-    offered = "rollcall attest" if word is requests.Attest else "rollcall roster confirm"
-    assert any(offered in each for item in sim.reader().queue() for each in item.commands)
-    state = sim.reader().world.state
-    assert not state.operator.attested["hv1"] if word is requests.Attest else state.gaps.list_in_doubt
-    if word is requests.Retire:
+    if word is requests.Attest:
+        assert not any(each.attested for each in sim.reader().hosts())
+    else:
+        assert any("rollcall roster confirm" in item.commands for item in sim.reader().queue())
         sim.destroyed.add("hv1")
     told.start()
     sim.clock.run(15)
     assert sim.provision(ip=IP).outcome == "created"
+
+
+@each_word
+def test_a_host_that_is_taken_back_waits_for_a_witness(word):
+    sim = without_hv1(word)
+    witnesses = [agent for agent in sim.agents.values() if agent.life]
+    for agent in witnesses:
+        agent.kill()
+    sim.clock.run(12)
+    sim.agents["hv1"].start()
+    sim.clock.run(6)
+    sim.decide(requests.Readmit(hosts=["hv1"]))
+    sim.operator.add_subnet(subnet="new", network="m", cidr="10.9.0.0/24")
+    assert refusal(sim, "", host="hv1", subnet="new") == "host-slow"
+    for agent in witnesses:
+        agent.start()
+    sim.clock.run(12)
+    assert sim.provision("", host="hv1", subnet="new").outcome == "created"

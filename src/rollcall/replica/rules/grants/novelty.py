@@ -62,9 +62,15 @@ def unwitnessed(world: World, request: Provision, host: str) -> int:
     known, source = world.state.gaps.witnesses, world.topology.agent(host)
     if not (known and source) or host in known:
         return 0
-    since = world.state.gaps.returned.get(host, 0)  # See `facts.suspension`.
-    if not (era_of(request.request) and has_derived_vm(request)):
-        since = max(since, witnesses.back_at(source))
+    since = untold_return(world, host)
+    if (era_of(request.request) and has_derived_vm(request)) or witnesses.has_synced(world, witnesses.back_at(source)):
+        return since
+    return max(since, witnesses.back_at(source))
+
+
+def untold_return(world: World, host: str) -> int:
+    """When the operator's word on this host was undone, if no witness has synced that. See `facts.suspension`."""
+    since = world.state.gaps.returned.get(host, 0)
     return since if since and not witnesses.has_synced(world, since) else 0
 
 

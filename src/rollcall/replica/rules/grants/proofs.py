@@ -125,8 +125,10 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     message = f"{host} has come back, and no agent that was in service before it has been told"
     if called := novelty.to_call(world):
         return Obstacle("host-slow", message, "Try again.", passing=True, call=called, after=since)
-    next_step = "Restore one of those, or `rollcall retire` them. A request that leaves both its ids out need not wait."
-    return Obstacle("vm-id-unproven", message, next_step, tuple(sorted(world.state.gaps.witnesses)))
+    next_step, silent = "Restore one of those, or `rollcall retire` them.", tuple(sorted(world.state.gaps.witnesses))
+    if novelty.untold_return(world, host):
+        return Obstacle("host-slow", message, next_step, silent)
+    return Obstacle("vm-id-unproven", message, f"{next_step} A request that leaves both its ids out need not wait.", silent)
 
 
 class Supply(NamedTuple):
