@@ -70,6 +70,20 @@ The absent replica may hold other entries under the same term and index, which R
 leader therefore adds 32 random bits to its term, and logs are compared by that stamp. An override also skips 1,000
 terms. A replica that finds a committed entry contradicted sets its log aside.
 
+## After a restore of copies
+
+Restored copies go on from their own low terms, so [a disk of the history that they replaced outranked them](bugs/old-disk-undoes-restored-copies.md).
+But every restore is followed by a cold start. Each log's state now lists its last 16, and `log/core/cold_starts.py` has two rules:
+
+- A log that lacks a cold start which a majority has gives way, whatever its stamp. Not so if it has an override of which they know nothing.
+- No log replaces one whose last cold start it lacks, unless a majority has gone on without that. If no log can win, the operator chooses.
+
+| Option, on paper | Why it lost |
+| --- | --- |
+| Each cold start takes the clock's term | Saved writes would rest on clocks |
+| `epoch advance` records an override | A restore may pass unnoticed, and writes are acknowledged before the advance |
+| Compare logs at a committed index | A snapshot swallows it |
+
 ## Evidence
 
 The simulation runs the production node and storage over a fake folder that tears unsynced writes and forgets unsynced

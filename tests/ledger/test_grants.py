@@ -452,6 +452,8 @@ def test_after_a_cold_start_a_seal_counts_only_once_its_hosts_have_vouched_or_ar
     come_back(desk, "a", "sw", "st")
     desk.run(30)
     assert desk.read("ip", IP, "s").startswith("unknown")
+    assert "the list of hosts" in desk.provision("web", vm="", host="a", ip=IP).problem.evidence[-1]
+    desk.decide(requests.Roster())  # A lost history may have told only b of a new host.
     assert desk.provision("web", vm="", host="a", ip=IP).problem.evidence == ["no answer from b"]
     desk.decide(requests.AddSubnet(subnet="new", network="m", cidr="10.9.0.0/24"))
     assert desk.provision("early", vm="", host="a", subnet="new").outcome == "created"

@@ -84,7 +84,7 @@ def restored(size, compact_every, go_on):
 def goes_on_whole(cluster):
     """Each store checks what it is told against all that was acknowledged.
 
-    A log whose snapshot is of the other history is set aside. A cold start may then lack disks, as with damaged ones."""
+    A log whose snapshot is of the other history is set aside. A cold start may then lack disks."""
     cluster.clock.run(0.05)
     if not cluster.clock.run(10, cluster.serving):
         assert sum(machine.node.member.state.empty for machine in cluster.machines) >= cluster.size // 2

@@ -19,7 +19,7 @@ def test_one_old_disk_loses_no_decision(tmp_path, is_from_before):
             cloud.add_agents({"a": ("hypervisor", {})})
             cloud.rebuild({"subnets": [SUBNET]})
             restart_the_store(cloud, copy)
-            for _ in range(4):  # So that its terms stay ahead of any that the restored store needs.
+            for _ in range(4):  # Its terms get ahead. tests/log/test_restored_copies.py makes sure of that.
                 cloud.kill(leader := cloud.leader())
                 cloud.start(leader)
                 cloud.ready()

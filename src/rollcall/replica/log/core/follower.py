@@ -7,7 +7,18 @@ from msgspec.structs import replace
 
 from rollcall.replica.log.core.disk import Install, WriteChunk
 from rollcall.replica.log.core.member import Chase, Diverged, Member
-from rollcall.replica.log.core.messages import Ack, Append, Beat, Chunk, ChunkAck, ColdStart, Record, Reject, Snapshot, term_of
+from rollcall.replica.log.core.messages import (
+    Ack,
+    Append,
+    Beat,
+    Chunk,
+    ChunkAck,
+    ColdStart,
+    Record,
+    Reject,
+    Snapshot,
+    term_of,
+)
 from rollcall.replica.log.core.spread import Spread
 
 

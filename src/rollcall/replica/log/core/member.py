@@ -13,7 +13,16 @@ from rollcall.replica.log.core import quorum
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import HUNG, Job, Jobs, OutsideJobs, Save, SaveOutside, Stored
 from rollcall.replica.log.core.history import History
-from rollcall.replica.log.core.messages import Body, ColdStart, Envelope, Hello, Lineage, Record, Standing, StoreProgress
+from rollcall.replica.log.core.messages import (
+    Body,
+    ColdStart,
+    Envelope,
+    Hello,
+    Lineage,
+    Record,
+    Standing,
+    StoreProgress,
+)
 from rollcall.replica.log.core.pool import Pool
 from rollcall.replica.log.core.tuning import Tuning
 

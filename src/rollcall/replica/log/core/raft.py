@@ -407,7 +407,9 @@ class Raft:
     def _has_the_log_to_keep(self) -> bool:
         """Under an override, a replica with no vote leads if its log is the longest, until the voters have a copy."""
         member, logs = self.member, overrides.present_logs(self.member)
-        stands = {n: not any(overrides.outvotes(member, each, log) for each in logs.values()) for n, log in logs.items()}
+        stands = {
+            n: not any(overrides.outvotes(member, each, log) for each in logs.values()) for n, log in logs.items()
+        }
         ranks = {n: (stands[n], log.last, n in member.configuration.voting) for n, log in logs.items()}
         return member.belongs and ranks[member.id] == max(ranks.values())
 

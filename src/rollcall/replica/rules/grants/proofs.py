@@ -128,7 +128,9 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     next_step, silent = "Restore one of those, or `rollcall retire` them.", tuple(sorted(world.state.gaps.witnesses))
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
-    return Obstacle("vm-id-unproven", message, f"{next_step} A request that leaves both its ids out need not wait.", silent)
+    return Obstacle(
+        "vm-id-unproven", message, f"{next_step} A request that leaves both its ids out need not wait.", silent
+    )
 
 
 class Supply(NamedTuple):
