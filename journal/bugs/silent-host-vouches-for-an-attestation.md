@@ -11,6 +11,7 @@
 **Fix.** The sets now meet in the [witnesses](../witnesses.md). A host that comes back gets no VM until one of them has synced. An attestation, roster or retirement counts again only once each of them,
 and each host that was connected, has vouched. Before there are witnesses, every host that has obeyed must.
 
+The first version waited for a dead witness at every later power cut too, although the operator had spoken again. Newer words now begin afresh.
 On paper, "more than half must sync" lost: a lost history can attest the others, and so shrink the whole until the halves miss each other.
 
 **Cost.** If a host that was in service does not come back from a cold start, or its agent loses its disk there, the operator must attest and confirm the roster again. So too if half of the witnesses went dark at once.

@@ -114,3 +114,20 @@ def test_a_host_that_is_taken_back_waits_for_a_witness(word):
         agent.start()
     sim.clock.run(12)
     assert sim.provision("", host="hv1", subnet="new").outcome == "created"
+
+
+def test_a_host_that_dies_in_a_power_cut_costs_the_operators_word_only_once():
+    def power_cut():
+        for replica in sim.replicas:
+            replica.kill(power_loss=True)
+        for replica in sim.replicas:
+            replica.start()
+        sim.clock.run(20)
+
+    sim = without_hv1(requests.Attest)
+    sim.agents["hv2"].kill()
+    power_cut()
+    assert not sim.reader().hosts()["hv1"].attested
+    sim.decide(requests.Attest(hosts=["hv1", "hv2"]))
+    power_cut()
+    assert sim.reader().hosts()["hv1"].attested

@@ -19,6 +19,8 @@ _ANY_POSITION = 1 << 62
 def begin(facts: Facts) -> None:
     """One that is still undecided goes on, and each witness must vouch anew."""
     state, gaps = facts.state, facts.state.gaps
+    if (old := gaps.suspension) and _is_superseded(state, old):
+        gaps.suspension = None
     heard = {each.host for each in state.fleet.sources.values() if _may_witness(state, each)}
     pending = gaps.suspension or Suspension(dict.fromkeys(sorted(heard), _ANY_POSITION), (len(heard) + 1) // 2)
     if not pending.witnesses:  # No agent has obeyed it yet, so it is like a new store.
@@ -30,6 +32,21 @@ def begin(facts: Facts) -> None:
     pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
     pending.attested |= _suspend(facts)
     gaps.suspension = pending if pending.attested or gaps.list_in_doubt else None
+
+
+def _is_superseded(state: State, pending: Suspension) -> bool:
+    """The operator has spoken since. Those words need not wait for a host that fell silent before them."""
+    has_spoken = any(state.operator.attested.values()) or (pending.of_the_list and not state.gaps.list_in_doubt)
+    return has_spoken and len(pending.vouched) >= pending.needed
+
+
+def note_word(state: State) -> None:
+    """Once the operator has said it all again, nothing is left to wait for."""
+    pending, attested = state.gaps.suspension, state.operator.attested
+    if not pending or (pending.of_the_list and state.gaps.list_in_doubt):
+        return
+    if _is_superseded(state, pending) and all(attested.get(host, True) for host in pending.attested):
+        state.gaps.suspension = None
 
 
 def _may_witness(state: State, source: Source) -> bool:

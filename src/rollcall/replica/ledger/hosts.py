@@ -62,6 +62,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 topology.witness(host)
         case effects.MachinesAbandoned(host):
             displaced.give_up(facts, host)
+    suspension.note_word(state)
 
 
 def forget_words(facts: Facts) -> None:
