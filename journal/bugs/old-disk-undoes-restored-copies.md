@@ -17,3 +17,4 @@ An old disk whose snapshot is of the other history is set aside. With one of thr
 **What is left.** 0.5.0 listed no cold starts. A restore under it is guarded from the first cold start under this release on.
 
 **Tests.** tests/log/test_restored_copies.py, and tests/outsider/test_old_disk_undoes_restored_copies.py on real processes.
+The extra frame shifted every seed of the log's simulation, and none of 300 then caught a leader that remembers an earlier boot. That check now has a scripted fault, which catches it in every seed, with a control.

@@ -75,6 +75,29 @@ def without_forgetting_an_earlier_boot(patch):
     patch.setattr(Leader, "meet", remembering)
 
 
+class EmptiedFollower(simulation.Chaos):
+    """Its leader stays, which few seeds of all the faults bring about."""
+
+    sizes = (3, 5)
+
+    def run(self):
+        cluster = self.cluster
+        assert self.clock.run(10, cluster.serving) and cluster.commit(cluster.leader())
+        self.clock.run(1)
+        follower = self.random.choice([each for each in cluster.machines if each is not cluster.leader()])
+        follower.kill()
+        follower.folder = FakeFolder()
+        self.recover()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_leader_that_remembers_an_earlier_boot_is_caught(seed, monkeypatch):
+    simulation.run(seed, EmptiedFollower)
+    without_forgetting_an_earlier_boot(monkeypatch)
+    with pytest.raises(simulation.Violation, match=f"{LOSS}|no recovery"):
+        simulation.run(seed, EmptiedFollower)
+
+
 def without_waiting_for_payloads(patch):
     patch.setattr(Follower, "_whole", lambda self, records: [_filled(self.member.pool, record) for record in records])
 
@@ -102,7 +125,6 @@ LOSS = "lacks committed|committed another|replaced|a read got|two leaders"
         (without_cold_quorum, LOSS),
         (without_fsync, LOSS),
         (without_directory_fsync, LOSS),
-        (without_forgetting_an_earlier_boot, f"{LOSS}|no recovery"),
         (without_waiting_for_payloads, "replaced|nobody proposed"),
         (without_a_retrys_own_head, "replaced"),
         (without_small_ones_waiting_their_turn, "came after a later proposal"),
