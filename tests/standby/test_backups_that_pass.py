@@ -186,3 +186,18 @@ def test_a_stale_dump_with_a_fresh_date_ages_nothing_newer(is_stale):
     desk.settle()
     desk.nights(4, OTHERS, *[] if is_stale else [newer])
     assert bool(desk.world.claims.find("ips", ("s", "10.0.0.2"))) == is_stale
+
+
+@pytest.mark.parametrize("is_older", [True, False])
+def test_nor_does_an_older_dump_than_the_last(is_older):
+    shelved, newer = vm("shelved", "a", ip="10.0.0.2"), vm("newer", "b")
+    desk = Nights(OTHERS)
+    desk.join("a", shelved)
+    desk.join("b", vm("other", "b", ip="10.0.0.9"), newer)
+    desk.nights(1, OTHERS, shelved, newer)
+    desk.report("a", removed=shelved, why="deleted")
+    desk.settle()
+    desk.nights(4, OTHERS, *[] if is_older else [newer])
+    assert bool(desk.world.claims.find("ips", ("s", "10.0.0.2"))) == is_older
+    desk.nights(2, OTHERS, newer)
+    assert not desk.world.claims.find("ips", ("s", "10.0.0.2"))

@@ -39,6 +39,8 @@ def may_return(world: World, table: str, rows: list[Claim]) -> bool:
 def is_outlived(world: World, table: str, key: Key, rows: list[Claim]) -> bool:
     """If so, it needs no `release`. Whether it is in the air, or has a trace, is another question."""
     cut, ended = world.state.standby.cut, last_mention(rows)
+    if world.state.backup.may_be_older:
+        return False
     if world.state.backup.may_be_a_copy:
         cut = min(cut, world.state.backup.index)
     if ended >= cut or not all(claim.ending for claim in rows) or world.backup.find(table, key):

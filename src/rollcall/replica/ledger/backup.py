@@ -3,6 +3,8 @@
 from msgspec.structs import replace
 
 from rollcall.model import blocks, requests
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import former_owners, only_records, parts
 from rollcall.replica.facts.backup.held import held_rows
@@ -11,6 +13,8 @@ from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.rows import ordered, renaming
+from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.standby import MAX_ARRIVALS, Arrival
 
 
@@ -82,6 +86,7 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
         if coming.lacks:
             return
         state.backup.former_owners = former_owners.after(facts, whole.columns)
+        state.backup.may_be_older = _drops_a_reported_vm(facts, whole.columns)
         record(facts, effects.BackupDropped([], {}))
         facts.backup.go_on_from(whole)
         for number, block in (*sorted(coming.blocks.items()), *enumerate(blocks.encode(carried), coming.parts)):
@@ -92,6 +97,12 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
     arrivals = [each for each in standby.arrivals if each.index >= coming.cut]
     standby.arrivals = [*arrivals, Arrival(state.index, state.at)][-MAX_ARRIVALS:]
     state.raise_barrier()
+
+
+def _drops_a_reported_vm(facts: Facts, new: Columns) -> bool:
+    reported = view(facts.claims.columns.keys["vms"])[view(facts.claims.status["vms"]) == CURRENT]
+    listed = reported[within(reported, view(facts.backup.columns.keys["vms"]))]
+    return not within(listed, view(new.keys["vms"])).all()
 
 
 def give_up_next(facts: Facts) -> None:

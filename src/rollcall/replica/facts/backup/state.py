@@ -36,6 +36,7 @@ class BackupState(msgspec.Struct):
     is_a_dump: bool = False  # Likewise.
     may_be_a_copy: bool = False  # Likewise.
     next: Next | None = None
+    may_be_older: bool = False  # Than the one before, which had a reported VM that it lacks.
     former_owners: dict[str, list[str]] = {}  # By volume. See `former_owners`.
 
     @property
