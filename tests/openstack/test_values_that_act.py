@@ -241,3 +241,9 @@ def test_a_newer_volume_in_another_pool_than_its_hosts_only_backend_is_held(comp
     assert volume not in "".join(section(repair(complete)[1], "Volumes put"))
     complete.change("volumes", {"volume": volume}, attribute_source=f"other/volume-{volume}")
     assert volume in "".join(section(repair(complete)[1], "Volumes put"))
+
+
+@pytest.mark.parametrize("name", ["pioneer", "steady"], ids=["newer", "resized"])
+def test_the_lost_extra_specs_of_a_newer_flavor_are_named(complete, repair, name):
+    complete.change("vms", {"name": name}, flavor="newer")
+    assert any(complete.vm(name) in line and "no extra specs" in line for line in repair(complete)[1].splitlines())

@@ -203,10 +203,6 @@ class Servers:
             number = None
         else:
             self.numbers.add((server.cell, number))
-        if not flavor.id:
-            self.work.note(
-                Topic.LOST, f"{_describe(fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
-            )
         state = {"host": hypervisor.host, "node": hypervisor.node, **_power(fact)}
         ports = self.work.evidence.ports_by_vm.get(fact["vm"], [])
         instances.insert_instance(self.work.writer(server.cell), server, flavor, number, state, ports)
@@ -218,6 +214,10 @@ class Servers:
     def _place(self, server: Server, hypervisor: Hypervisor, flavor: Flavor, *, resized: bool) -> None:
         resources = flavor.resources(from_volume=not instances.has_local_root(server.fact))
         self.placement.put(server, hypervisor.provider, resources, resized=resized)
+        if resized and not flavor.id:
+            self.work.note(
+                Topic.LOST, f"{_describe(server.fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
+            )
         if resized and (further := " ".join(flavor.further_resources())):
             remedy = f"nova-manage placement heal_allocations --force --instance {server.fact['vm']}"
             self.work.crowded.setdefault(server.host, f"placement lacks a VM's {further}")
