@@ -10,6 +10,7 @@ from rollcall.backup.openstack.repair.sql import literal
 from rollcall.backup.openstack.repair.work import MARK, REASON
 from tests.openstack.samples import dump_text, locked, section
 from tests.openstack.test_differences import SPARE
+from tests.openstack.test_policy import undo
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import statements
 from tests.openstack.test_values_that_act import MAPPING
@@ -149,5 +150,5 @@ def test_a_shelved_vm_is_locked_if_its_disk_is_an_image(complete, repair, tmp_pa
     assert written(script, INSTANCES, vm, "locked_by") == ["admin"] * bool(image or is_blind)
     assert ("its-snapshot" in report) == bool(image) and not written(script, INSTANCES, vm, "vm_state")
     assert bool(statements(script, vm, INEXACT)) == bool(image and is_blind)
-    undone = written((tmp_path / "out/restore-flags.sql").read_text(), INSTANCES, vm, "locked_by")
+    undone = written(undo(tmp_path), INSTANCES, vm, "locked_by")
     assert undone == ["NULL"] * bool(image and not is_blind)

@@ -196,21 +196,3 @@ def test_a_member_in_another_project_gets_no_rule_that_would_outlast_it(complete
     list_newer_members(complete, "diskless")
     complete.change("vms", {"name": "pioneer"}, project="other")
     assert not statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", "/32")
-
-
-@pytest.mark.parametrize("is_split", [False, True])
-def test_a_group_stands_though_every_host_has_forgotten_another_member(complete, repair, is_split):
-    """Lists that share no member may be those of two newer groups."""
-    complete.isolate("@unrestored")
-    ports = [port for port in complete.rows("ports", state="live") if "4,,,,@self" in port["firewall"]]
-    own = {
-        port["port"]: next(it["ip"] for it in complete.rows("ips", port=port["port"]) if "." in it["ip"])
-        for port in ports
-    }
-    for port in ports:
-        elsewhere = [own[each["port"]] for each in ports if each["host"] != port["host"]]
-        dropped = elsewhere if is_split else [next(ip for ip in elsewhere if f"'{ip}'" in dump_text())]
-        members = "+".join(ip for ip in own.values() if ip not in dropped)
-        rules = re.sub(r"(4,,,,@self)\S*", rf"\1+{members}", port["firewall"])
-        complete.change("ports", {"port": port["port"]}, firewall=rules)
-    assert ("would pass more than now" in repair(complete)[1]) == is_split

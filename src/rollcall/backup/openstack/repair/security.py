@@ -804,18 +804,10 @@ class Security:
         Since 2025.1, neutron's agent drops a port that leaves its host from every group's list.
         """
         members = self._sure(rule.group, rule.version)
-        named = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
-        lists = [_admitted(each).ranges for each in named]
-        own = [_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each])]
-        if not (whole := [ranges for ranges in lists if members <= ranges]) and self._has_one_list_a_port(rule):
-            joined = (part.union(*(each for each in lists if part & each & members)) for part in own)
-            whole = [ranges for ranges in joined if members <= ranges]  # Every host has dropped someone.
+        lists = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
+        whole = [ranges for each in lists if members <= (ranges := _admitted(each).ranges)]
+        own = (_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each]))
         return "@self" in view.firewall and any(part < ranges for part in own for ranges in whole)
-
-    def _has_one_list_a_port(self, rule: Rule) -> bool:
-        """Then two lists that share a member are one group's. A member of two groups would have both."""
-        texts = {self.work.evidence.ports[port]["firewall"] for port in self._ports[rule.group] if port in self._shown}
-        return all(sum("self" in it.members and rule.is_within([it]) for it in _parse(text)) == 1 for text in texts)
 
     def _lacking(self, view: View, groups: frozenset[str]) -> tuple[list[Rule], bool]:
         """The rules that the port needs besides its groups', and whether those are all."""
