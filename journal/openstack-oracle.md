@@ -125,6 +125,32 @@ With the line added, the saved listings were judged again.
 
 In all of these runs both hand-backs passed, every VM came back from its reboot and migration with the same domain, and a new VM booted on every host. No other fresh seed was run.
 
+## With the oracle unchanged
+
+No check or excuse was changed for these. Five or six ran at a time on eight cores, and took 298 to 1,708 s. From afe49117 on, a run went on after its first failure.
+Seeds of 2026.1 and 2025.2 were not run.
+
+| Code | Seed and cloud | Verdict | Again |
+| --- | --- | --- | --- |
+| 2e9d9d29 | 108 zed-ovs, 701 and 2001 2026.2-ovn, 2006 2025.1-ovs | Clean | |
+| | 3006 2025.1-ovs, 3008 zed-ovs, 3010 2026.2-ovs, 3016 and 3026 2025.1-ovs-cells, 3017 2025.1-ovn, 3021 2026.2-ovn | Clean | 3026 clean on afe49117 |
+| | 3000 2026.2-ovs | Repair: [a guessed owner was unnamed](bugs/held-volumes-owner-is-not-named.md) | Clean on afe49117 |
+| | 3009 zed-ovn | Repair: [a former host took an unseen VM's port](bugs/former-host-takes-an-unseen-vms-port.md) | On 6e8a50ac that is gone. It **fails** since a newer port reads `DOWN` until the second repair. Cause not found |
+| | 3020 2026.2-ovs | **Fails:** [the repair is refused](bugs/every-host-forgot-a-member.md) | |
+| | 3018 zed-ovs | **Fails:** after the dark host's return the cloud is not `complete` in 300 s, with an empty queue. Cause not found | The same, twice |
+| | 3007 2025.1-ovn | **Fails:** a VM lists a newer group under its new name. The report says that the name is lost, but the oracle compares a VM's groups by name | |
+| | 3011 2026.2-ovn | **Fails:** a VM lists the port that "seems to have left it", as its lock says. The oracle lacks that line | |
+| afe49117 | 3030 2026.2-ovs | Clean | |
+| | 216 2025.1-ovs | Its members are admitted by a group now. It **fails** since [a rule for IPv6 members, of which there are none, is lost](bugs/group-of-newer-members-is-not-known.md) | |
+| | 3029 zed-ovn | **Fails:** [`verify` refuses an unused subnet](bugs/unused-newer-subnet-stops-verify.md) | |
+| | 3036 2025.1-ovs-cells | **Fails.** Repair: [lost extra specs were unnamed](bugs/resized-vms-extra-specs-are-not-named.md). A VM's power state also reads 0 until the second repair | Not run |
+| | 3040 2026.2-ovs | **Fails** as 3011 | |
+| | 3028 zed-ovs | **Fails:** a VM that is locked for its watchdog also loses a PCI bridge, probably the watchdog's | |
+| | 3027 2025.1-ovn-cells | **Fails:** the oracle resets a stopped VM to active, and nova stops it before the oracle has looked | |
+| | 3038 zed-ovs-cells | **Fails:** a migration after the second repair was not seen within 300 s. Cause not found | |
+
+afe49117 and 6e8a50ac are commits from before a rebase. Both have "Withhold every kind of share, and verify volumes against storage", and the second has the fix for 3009.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
