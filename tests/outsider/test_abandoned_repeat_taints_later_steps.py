@@ -6,12 +6,8 @@ from tests.outsider.cloud import until
 from tests.outsider.small_cloud import roll_call, setting_up
 from tests.outsider.test_pending_steps_of_plans import ACT, Planning, stopped
 
-BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/abandoned-repeat-taints-later-steps.md"
-)
 
-
-@pytest.mark.parametrize("was_repeated", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("was_repeated", [False, True])
 def test_a_later_start_that_is_done_holds_up_no_rival(tmp_path, was_repeated):
     with Planning(tmp_path) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"

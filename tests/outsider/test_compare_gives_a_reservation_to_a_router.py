@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import SUBNET, in_backup, rebuilt, setting_up
 from tests.outsider.test_compare_passes_wrong_rows import HELD, RESERVED, WEB, matches
@@ -14,7 +13,7 @@ RUNNING = WEB | {
 BACKUP = in_backup(RUNNING) | {"subnets": [SUBNET]}
 
 
-@pytest.mark.parametrize("port", ["port-web", bug("router", "compare-gives-a-reservation-to-a-router")])
+@pytest.mark.parametrize("port", ["port-web", "router"])
 def test_a_reserved_address_on_anothers_port_does_not_match(tmp_path, port):
     with rebuilt(tmp_path, {"a": ("hypervisor", RUNNING)}, BACKUP) as cloud:
         with setting_up():

@@ -7,7 +7,6 @@ from tests.outsider.small_cloud import SUBNET, VOLUME, guest, in_backup, provisi
 from tests.outsider.test_standby_loses_only_records import night
 
 REST = {"subnets": [SUBNET], "volumes": [VOLUME | {"project": ""}]}
-BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/earlier-user-outranks-former-owner.md")
 
 
 def guests(projects, user, are_named=False):
@@ -20,7 +19,7 @@ def guests(projects, user, are_named=False):
     return tables
 
 
-@pytest.mark.parametrize("has_another_night", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("has_another_night", [False, True])
 def test_a_volume_is_its_last_users(tmp_path, has_another_night):
     first, second = guests("pq", "p"), guests("pq", "q")
     with Cloud(tmp_path) as cloud, setting_up():

@@ -33,7 +33,9 @@ class PendingSteps:
 
     def take(self, order: str, pending: list[Pending]) -> None:
         if pending:
-            earlier = self.to_save if self._may_queue and pending[0].action not in get_args(Creating) else ()
+            may_repeat = self._may_queue and pending[0].action not in get_args(Creating)
+            # An earlier repeat stands for this one too, until the operator says that nothing is queued.
+            earlier = [each for each in self.to_save if not each.is_repeat] if may_repeat else []
             self._in_hand[order] = [each.as_repeat(order, earlier) for each in pending]
             self._fence.revision += 1
 

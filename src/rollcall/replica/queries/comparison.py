@@ -249,10 +249,12 @@ def _reassigned(
 
 
 def _on_another_vm(copy: World, reserved_for: dict[tuple[str, Key], Provision]) -> Iterator[Difference]:
-    """A reservation's address, on a port that a machine shows with some other VM."""
+    """A reservation's address, on a port that a machine shows with another VM, or with neither a VM nor it."""
     for (table, key), request in reserved_for.items():
         for row in copy.backup.find(table, key) if table == "ips" else ():
-            if any(claim.row.vm not in ("", request.vm) for claim in copy.claims.current("ports", (row.port,))):
+            is_shown = any(claim.row.port == row.port for claim in copy.claims.current("ips", key))
+            vms = {claim.row.vm for claim in copy.claims.current("ports", (row.port,))} - {request.vm}
+            if any(vms) or (vms and not is_shown):
                 yield _doubt(table, key, f"the store holds it reserved, but not for port {row.port}")
 
 

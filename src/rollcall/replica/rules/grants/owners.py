@@ -27,9 +27,16 @@ def _project_of(facts: Facts, table: str, id: str) -> set[str]:
     return {row.project for row in reported} - {""} or {row.project for row in listed} - {""}
 
 
+def _project_behind(facts: Facts, use: Claim) -> set[str]:
+    """If it ended before the backup came, only an earlier one may have named its VM's."""
+    backup, (volume,) = facts.state.backup, facts.claims.names.own("volumes", use.row[:1])
+    former = backup.former_owners.get(volume, ()) if use.ending and use.ending.log_index < backup.index else ()
+    return _project_of(facts, "vms", use.row.vm) or set(former)
+
+
 def _last_use(facts: Facts, attachments: list[Claim]) -> Claim | None:
     """The last by a VM whose project is known."""
-    return next((claim for claim in reversed(attachments) if _project_of(facts, "vms", claim.row.vm)), None)
+    return next((claim for claim in reversed(attachments) if _project_behind(facts, claim)), None)
 
 
 def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
@@ -40,7 +47,7 @@ def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
     if use := _last_use(facts, [each for each in facts.claims.find("attachments", key) if each.row.vm != but_for]):
-        return sorted(_project_of(facts, "vms", use.row.vm))
+        return sorted(_project_behind(facts, use))
     exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())
     users = (row.vm for row in facts.backup.find("attachments", key) if row.vm != but_for)
     listed = (project for vm in users for project in _project_of(facts, "vms", vm))
