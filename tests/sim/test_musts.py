@@ -270,7 +270,9 @@ def two_hosts_use_a_subnet_from_outside_its_reach_and_one_is_dark():
 def an_agents_disk_is_slow():
     sim = cloud()
     sim.agents["hv1"].disk_s = 1
-    sim.rebuild()
+    sim.rebuild()  # A process's first session has a second guard, so only a later generation shows this one's lack.
+    sim.operator.epoch(advance=True)
+    sim.clock.run(5)
 
 
 @incident("finish-older-commands", "epoch")

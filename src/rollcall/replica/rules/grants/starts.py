@@ -69,8 +69,6 @@ def objection(world: World, rows: Tables) -> str:
 
 
 def _objections(world: World, rows: Tables) -> Iterator[str]:
-    if world.state.gaps.forgetful:
-        yield from _forgotten_steps(world, rows)
     for vm in map(VmRow._make, rows.get("vms", ())):
         yield from _to_the_vm(world, vm)
         for volume, *_ in rows.get("attachments", ()):
@@ -83,6 +81,8 @@ def _objections(world: World, rows: Tables) -> Iterator[str]:
         if action := records.against_address(world, unbinding.subnet_of(world, address), address.ip, address.port):
             yield f"{records.objection(action)}, unless you `abandon` that"
     yield from _uncertain_starts(world, rows)
+    if world.state.gaps.forgetful:
+        yield from _forgotten_steps(world, rows)
     if hosts := absences.anywhere(world, "vms").unfenced:
         yield f"an old management daemon on {hosts[0]} may be about to start a copy"
 
