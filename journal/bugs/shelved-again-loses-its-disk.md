@@ -15,4 +15,4 @@ If the VM is in doubt anyway, as while a host is silent, the lock outlasts that 
 
 **Cost.** Owners cannot unshelve such VMs until an operator has compared them with glance. VMs on volumes are not affected.
 
-**Tests.** tests/openstack/test_kinds_and_marks.py.
+**Tests.** tests/openstack/test_kinds_and_marks.py, and on real services tests/real/cloud/test_volumes_through_two_repairs.py.

@@ -135,3 +135,33 @@ def test_a_newer_vm_on_a_volume_has_that_as_its_only_root(cloud, tenant, named):
     assert cloud.database.rows("destination_type, boot_index", mappings) == [["volume", 0]]
     assert not tenant.server(named)["locked"]
     tenant.act(named, "reboot", {"type": "HARD"})
+
+
+def test_a_vm_can_be_resized_with_a_volume_that_has_become_shared(tenant):
+    assert tenant.volume("shared")["multiattach"]
+    (other,) = tenant.api.get("compute", "/os-services?host=hv2")  # The lab's hosts cannot copy disks to each other.
+    tenant.api.call("PUT", "compute", f"/os-services/{other['id']}", {"status": "disabled"})
+    tenant.act("sharer", "resize", {"flavorRef": tenant.create_flavor("larger", 128)}, "VERIFY_RESIZE")
+
+
+@pytest.mark.parametrize("shelved", ["once", "twice"])
+def test_a_shelved_vm_is_named_and_stays_locked_since_its_disk_may_be_another_image(operator, tenant, shelved):
+    lines = (operator.folder / "first/report.txt").read_text().splitlines()
+    assert [line for line in lines if tenant.vms[shelved] in line and "shelved again" in line]
+    action = f"/servers/{tenant.vms[shelved]}/action"
+    assert status_of(lambda: tenant.api.as_member().post("compute", action, {"unshelve": None})) == 409
+
+
+def test_the_manuals_remedy_gives_it_its_disk(cloud, tenant):
+    vm = tenant.vms["twice"]
+    (image,) = cloud.api.get("image", f"/images?instance_uuid={vm}")["images"]
+    note = f"instance_uuid = '{vm}' AND `key` = 'shelved_image_id'"
+    cloud.database.execute(f"UPDATE nova.instance_system_metadata SET value = '{image['id']}' WHERE {note}")
+    tenant.request("twice", "unlock", None)
+    tenant.act("twice", "unshelve", None)
+
+
+def test_one_of_a_fresh_dump_is_unlocked_with_its_flags(cloud, operator, tenant):
+    assert tenant.server("shelf")["locked"]
+    cloud.database.execute((operator.folder / "second/restore-flags.sql").read_text())
+    assert not tenant.server("shelf")["locked"] and tenant.server("once")["locked"]
