@@ -148,6 +148,8 @@ Seeds of 2026.1 and 2025.2 were not run.
 | | 3028 zed-ovs | **Fails:** a VM that is locked for its watchdog also loses a PCI bridge, probably the watchdog's | |
 | | 3027 2025.1-ovn-cells | **Fails:** the oracle resets a stopped VM to active, and nova stops it before the oracle has looked | |
 | | 3038 zed-ovs-cells | **Fails:** a migration after the second repair was not seen within 300 s. Cause not found | |
+| f31d382f | 3041 2026.2-ovn | Clean | |
+| | 3031 2026.2-ovn | **Fails:** a deleted port, which the repair keeps and names, gets its QoS rule in OVN again. No guest has that port | |
 
 afe49117 and 6e8a50ac are commits from before a rebase. Both have "Withhold every kind of share, and verify volumes against storage", and the second has the fix for 3009.
 
