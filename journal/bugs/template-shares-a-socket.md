@@ -6,8 +6,10 @@
 
 **Cause.** Only storage was checked.
 
-**Fix.** A template is refused if any device names a path, a socket, a log or shared memory. Exempt are /dev/null, a pty, a socket's client, and sockets that libvirt makes anew for each guest.
+**Fix.** A template is refused if any device names a path, a socket, a log or shared memory that another domain on the host has, running or defined. Exempt are virtiofs's program, /dev/null, a pty, a socket's client, and sockets that libvirt makes anew for each guest.
 
-**Cost.** Such a template must be edited.
+**First attempt.** It refused every such template, even for a host's first VM, and took virtiofs's `<binary>` for a file that is written to.
+
+**Cost.** Such a template serves one VM on each host, and a create from it reads every domain's definitions.
 
 **Test.** tests/machines/test_shared_by_mistake.py.

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from rollcall.agent.machines.hypervisor.template import read_template
+from rollcall.agent.machines.hypervisor.template import check_ends, read_template
 from rollcall.model.machine import ActionFailed, Blind
 from tests.machines.samples import one
 from tests.machines.test_kept_back import SMALL, all_given
@@ -21,14 +21,17 @@ ENDS = [
 ]
 
 
-def read(folder, device):
+def read(folder, device, others_device=None):
     (folder / "site.xml").write_text(f"<domain><devices>{device}</devices></domain>")
-    return read_template(str(folder), "site")
+    template = read_template(str(folder), "site")
+    check_ends(template, [f"<domain><name>web</name><devices>{others_device or device}</devices></domain>"])
+    return template
 
 
 @pytest.mark.parametrize("device", [*ENDS, "<shmem name='ring'/>"])
-def test_a_template_with_one_end_for_all_its_vms_is_refused(tmp_path, device):
-    with pytest.raises(ActionFailed, match="would share"):
+def test_a_template_with_one_end_for_all_its_vms_serves_only_the_first(tmp_path, device):
+    read(tmp_path, device.format("/srv/one"), ENDS[0].format("/srv/two"))
+    with pytest.raises(ActionFailed, match="would share with domain web"):
         read(tmp_path, device.format("/srv/one"))
 
 
@@ -42,6 +45,7 @@ def test_a_template_with_one_end_for_all_its_vms_is_refused(tmp_path, device):
         "<serial type='pty'><source path='/dev/pts/3'/></serial>",
         "<serial type='unix'><source mode='connect' path='/run/collector'/></serial>",
         "<rng><backend model='random'>/dev/urandom</backend></rng>",
+        "<filesystem><binary path='/usr/libexec/virtiofsd'/><source dir='/srv/tools'/><readonly/></filesystem>",
     ],
 )
 def test_one_that_gives_each_its_own_is_not(tmp_path, device):
@@ -55,5 +59,13 @@ def test_a_scripts_gateway_is_not_given_out(machine, name):
         return one(machine({"type": "exec", "command": ["echo", printed]}).scan().whole, "subnets")
 
     assert all_given(SMALL | {"allocation_pools": "10.0.3.11-10.0.3.13"}, scan("10.0.3.12")) == [11, 13]
-    with pytest.raises(Blind):
-        scan("10.0.3.312")
+    for slip in ("10.0.3.312", "10.0.312", "10.0.3.11-13"):
+        with pytest.raises(Blind):
+            scan(slip)
+
+
+@pytest.mark.parametrize("version", ["vyos-1.4.0", "4.28.3M", "10.2.3-h4"])
+def test_a_version_beside_a_scripts_gateway_is_passed_over(machine, version):
+    printed = json.dumps({"subnets": [SMALL | {"router": f"{version} at 10.0.3.12"}]})
+    subnet = one(machine({"type": "exec", "command": ["echo", printed]}).scan().whole, "subnets")
+    assert subnet["gateway_ip"] == "10.0.3.12"

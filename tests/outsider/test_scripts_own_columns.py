@@ -1,15 +1,14 @@
-"""A script prints further columns, whose names the agent takes for its own."""
+"""A script prints further columns, whose names are like the agent's own."""
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, guest, in_backup, rebuilt, setting_up
 
 WEB = guest("web", "a", "10.1.0.5")
 
 
-@pytest.mark.parametrize("autostart", ["false", bug("true", "scripts-autostart-fails-a-stop")])
+@pytest.mark.parametrize("autostart", ["false", "true"])
 def test_a_stop_that_changes_the_power_is_done(tmp_path, autostart):
     machines = {"a": ("hypervisor", WEB | {"vms": [WEB["vms"][0] | {"autostart": autostart}]})}
     with rebuilt(tmp_path, machines, in_backup(WEB) | {"subnets": [SUBNET]}) as cloud, setting_up():
@@ -20,7 +19,7 @@ def test_a_stop_that_changes_the_power_is_done(tmp_path, autostart):
     assert "1 of 1 steps" in told
 
 
-@pytest.mark.parametrize("column", ["firmware", bug("gateway_firmware", "version-blinds-a-script")])
+@pytest.mark.parametrize("column", ["firmware", "gateway_firmware"])
 def test_a_version_is_no_address(tmp_path, column):
     with Cloud(tmp_path) as cloud, setting_up():
         cloud.start(*cloud.replicas)

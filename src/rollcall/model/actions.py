@@ -14,12 +14,12 @@ Find = Callable[[str, int, str], Iterable[Row]]
 UNDONE_BY: dict[Changing, Changing] = {"stop": "start", "link-down": "link-up", "hold": "unhold"}
 UNDONE_BY |= {undoing: action for action, undoing in UNDONE_BY.items()}
 ON_LINKS = ("link-down", "link-up")
-AUTOSTART = "autostart"  # An attribute of a stopped VM that its host's next boot would start.
+STARTS_AT_BOOT = "starts_at_boot"  # An attribute of a stopped VM that its host's next boot would start.
 LINK_DOWN = "link_down"  # An attribute of a port. It keeps its addresses, but has no traffic, as with its cable pulled.
 
 
 def starts_at_boot(vm: Row) -> bool:
-    return attribute(vm, AUTOSTART) == "true"
+    return attribute(vm, STARTS_AT_BOOT) == "true"
 
 
 def is_link_down(port: Row) -> bool:

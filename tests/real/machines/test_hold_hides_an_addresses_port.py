@@ -19,8 +19,8 @@ def test_the_export_gives_the_address_to_its_port(hv1, hv2, entry):
     for node in (hv1, hv2):
         plain.wire(node)
     plain.boot(hv1, 1, f"<interface type='bridge'><mac address='{MAC}'/><source bridge='br-front'/></interface>")
-    if entry != "none":  # The guest has no system to answer a ping.
-        hv2.run("ip", "neighbour", "replace", IP, "lladdr", MAC, "dev", "br-front", "nud", "stale")
+    if entry != "none":  # The guest has no system to answer a ping. The kernel never collects an `extern_learn` entry.
+        hv2.run("ip", "neighbour", "replace", IP, "lladdr", MAC, "dev", "br-front", "nud", "stale", "extern_learn")
     other = {"kind": "hypervisor", "sources": [{"type": "libvirt", "networks": {"br-front": "front"}}]}
     with plain.sealed(hv1, BACKUP, others={hv2: other}) as site:
         if entry == "expires":

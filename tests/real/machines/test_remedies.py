@@ -6,6 +6,7 @@ from tests.machines.samples import NETWORK, SUBNET, Guest
 from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
+from tests.real.machines.plain import wire
 from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_plain_libvirt import roll_call
 
@@ -30,8 +31,7 @@ def starting_at_boot(node):
 
 def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
     for node, guest in ((hv1, ONE), (hv2, TWO)):
-        node.run("ip", "link", "add", "br-front", "up", "type", "bridge")
-        virsh(node, "nwfilter-define", "/dev/stdin", input="<filter name='site' chain='root'/>")
+        wire(node)
         for each, interface in ((TWIN, ""), (guest, card(guest))):
             virsh(node, "define", "/dev/stdin", input=each.xml(version=None, interface=interface))
             virsh(node, "start", each.name)
@@ -61,8 +61,7 @@ def test_a_copy_is_stopped_and_started_and_a_link_goes_down_and_up(hv1, hv2):
 
 def test_one_plan_stops_a_running_copy_and_deletes_it(hv1, hv2):
     for node in (hv1, hv2):
-        node.run("ip", "link", "add", "br-front", "up", "type", "bridge")
-        virsh(node, "nwfilter-define", "/dev/stdin", input="<filter name='site' chain='root'/>")
+        wire(node)
         virsh(node, "define", "/dev/stdin", input=ONE.xml(version=None, interface=card(ONE)))
         virsh(node, "start", ONE.name)
         virsh(node, "autostart", ONE.name)

@@ -5,7 +5,6 @@ import re
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import setting_up
 from tests.real.lab.nodes import CommandFailed
 from tests.real.machines import plain
@@ -14,7 +13,7 @@ from tests.real.machines.guests import virsh
 SSH, MAIL = (f"<parameter name='PORTS' value='{port}'/>" for port in (22, 25))
 
 
-@pytest.mark.parametrize("how", [bug("--live", "stop-widens-a-filter"), "--persistent"])
+@pytest.mark.parametrize("how", ["--live", "--persistent"])
 def test_a_port_that_was_taken_off_a_filters_list_stays_off(hv1, how):
     with setting_up():
         plain.wire(hv1)

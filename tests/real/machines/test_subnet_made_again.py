@@ -4,14 +4,13 @@ import json
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.small_cloud import setting_up
 from tests.real.lab.nodes import wait_for
 from tests.real.machines import plain
 from tests.real.machines.test_address_misses_its_subnet import FIRST, IP, SECOND, state_and_exported_subnets
 
 
-@pytest.mark.parametrize("former_range", [bug("10.2.0.0/25", "subnet-made-again-loses-its-addresses"), "10.3.0.0/24"])
+@pytest.mark.parametrize("former_range", ["10.2.0.0/25", "10.3.0.0/24"])
 def test_an_address_is_live_in_the_subnet_that_is_there_now(hv1, bare, former_range):
     def describe(subnet):
         bare.run("sh", "-c", "cat >/run/new; mv /run/new /run/subnets", input=json.dumps({"subnets": [subnet]}))

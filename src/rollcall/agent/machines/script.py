@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import re
 import time
 from collections import Counter
 from dataclasses import replace
@@ -27,6 +28,7 @@ from rollcall.model.tables import COLUMNS, Row, Tables, first_part
 
 REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
 FILLED = "tables-1"  # In the agent's state folder: an empty file for each table of each script.
+_THREE_NUMBERS = re.compile(r"(?<![\w.:])(\d+\.\d+\.)\d\w*(?![\w.:])")
 
 T = TypeVar("T")
 Record = dict[str, str | int | bool | None]
@@ -174,8 +176,15 @@ def _gather_gateways(subnet: Fields) -> None:
     """As in a backup. The store heeds only `GATEWAYS`."""
     names = [name for name in subnet if GATEWAY_NAME.fullmatch("".join(filter(str.isalnum, name.lower())))]
     heeded = address_words(" ".join(subnet.get(name, "") for name in GATEWAYS))
-    if more := {ip for name in names for ip in read_gateways(subnet[name])}.difference(heeded):
+    if more := {ip for name in names for ip in read_gateways(_less_versions(subnet, name))}.difference(heeded):
         subnet[GATEWAYS[0]] = " ".join([*subnet.get(GATEWAYS[0], "").split(), *sorted(more)])
+
+
+def _less_versions(subnet: Fields, name: str) -> str:
+    """In a script's own column, three numbers are a mistyped address only if they begin as the subnet's do."""
+    if name in GATEWAYS:
+        return subnet[name]
+    return _THREE_NUMBERS.sub(lambda word: word[0] if subnet.get("cidr", "").startswith(word[1]) else "", subnet[name])
 
 
 def _check_keys_once(output: bytes, document: dict[str, msgspec.Raw]) -> None:

@@ -48,7 +48,7 @@ _MARKS = frozenset(
         "folders",
         "dhcp_ranges",
         "in_trash",
-        "autostart",
+        "starts_at_boot",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", LINK_DOWN}

@@ -16,7 +16,7 @@ from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, 
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import layout_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
-from rollcall.agent.machines.hypervisor.template import Wiring, domain_name, domain_xml, read_template
+from rollcall.agent.machines.hypervisor.template import Wiring, check_ends, domain_name, domain_xml, read_template
 from rollcall.agent.machines.hypervisor.watch import start_events
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.agent.machines.network.ovs import SwitchView
@@ -86,6 +86,8 @@ class Actions:
         with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
             if calls.find(connection, vm := rows["vms"][0][0]):
                 raise ActionFailed(f"a domain for VM {vm} exists already")
+            if template is not None:
+                check_ends(template, calls.definitions(connection))
             wire, volumes = partial(self._wire, connection), self._described.volumes
             engine, secret = _engine(connection), self._secret(rows)
             return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path, shared=shared)

@@ -64,6 +64,11 @@ def preparing() -> Iterator[None]:
         raise ActionFailed(str(error)) from error
 
 
+def definitions(connection: libvirt.virConnect) -> Iterator[str]:
+    for handle in connection.listAllDomains():
+        yield from map(handle.XMLDesc, _DEFINITIONS)
+
+
 class Call(msgspec.Struct):
     uri: str
     action: Action

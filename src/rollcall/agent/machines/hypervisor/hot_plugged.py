@@ -95,7 +95,8 @@ def _marks(nic: Nic) -> set[str]:
 
 
 def _image_names(device: Element) -> set[str]:
-    return {source.get(key, "") for source in device.iterfind("source") for key in ("name", "volume")} - {""}
+    keys = "name", "volume", "file", "dev"
+    return {source.get(key, "") for source in device.iterfind("source") for key in keys} - {""}
 
 
 def _far_end(device: Element) -> list[str]:
@@ -106,8 +107,16 @@ def _far_end(device: Element) -> list[str]:
 
 
 def _restrictions(device: Element) -> set[str]:
-    paths = "readonly", "link[@state='down']", "port[@isolated='yes']", "filterref/parameter"
-    return {_said_by(part) or part.tag for path in paths for part in device.iterfind(path)}
+    paths = "readonly", "link[@state='down']", "port[@isolated='yes']"
+    return {_said_by(part) or part.tag for path in paths for part in device.iterfind(path)} | _filter_lists(device)
+
+
+def _filter_lists(device: Element) -> set[str]:
+    """Each as a whole, since a further value may allow more."""
+    lists: dict[str, set[str]] = {}
+    for each in device.iterfind("filterref/parameter"):
+        lists.setdefault(each.get("name", ""), set()).add(each.get("value", ""))
+    return {f"{name}={sorted(values)}" for name, values in lists.items()}
 
 
 def _said_by(part: Element) -> str:

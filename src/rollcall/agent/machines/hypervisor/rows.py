@@ -350,7 +350,7 @@ def _as_attributes(doubts: Fields) -> Fields:
 def _add_created_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     """With no further attributes: the agent recognises a repeated order by finding exactly its rows.
     The name and project only stand in, since the cloud's database may have changed them."""
-    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover", "saved", "autostart")}
+    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover", "saved", "starts_at_boot")}
     reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power, "unseen": "name project"})
 
 

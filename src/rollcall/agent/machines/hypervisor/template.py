@@ -5,7 +5,7 @@ A template's card, and its disk with no source, are patterns for the VM's own. N
 
 import json
 import re
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from copy import deepcopy
 from dataclasses import dataclass
 from pathlib import Path
@@ -58,9 +58,16 @@ def read_template(folder: str | None, name: str) -> Element:
         raise ActionFailed(f"{path} names a writable disk, folder or NVRAM, which all its VMs would share")
     if options.may_write(each.get("value", "") for each in root.iterfind("{*}commandline/{*}arg")):
         raise ActionFailed(f"QEMU's arguments in {path} may add a writable disk, which all its VMs would share")
-    if end := next((each for each in _host_ends(root) if each and not _HARMLESS_END.fullmatch(each)), ""):
-        raise ActionFailed(f"{path} names {end}, which all its VMs would share; leave it out")
     return root
+
+
+def check_ends(template: Element, definitions: Iterable[str]) -> None:
+    """Refuses a log, socket or shared memory that one of the host's domains has already."""
+    ends = {each for each in _host_ends(template) if each and not _HARMLESS_END.fullmatch(each)}
+    for other in map(fromstring, definitions) if ends else ():
+        if shared := ends.intersection(_host_ends(other)):
+            whose = f"domain {other.findtext('name')}"
+            raise ActionFailed(f"its template names {min(shared)}, which it would share with {whose}; leave that out")
 
 
 def _host_ends(root: Element) -> Iterator[str]:
@@ -71,7 +78,7 @@ def _host_ends(root: Element) -> Iterator[str]:
         for part in device.iter():
             is_client = "unix" in (device.get("type"), part.get("type")) and device.tag != "tpm"
             is_own = device.get("type") == "pty" or ((is_client or device.tag == "rng") and part.get("mode") != "bind")
-            if not (part.tag == "source" and is_own):
+            if part.tag != "binary" and not (part.tag == "source" and is_own):
                 yield from (part.get(key, "") for key in ("path", "socket", *["file"] * (part.tag == "log")))
             if part.tag == "path":
                 yield (part.text or "").strip()

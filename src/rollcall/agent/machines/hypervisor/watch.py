@@ -273,7 +273,7 @@ def _read(
     if domain.power == "stopped" and handle.hasManagedSaveImage():
         domain.fields["saved"] = "true"
     if domain.power == "stopped" and handle.autostart():
-        domain.fields["autostart"] = "true"
+        domain.fields["starts_at_boot"] = "true"
     if domain.has_another_definition:
         with contextlib.suppress(OSError, ParseError, libvirt.libvirtError):  # The rows then say that it is unsure.
             saved = _before_rescue(domain) if domain.fields["rescued"] else handle.managedSaveGetXMLDesc()
