@@ -55,6 +55,19 @@ def test_a_restriction_is_not_lifted(tag, part):
         after_saving(device.format(part), device.format(""))
 
 
+def test_a_value_is_not_put_back_on_a_filters_list():
+    card = "<interface><mac address='02:00:00:00:00:01'/><filterref filter='site'>{}</filterref></interface>"
+    ssh, mail = (f"<parameter name='PORTS' value='{port}'/>" for port in (22, 25))
+    assert mail + ssh in after_saving(card.format(ssh + mail), card.format(mail + ssh))
+    with pytest.raises(ActionFailed, match="fewer restrictions"):
+        after_saving(card.format(ssh), card.format(ssh + mail))
+
+
+def test_one_path_as_a_file_and_as_a_device_is_not_doubled():
+    with pytest.raises(ActionFailed, match="otherwise"):
+        after_saving(disk("<source file='/dev/vg/{}'/>", 1, "vda"), disk("<source dev='/dev/vg/{}'/>", 1, "vdb"))
+
+
 def test_what_may_be_one_image_on_a_new_server_is_not_doubled():
     with pytest.raises(ActionFailed, match="otherwise"):
         after_saving(disk(SOURCES[1], 1, "vda"), disk(SOURCES[1], 2, "vdb"))

@@ -30,7 +30,7 @@ from rollcall.model.commands import command
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.requests import Apply
 from rollcall.model.tables import row_fields
-from rollcall.model.views import Plan, Progress
+from rollcall.model.views import Plan, Progress, Step
 
 LARGE_PLAN_STEPS = 10
 CUSTOMERS_SHOWN = 40
@@ -70,15 +70,25 @@ def ways_back(plan: Plan) -> list[str]:
     """How to undo its first steps, and which cannot be undone."""
     lines, deleted = [], {(step.host, step.resource) for step in plan.steps if step.action == "delete"}
     undoable = [step for step in plan.steps if step.action in UNDONE_BY and (step.host, step.resource) not in deleted]
+    undoable = [step for step in undoable if not _stops_a_stopped_vm(step)]
     for step in undoable:
         named = [step.resource] if step.rows else []
         lines.append(f"To undo: {command('plan', UNDONE_BY[step.action], *named, '--host', step.host)}")
     if len(lines) > LARGE_PLAN_STEPS:
         lines[3:] = [f"And likewise for {len(lines) - 3:,} more."]
+    if any(step.action == "hold" for step in undoable):
+        lines.append("An unhold lets old orders run, and so needs --resume. `rollcall handback` is the safe way.")
+    if any(_stops_a_stopped_vm(step) and (step.host, step.resource) not in deleted for step in plan.steps):
+        lines.append("A stop of a stopped VM only switches its autostart off. To undo that, use `virsh autostart`.")
     if any(step.action == "stop" for step in undoable):
         lines.append("A start is refused while any hypervisor is silent, unless you attest that it is off.")
     final = sorted({step.action for step in plan.steps} - UNDONE_BY.keys())
     return lines + [f"Rollcall cannot undo: {', '.join(final)}."] * bool(final)
+
+
+def _stops_a_stopped_vm(step: Step) -> bool:
+    vms = step.rows.get("vms", ()) if step.action == "stop" else ()
+    return any(row_fields("vms", row)["power"] == "stopped" for row in vms)
 
 
 def _confirm(steps: int, yes: bool, count: int | None) -> None:

@@ -25,7 +25,7 @@ def test_a_stopped_vm_can_be_started_again_unless_a_stranger_has_its_address(hv1
             assert provision(site, vm=vm, ip=IP, host="hv1").outcome == "created"
             if cached:  # The guest has no system to answer a ping.
                 mac = "02:00:00:00:00:99" if cached == "a stranger" else virsh(hv1, "domiflist", vm).split()[-1]
-                hv2.run("ip", "neighbour", "add", IP, "lladdr", mac, "dev", "br-lan", "nud", "stale")
+                hv2.run("ip", "neighbour", "add", IP, "lladdr", mac, "dev", "br-lan", "nud", "stale", "extern_learn")
             site.carry_out("plan", "stop", vm)
             roll_call(site)
         try:

@@ -49,6 +49,7 @@ from rollcall.replica.store.surveys import Surveys
 
 WRITE_S = 15.0
 ROLL_CALL_S = 5.0
+SEAL_CALL_S = 15.0  # Every host scans anew, and a busy one is slow. Half of what a client gives one attempt.
 RENAMING_S = 2.0  # A read waits this long for it to end: less than a client gives one attempt.
 JUDGE_S = 3.0
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
@@ -315,7 +316,7 @@ class StoreService:
         if isinstance(decision.what, requests.Seal):
             await self._call_for_seal()
         if isinstance(decision.what, requests.Seal | requests.Release):
-            await self._await_roll_call()
+            await self._await_roll_call(SEAL_CALL_S if isinstance(decision.what, requests.Seal) else ROLL_CALL_S)
             await self._judge_all(WRITE_S)  # Or else judging it would, in one step.
         if not decision.after and lateness.can_undo(decision):
             decision = await self._dated(decision, since)
@@ -349,9 +350,9 @@ class StoreService:
                 self._driver.soon()
             await asyncio.sleep(0.02)
 
-    async def _await_roll_call(self) -> None:
+    async def _await_roll_call(self, within_s: float) -> None:
         """Give one that is due the time to end, so that what an operator gets does not depend on how fast they type."""
-        state, deadline = (await self._world()).state, time.monotonic() + ROLL_CALL_S
+        state, deadline = (await self._world()).state, time.monotonic() + within_s
         due = max(state.fleet.round_wanted, state.fleet.removed_index, state.fleet.seal_call - 1)
         while not self._node.world.cover.progress().answered(due) and time.monotonic() < deadline:
             await asyncio.sleep(0.05)
