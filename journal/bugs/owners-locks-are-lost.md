@@ -1,11 +1,12 @@
-# A lock that an owner had set after the dump was lost
+# A lock that an owner set after the dump is lost
 
-**Found by** a developer (a model), as a limit of the repair. Fixed.
+**Found by** a developer (a model), as a limit of the repair. Open.
 
-**Cause.** nova keeps a lock in its database alone. A cloud with such a lock and one without give the same dump and the same export. The safe value was only an option, `--lock-all`.
+**Cause.** nova keeps a lock in its database alone. A cloud with such a lock and one without give the same dump and the same export.
 
-**Fix.** Every repair locks every VM in its owner's name. `restore-flags.sql` has a line for each that the dump has unlocked. A VM under the repair's own lock gets the owner's when that is lifted.
+**Why it stays.** The only safe value is to lock every VM, which `--lock-all` does. As the default, it would make every owner's next request fail, in any cloud. Binary logs have the true locks.
 
-**Cost.** Each owner's next request on a VM fails with 409, also one from their automation, until they unlock it or the operator applies those lines.
+**An attempt.** We built that default, and undid it. It restores no lock: it gives every other VM a wrong value, so that no ordinary cloud comes through without a person.
+Checks that excuse a locked VM also passed without checking anything.
 
-**Tests.** tests/openstack/test_values_that_act.py, tests/openstack/test_policy.py and tests/real/cloud/test_sql.py.
+**Test.** An expected failure in tests/openstack/test_values_that_act.py.

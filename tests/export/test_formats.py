@@ -192,8 +192,8 @@ def test_the_command_writes_each_format(tmp_path, monkeypatch, form, written):
 
 
 def test_the_command_hands_the_export_and_the_dumps_to_the_repair(tmp_path, monkeypatch):
-    def write_repair(export, dumps, out, delete, isolated, northbound):
-        assert (str(delete), isolated, northbound) == (__file__, ["hv2", "hv3"], None)
+    def write_repair(export, dumps, out, delete, isolated, lock_all, northbound):
+        assert (str(delete), isolated, lock_all, northbound) == (__file__, ["hv2", "hv3"], True, None)
         return {"given": len(dumps), "bytes": len((export() / "vms.csv").read_bytes())}
 
     monkeypatch.setattr("rollcall.backup.openstack.write_repair", write_repair)

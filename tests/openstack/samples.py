@@ -97,9 +97,3 @@ def section(report, heading):
 
 def locked(report):
     return {line.split()[0] for line in section(report, "VMs locked")}
-
-
-def unlocking(repair):
-    """The lines of its restore-flags.sql that lift the locks in the owners' names."""
-    lines = (repair / "restore-flags.sql").read_text().splitlines()
-    return "\n".join(line for line in lines if line.endswith("owner';"))

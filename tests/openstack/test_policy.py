@@ -9,7 +9,7 @@ import pytest
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair import policy
-from tests.openstack.samples import DATA, Export, dump_text, section, unlocking
+from tests.openstack.samples import DATA, Export, dump_text, section
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import edited, statements
 
@@ -72,9 +72,7 @@ def test_every_table_that_is_written_has_a_treatment_for_each_column(repair, tmp
 
 
 def undo(tmp_path):
-    """But for the owners' locks, which every repair has."""
-    usual = unlocking(tmp_path / "out").splitlines()
-    return "\n".join(it for it in (tmp_path / "out/restore-flags.sql").read_text().splitlines() if it not in usual)
+    return (tmp_path / "out/restore-flags.sql").read_text()
 
 
 def with_flag(export):
@@ -110,7 +108,7 @@ def test_nor_after_a_second_loss_in_the_same_generation(complete, repair, tmp_pa
 
 def test_an_earlier_dumps_values_never_lie_beside_a_later_repair(complete, repair, tmp_path):
     repair(complete, with_flag(complete)[1])
-    assert len(section(repair(complete)[1], "Given a safe value")) == 1 and not statements(undo(tmp_path), "UPDATE")
+    assert "safe value," not in repair(complete)[1] and not statements(undo(tmp_path), "UPDATE")
 
 
 def test_a_host_that_was_forced_down_cannot_be_evacuated_on_the_dumps_word(complete, repair):
@@ -146,6 +144,9 @@ def test_nor_into_a_security_group(complete, repair):
     assert statements(repair(complete, text)[0], "`securitygrouprbacs` SET `target_project`", "'share'")
 
 
-def test_every_vm_is_locked_for_its_owner_until_the_operator_lifts_that(complete, repair, tmp_path):
-    assert statements(repair(complete)[0], "`nova`.`instances` SET locked = 1, locked_by = 'owner'")
-    assert all(complete.vm(name) in unlocking(tmp_path / "out") for name in ("steady", "pioneer", "doomed"))
+@pytest.mark.parametrize("lock_all", [False, True])
+def test_every_vm_is_locked_for_its_owner_if_that_is_asked(complete, repair, lock_all):
+    script, _ = repair(complete, lock_all=lock_all)
+    assert bool(statements(script, "`nova`.`instances` SET locked = 1, locked_by = 'owner'")) == lock_all
+    # When a later repair lifts its own lock, the owner's stays.
+    assert bool(statements(script, complete.vm("doomed"), "'rollcall_withheld', 'active owner'")) == lock_all

@@ -124,6 +124,7 @@ def test_the_ports_of_a_vm_that_stays_as_in_the_dump_are_named(complete, repair)
     assert vm in locked(report) and complete.one("ports", vm=vm)["port"] in "".join(section(report, "Kept as"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/owners-locks-are-lost.md")
 def test_a_vm_that_its_owner_locked_after_the_dump_is_locked(complete, repair):
     """The dump and the export are the same as if it had not."""
     assert statements(repair(complete)[0], "`instances`", "locked_by", "'owner'")

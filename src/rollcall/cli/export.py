@@ -75,7 +75,7 @@ def export(
         ),
     ] = None,
     lock_all: Annotated[
-        bool, typer.Option("--lock-all", help="openstack: has no effect, since every VM is locked for its owner.")
+        bool, typer.Option("--lock-all", help="openstack: lock every VM in its owner's name. Newer locks are lost.")
     ] = False,
     verify: Annotated[
         bool, typer.Option("--verify", help="openstack: verify it too, on a server that loads the dumps meanwhile.")
@@ -93,7 +93,7 @@ def export(
         if value and not dumps:
             raise BadInput(f"{option} goes with --format openstack")
     if dumps and out:
-        return _repair(config, dumps, out, delete, isolated or [], northbound, verify, as_json)
+        return _repair(config, dumps, out, delete, isolated or [], lock_all, northbound, verify, as_json)
     chunks = read_ahead(connect(config).export())
     if form is Format.CSV and out:
         manifest = unpack(chunks, out)
@@ -171,6 +171,7 @@ def _repair(
     out: Path,
     delete: Path | None,
     isolated: list[str],
+    lock_all: bool,
     northbound: Path | None,
     verify: bool,
     as_json: bool,
@@ -189,7 +190,7 @@ def _repair(
     closed = closed_for_a_repair(client) if verify else nullcontext(0)
     with closed as acted, exporting(client, northbound) as take_export, server as rehearsal:
         export = cache(take_export)  # The repair calls it, once it has begun to read the dumps.
-        counts = write_repair(export, dumps, out, delete, isolated, northbound=northbound)
+        counts = write_repair(export, dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
         done = _done(Format.OPENSTACK, str(out), msgspec.json.decode((export() / MANIFEST).read_bytes(), type=Manifest))
         if not as_json:
             say(_EXPORTED.format_map(done))

@@ -10,7 +10,6 @@ from pathlib import Path
 import tomli_w
 
 from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
-from tests.openstack.samples import unlocking
 from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 
@@ -166,7 +165,6 @@ class Operator:
             self.verify(repair, dump)
         bare = IS_VERIFIED + (repair / "repair.sql").read_text()
         self.cloud.database.execute(verified.read_text() if verified.exists() else bare)
-        self.cloud.database.execute(unlocking(repair))  # So that tests see the locks that the repair has grounds for.
         if release:
             self.cloud.database.execute((repair / "release-volumes.sql").read_text())
 

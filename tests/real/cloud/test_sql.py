@@ -8,7 +8,7 @@ import pytest
 from rollcall.backup.openstack import convert, write_repair
 from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.model.errors import BadInput
-from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved, unlocking
+from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
 from tests.openstack.test_dhcp_switched_off import V4_ID
 from tests.openstack.test_groups import DEFAULT
 from tests.openstack.test_kept_from_the_dump import BLUE
@@ -44,7 +44,7 @@ def dark(tmp_path):
 def repair(db, tmp_path):
     """Dump, write the repair, apply it, and return its report. By default the operator approves all that is gone."""
 
-    def repair(export, approve=True, unlock=True, **options):
+    def repair(export, approve=True, **options):
         dump = db.dump(tmp_path / "now.sql", *LOST_DATABASES)
         if approve:
             repair_approved(export, dump, tmp_path / "out")
@@ -52,8 +52,6 @@ def repair(db, tmp_path):
             write_repair(export.folder, [dump], tmp_path / "out", isolated=export.isolated, **options)
         db.execute(IS_VERIFIED + (tmp_path / "out/repair.sql").read_text())
         db.execute((tmp_path / "out/release-volumes.sql").read_text())
-        if unlock:
-            db.execute(unlocking(tmp_path / "out"))
         return (tmp_path / "out/report.txt").read_text()
 
     return repair
@@ -153,7 +151,7 @@ def test_a_newer_hypervisor_snapshot_and_dhcp_options_are_written_once(db, compl
 
 
 def test_a_lock_on_every_vm_outlasts_the_repairs_own(db, dark, complete, repair):
-    repair(dark, approve=False, unlock=False)
+    repair(dark, approve=False, lock_all=True)
     assert instance(db, complete.vm("steady"), "locked, locked_by") == [1, "owner"]
     assert instance(db, complete.vm("mover"), "locked, locked_by") == [1, "admin"]
     repair(complete)

@@ -22,8 +22,9 @@ class Before:
 
 
 class Locks:
-    def __init__(self, work: Work) -> None:
+    def __init__(self, work: Work, *, lock_all: bool) -> None:
         self.work = work
+        self._locked_by = "owner" if lock_all else ""  # Of a VM that is in no doubt, and that the dump has unlocked.
         notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
         ours = [row for row in notes if row.key in (MARK, INEXACT, "locked_reason")]
         self._locked: set[str] = set()  # By this repair.
@@ -51,9 +52,9 @@ class Locks:
     def _without_our_lock(self, row: schema.Instance | None) -> Before:
         """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
         if row is None or is_deleted(row):
-            return Before("active", "")
+            return Before("active", self._locked_by)
         is_in_doubt = row.host and row.task_state not in HARMLESS_TASKS
-        return Before("error" if is_in_doubt else self.state_of(row), self._locker_of(row))
+        return Before("error" if is_in_doubt else self.state_of(row), self._locker_of(row) or self._locked_by)
 
     def repair(self, rows: dict[str, tuple[Database, schema.Instance]]) -> None:
         """Comes last, when every doubt is known."""
@@ -76,29 +77,12 @@ class Locks:
                 self._lift(cell, uuid, row)
         for uuid in sorted(self.unproven.keys() - self._locked - work.deleted.keys()):
             self._lock_until_vouched_for(*rows[uuid])
-        self._lock_for_owners(rows)
-
-    def _lock_for_owners(self, rows: dict[str, tuple[Database, schema.Instance]]) -> None:
-        """No machine shows an owner's lock, so any VM may have had one. Under our own lock, it waits in the mark."""
-        work = self.work
-        work.change(Topic.SAFE, "every VM is locked in its owner's name, since any may have been locked after the dump")
-        for cell in work.databases.all("nova"):
-            sql, where = work.writer(cell), "deleted = 0 AND locked_by IS NULL"
-            work.script.add(f"UPDATE {sql.table('instances')} SET locked = 1, locked_by = 'owner' WHERE {where}")
-            marks = f"{sql.table('instance_system_metadata')} SET value = CONCAT(value, 'owner')"
-            work.script.add(f"UPDATE {marks} WHERE `key` = '{MARK}' AND value LIKE '% '")
-        current = {uuid for uuid, (_, row) in rows.items() if not is_deleted(row)}
-        for uuid in sorted((current | work.servers.keys() | work.restored) - work.deleted.keys()):
-            cell, row = rows.get(uuid) or (work.servers[uuid].cell, None)
-            if (before := self._without_our_lock(row)).locked_by:
-                continue
-            undo = Writer(work.undo, cell.name)
-            work.undo.about(f"Undo: VM {uuid} is locked in its owner's name")
-            if uuid in self._locked:
-                mark = {"instance_uuid": uuid, "key": MARK, "value": f"{before.vm_state} owner"}
-                undo.update("instance_system_metadata", mark, {"value": f"{before.vm_state} "})
-            elif uuid not in self.unproven:
-                undo.update("instances", {"uuid": uuid, "locked_by": "owner"}, _lock_of(""))
+        if self._locked_by:
+            work.change(Topic.CORRECTED, "every other VM is locked in its owner's name, as you have asked")
+            for cell in work.databases.all("nova"):
+                sql = work.writer(cell)
+                where = "deleted = 0 AND locked_by IS NULL"
+                work.script.add(f"UPDATE {sql.table('instances')} SET locked = 1, locked_by = 'owner' WHERE {where}")
 
     def lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
         """A lock stops users. It does not stop nova's own tasks, which leave a VM alone only in ERROR."""

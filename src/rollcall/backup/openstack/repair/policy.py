@@ -61,7 +61,7 @@ UNUSED = Harmless("History, and leftovers that nothing reads")
 LABEL = Harmless("Names, descriptions, tags and metadata", is_missed=True)
 FOR_LATER = Harmless("What only later requests use: flavors, types, quotas, pools, zones, groups", is_missed=True)
 FOR_BOOT = Harmless("Key pairs and user data", is_missed=True)
-LOCK = Harmless("Owners' locks. So every VM is locked in its owner's name", is_missed=True)
+LOCK = Harmless("Owners' locks. `--lock-all` locks every VM in its owner's name", is_missed=True)
 
 VMS = Shown("VMs")
 HARDWARE = Shown("VMs' hardware")

@@ -73,6 +73,7 @@ def write_repair(
     delete: Path | None = None,
     isolated: Collection[str] = (),
     *,
+    lock_all: bool = False,
     northbound: Path | None = None,
 ) -> dict[str, int]:
     """Write the script and its report into the folder `out`, and count the report's entries under each heading.
@@ -81,6 +82,7 @@ def write_repair(
     `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
     `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
     `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
+    `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
     `northbound` is a copy of OVN's northbound database.
     """
     work = _read_inputs(export, dumps, delete, northbound)
@@ -98,7 +100,7 @@ def write_repair(
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
     try:
-        _repair(work, hypervisors, segments, Locks(work))
+        _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
     except (ValueError, msgspec.DecodeError) as error:
         raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
     unread.note_unread(work)

@@ -39,7 +39,7 @@ class Difference(NamedTuple):
 
 def unlike_the_hosts(work: Work, scratch: Scratch, behind: Sequence[str]) -> Iterator[Difference]:
     """It changes the scratch server, so it comes last."""
-    Servers(work, Hypervisors(work), Locks(work)).repair()
+    Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
     # No service has run on this repair's result, so its locks and its leap say nothing of what a host has missed.
     hosts_behind, work.leaps = set(behind), 2
     work.servers = {vm: replace(each, was_locked=each.host in hosts_behind) for vm, each in work.servers.items()}

@@ -142,7 +142,7 @@ def _accepted(repair: Path, accept: Path) -> set[str]:
 
 def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     """The statements, and the VMs that they lock."""
-    locks = Locks(work)
+    locks = Locks(work, lock_all=False)
     for cell in work.databases.all("nova"):
         for row, reasons, are_leftovers in unlike_their_domains(work, cell):
             # A lock stops users. Only ERROR stops nova's own tasks, which pass over a VM that has no host.
