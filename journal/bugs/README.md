@@ -12,6 +12,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [agent-restart-forgets-a-detach](agent-restart-forgets-a-detach.md)
 - [attested-host-vm-made-again](attested-host-vm-made-again.md)
 - [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
+- [cancel-denies-a-lost-reservation](cancel-denies-a-lost-reservation.md)
+- [cancel-tells-an-unwitnessed-refusal](cancel-tells-an-unwitnessed-refusal.md)
 - [client-misses-a-revocation](client-misses-a-revocation.md)
 - [client-misses-revocation](client-misses-revocation.md)
 - [compare-passes-lost-kept-back](compare-passes-lost-kept-back.md)
@@ -44,6 +46,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lost-vm-without-its-volume](lost-vm-without-its-volume.md)
 - [needless-doubt-after-power-cut](needless-doubt-after-power-cut.md)
 - [no-record-of-an-id-is-left](no-record-of-an-id-is-left.md)
+- [old-disk-undoes-restored-copies](old-disk-undoes-restored-copies.md)
 - [old-memory-creates-twice](old-memory-creates-twice.md)
 - [old-standby-keeps-agents](old-standby-keeps-agents.md)
 - [older-vm-trimmed](older-vm-trimmed.md)
@@ -81,10 +84,12 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
 - [second-other-store-goes-unnoticed](second-other-store-goes-unnoticed.md)
 - [second-unexport-is-forgotten](second-unexport-is-forgotten.md)
+- [silent-host-vouches-for-an-attestation](silent-host-vouches-for-an-attestation.md)
 - [status-mistakes-the-restored](status-mistakes-the-restored.md)
 - [traceless-create-in-a-power-cut](traceless-create-in-a-power-cut.md)
 - [traceless-create-lapses](traceless-create-lapses.md)
 - [uncertain-bind-is-forgotten](uncertain-bind-is-forgotten.md)
+- [unexport-beside-a-lost-create](unexport-beside-a-lost-create.md)
 - [unheard-half-made-vm-is-created](unheard-half-made-vm-is-created.md)
 - [unnoticed-restore](unnoticed-restore.md)
 - [vm-made-again-beside-a-registrar](vm-made-again-beside-a-registrar.md)
@@ -99,6 +104,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [arrival-while-agent-down](arrival-while-agent-down.md)
 - [arrival-while-down](arrival-while-down.md)
 - [deleted-after-an-abort](deleted-after-an-abort.md)
+- [deleted-vm-stays-moving](deleted-vm-stays-moving.md)
 - [departure-lost-in-restart](departure-lost-in-restart.md)
 - [earlier-copy-ends-midway](earlier-copy-ends-midway.md)
 - [early-deletion-loses-its-cause](early-deletion-loses-its-cause.md)
@@ -289,6 +295,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [delete-erases-the-tpm](delete-erases-the-tpm.md)
 - [detach-behind-a-link](detach-behind-a-link.md)
 - [device-taken-for-a-template](device-taken-for-a-template.md)
+- [dhcp-servers-that-did-not-count](dhcp-servers-that-did-not-count.md)
 - [disks-behind-a-disk](disks-behind-a-disk.md)
 - [disks-by-other-names](disks-by-other-names.md)
 - [dnsmasq-files](dnsmasq-files.md)
@@ -360,20 +367,24 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [reserved-address-is-leased](reserved-address-is-leased.md)
 - [running-data-file](running-data-file.md)
 - [script-prints-a-table-twice](script-prints-a-table-twice.md)
+- [scripts-gateway-is-given-out](scripts-gateway-is-given-out.md)
 - [scripts-kept-back-is-dropped](scripts-kept-back-is-dropped.md)
 - [second-dhcp-server-leases-it](second-dhcp-server-leases-it.md)
 - [shared-volume-locks-out-its-vm](shared-volume-locks-out-its-vm.md)
 - [stale-bindings-of-plain-guests](stale-bindings-of-plain-guests.md)
 - [stop-doubles-an-edited-device](stop-doubles-an-edited-device.md)
 - [stop-drops-a-namesake-disk](stop-drops-a-namesake-disk.md)
+- [stop-lifts-a-live-restriction](stop-lifts-a-live-restriction.md)
 - [stop-loses-hot-plugged-devices](stop-loses-hot-plugged-devices.md)
 - [stop-undoes-a-live-change](stop-undoes-a-live-change.md)
+- [stopped-copy-keeps-autostart](stopped-copy-keeps-autostart.md)
 - [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)
 - [stopped-overlay](stopped-overlay.md)
 - [stopped-vm-keeps-old-address](stopped-vm-keeps-old-address.md)
 - [suspended-card](suspended-card.md)
 - [target-with-two-units](target-with-two-units.md)
 - [template-on-a-file-server](template-on-a-file-server.md)
+- [template-shares-a-socket](template-shares-a-socket.md)
 - [template-shares-storage](template-shares-storage.md)
 - [template-under-stopped-volume](template-under-stopped-volume.md)
 - [templates-disk-does-not-boot](templates-disk-does-not-boot.md)
@@ -386,6 +397,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unfit-agent-took-orders](unfit-agent-took-orders.md)
 - [unplug-a-subport](unplug-a-subport.md)
 - [unplug-blocks-the-cloud](unplug-blocks-the-cloud.md)
+- [unsupervised-daemon-is-killed](unsupervised-daemon-is-killed.md)
 - [veth-router-addresses](veth-router-addresses.md)
 - [volume-as-host-device](volume-as-host-device.md)
 
@@ -402,12 +414,15 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [dhcp-comes-back](dhcp-comes-back.md)
 - [ephemeral-disk-loses-its-base](ephemeral-disk-loses-its-base.md)
+- [every-host-forgot-a-member](every-host-forgot-a-member.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
 - [flavors-topology-outlasts-a-resize](flavors-topology-outlasts-a-resize.md)
+- [former-host-takes-an-unseen-vms-port](former-host-takes-an-unseen-vms-port.md)
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
 - [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
+- [held-volumes-owner-is-not-named](held-volumes-owner-is-not-named.md)
 - [hybrid-firewall-hides-pairs](hybrid-firewall-hides-pairs.md)
 - [hypervisors-dhcp-loses-its-address](hypervisors-dhcp-loses-its-address.md)
 - [lifted-lock-keeps-its-reason](lifted-lock-keeps-its-reason.md)
@@ -445,6 +460,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [repair-keeps-the-dumps-value](repair-keeps-the-dumps-value.md)
 - [repair-leaves-floating-address](repair-leaves-floating-address.md)
 - [repair-leaves-vm-unlaunched](repair-leaves-vm-unlaunched.md)
+- [repair-makes-a-volume-multi-attach](repair-makes-a-volume-multi-attach.md)
 - [repair-makes-groups-stateful](repair-makes-groups-stateful.md)
 - [repair-misses-later-members](repair-misses-later-members.md)
 - [repair-misses-other-firewalls](repair-misses-other-firewalls.md)
@@ -459,13 +475,17 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resize-builds-another-machine](resize-builds-another-machine.md)
 - [resize-keeps-swap-mapping](resize-keeps-swap-mapping.md)
 - [resized-vm-keeps-numa](resized-vm-keeps-numa.md)
+- [resized-vms-extra-specs-are-not-named](resized-vms-extra-specs-are-not-named.md)
 - [restarted-neutron-agent](restarted-neutron-agent.md)
 - [revoked-share-returns](revoked-share-returns.md)
 - [routed-gateway-from-another-segment](routed-gateway-from-another-segment.md)
 - [routed-subnets-lose-dhcp](routed-subnets-lose-dhcp.md)
 - [rule-outlasts-a-deleted-member](rule-outlasts-a-deleted-member.md)
 - [second-loss-skips-safe-values](second-loss-skips-safe-values.md)
+- [second-repair-completes-no-volume](second-repair-completes-no-volume.md)
+- [second-repair-trusts-old-marks](second-repair-trusts-old-marks.md)
 - [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
+- [shelved-again-loses-its-disk](shelved-again-loses-its-disk.md)
 - [shelved-vm-keeps-anothers-port](shelved-vm-keeps-anothers-port.md)
 - [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
 - [source-nat-comes-back](source-nat-comes-back.md)
@@ -476,19 +496,23 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [two-gateways-pass-for-one](two-gateways-pass-for-one.md)
 - [unchanged-ipip-rule-refused](unchanged-ipip-rule-refused.md)
 - [unread-firewall-reopens](unread-firewall-reopens.md)
+- [unrepaired-database-is-handed-back](unrepaired-database-is-handed-back.md)
 - [unseen-change-of-hardware](unseen-change-of-hardware.md)
 - [unseen-port-is-given-again](unseen-port-is-given-again.md)
 - [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
 - [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
 - [unseen-vms-network-is-deleted](unseen-vms-network-is-deleted.md)
+- [unused-newer-subnet-stops-verify](unused-newer-subnet-stops-verify.md)
 - [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)
 - [verify-passes-a-started-vm](verify-passes-a-started-vm.md)
+- [vm-on-a-volume-gets-two-roots](vm-on-a-volume-gets-two-roots.md)
 - [volume-group-destroys-a-volume](volume-group-destroys-a-volume.md)
 - [volume-keeps-old-ceph-monitors](volume-keeps-old-ceph-monitors.md)
 - [withheld-port-returns](withheld-port-returns.md)
 
 ## A backup, export or comparison dropped or misread data
 
+- [added-subnet-outranks-backups](added-subnet-outranks-backups.md)
 - [audit-drops-records](audit-drops-records.md)
 - [backup-from-the-future](backup-from-the-future.md)
 - [backup-hides-its-limits](backup-hides-its-limits.md)
@@ -498,6 +522,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backups-kept-back-is-dropped](backups-kept-back-is-dropped.md)
 - [blank-host-is-a-change](blank-host-is-a-change.md)
 - [checksum-beside-backup-is-refused](checksum-beside-backup-is-refused.md)
+- [compare-gives-a-reservation-to-a-router](compare-gives-a-reservation-to-a-router.md)
 - [compare-goes-against-volume-kind](compare-goes-against-volume-kind.md)
 - [compare-misses-dhcp-ports](compare-misses-dhcp-ports.md)
 - [compare-misses-the-unseen](compare-misses-the-unseen.md)
@@ -505,6 +530,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [compare-passes-a-reserved-address-elsewhere](compare-passes-a-reserved-address-elsewhere.md)
 - [compare-passes-beside-an-unsure-vm](compare-passes-beside-an-unsure-vm.md)
 - [compare-passes-lost-pools](compare-passes-lost-pools.md)
+- [compare-passes-wrong-rows](compare-passes-wrong-rows.md)
 - [compare-sees-one-row](compare-sees-one-row.md)
 - [compare-skips-columns](compare-skips-columns.md)
 - [converted-old-dump-passes-for-new](converted-old-dump-passes-for-new.md)
@@ -517,6 +543,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [dump-without-a-tables-rows](dump-without-a-tables-rows.md)
 - [dump-without-its-only-cell](dump-without-its-only-cell.md)
 - [dump-without-version-or-subnets](dump-without-version-or-subnets.md)
+- [earlier-user-outranks-former-owner](earlier-user-outranks-former-owner.md)
 - [export-as-backup-beats-report](export-as-backup-beats-report.md)
 - [export-as-the-next-backup](export-as-the-next-backup.md)
 - [export-complete-with-unknown](export-complete-with-unknown.md)
@@ -536,6 +563,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [left-host-stays-held](left-host-stays-held.md)
 - [long-id-blocks-postgres-export](long-id-blocks-postgres-export.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
+- [next-backup-forgets-a-volumes-owner](next-backup-forgets-a-volumes-owner.md)
+- [older-dump-with-a-fresh-date](older-dump-with-a-fresh-date.md)
+- [own-poorer-export-replaces](own-poorer-export-replaces.md)
 - [physical-backup-loses-routines](physical-backup-loses-routines.md)
 - [physical-backup-with-stale-view](physical-backup-with-stale-view.md)
 - [pool-of-one-address](pool-of-one-address.md)
@@ -553,11 +583,15 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [restore-takes-a-partial-dump](restore-takes-a-partial-dump.md)
 - [retire-omits-a-newer-backup](retire-omits-a-newer-backup.md)
 - [second-export-loses-owners](second-export-loses-owners.md)
+- [second-row-drops-kept-back](second-row-drops-kept-back.md)
 - [shared-address-holders](shared-address-holders.md)
+- [shelved-volume-after-a-standby](shelved-volume-after-a-standby.md)
 - [sites-table-passes-for-an-export](sites-table-passes-for-an-export.md)
+- [spaced-gateway-range](spaced-gateway-range.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
 - [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
 - [stale-export-replaces-newer](stale-export-replaces-newer.md)
+- [standby-loses-columns](standby-loses-columns.md)
 - [standby-loses-only-records](standby-loses-only-records.md)
 - [standby-refuses-an-ordinary-night](standby-refuses-an-ordinary-night.md)
 - [standby-refuses-what-was-handed-back](standby-refuses-what-was-handed-back.md)
@@ -568,6 +602,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## A check or decision was applied at the wrong time
 
+- [abandoned-repeat-taints-later-steps](abandoned-repeat-taints-later-steps.md)
 - [approval-outlives-a-change-and-back](approval-outlives-a-change-and-back.md)
 - [callers-hold-up-the-hand-back](callers-hold-up-the-hand-back.md)
 - [clone-takes-commands](clone-takes-commands.md)
@@ -611,12 +646,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [payload-is-logged](payload-is-logged.md)
 - [permit-is-taken-twice](permit-is-taken-twice.md)
 - [plans-acted-on-their-draft](plans-acted-on-their-draft.md)
+- [promised-volume-has-no-owner](promised-volume-has-no-owner.md)
 - [provision-after-the-repair](provision-after-the-repair.md)
 - [queued-create-outlives-its-grant](queued-create-outlives-its-grant.md)
 - [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
 - [refused-cancel-frees-a-reservation](refused-cancel-frees-a-reservation.md)
 - [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
+- [repeat-is-credited-with-the-first-result](repeat-is-credited-with-the-first-result.md)
 - [repeat-outruns-a-ruling](repeat-outruns-a-ruling.md)
 - [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
 - [reserved-beside-a-moving-rival](reserved-beside-a-moving-rival.md)
@@ -642,6 +679,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [step-removes-the-last-copy](step-removes-the-last-copy.md)
 - [stolen-replica-enrols-agents](stolen-replica-enrols-agents.md)
 - [trimmed-attachment-stays-moving](trimmed-attachment-stays-moving.md)
+- [two-plans-queue-one-step](two-plans-queue-one-step.md)
 - [two-starts-share-an-address](two-starts-share-an-address.md)
 - [uncertain-link-up-is-forgotten](uncertain-link-up-is-forgotten.md)
 - [unheard-revocation](unheard-revocation.md)
@@ -659,6 +697,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [old-approve-drops-kept](old-approve-drops-kept.md)
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
+- [upgrade-after-a-renewal](upgrade-after-a-renewal.md)
 - [upgrade-during-an-action](upgrade-during-an-action.md)
 - [upgrade-forgets-a-create](upgrade-forgets-a-create.md)
 - [upgrade-forgets-a-start](upgrade-forgets-a-start.md)
@@ -667,6 +706,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [upgrade-forgot-readmitted-hosts](upgrade-forgot-readmitted-hosts.md)
 - [upgrade-is-no-cold-start](upgrade-is-no-cold-start.md)
 - [upgrade-keeps-words-unwary](upgrade-keeps-words-unwary.md)
+- [upgrade-proposes-stale-state](upgrade-proposes-stale-state.md)
 - [upgrade-splits-a-stay](upgrade-splits-a-stay.md)
 - [upgrade-takes-rows-for-first](upgrade-takes-rows-for-first.md)
 - [upgrade-undoes-release](upgrade-undoes-release.md)
@@ -739,6 +779,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [suspended-leader-reads-live](suspended-leader-reads-live.md)
 - [unreadable-members-file-loops](unreadable-members-file-loops.md)
 - [unsaved-change-shows-late](unsaved-change-shows-late.md)
+- [unsynced-witness](unsynced-witness.md)
 - [wait-needs-no-quorum](wait-needs-no-quorum.md)
 - [wrong-clock-ends-a-call](wrong-clock-ends-a-call.md)
 - [zombie-costs-a-lease](zombie-costs-a-lease.md)
@@ -765,6 +806,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [another-vlans-members-are-admitted](another-vlans-members-are-admitted.md)
 - [api-takes-unchecked-input](api-takes-unchecked-input.md)
 - [apply-calls-rules](apply-calls-rules.md)
+- [audit-pages-stand-still](audit-pages-stand-still.md)
 - [bundle-keeps-anothers-certificate](bundle-keeps-anothers-certificate.md)
 - [call-waited-for-a-rebuild](call-waited-for-a-rebuild.md)
 - [checker-blames-an-open-provision](checker-blames-an-open-provision.md)

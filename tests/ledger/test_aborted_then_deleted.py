@@ -1,0 +1,13 @@
+"""See journal/bugs/deleted-vm-stays-moving.md."""
+
+import pytest
+
+from tests.ledger.test_moves import GONE, after
+from tests.open_bugs import bug
+
+ABORTED = "a=migrating-out +b=migrating-in b? a=stopped"
+
+
+@pytest.mark.parametrize("before", ["", bug(ABORTED, "deleted-vm-stays-moving")])
+def test_a_stopped_vm_that_is_deleted_is_gone_with_no_human(before):
+    assert after(f"a=stopped {before} call a! call wait call").readings() == GONE
