@@ -49,4 +49,4 @@ Their limits were left alone.
 
 tests/outsider/test_requests_through_restores.py once waited in vain for a request's last word. A replay of that run's log showed that its agent had noted the create as begun,
 and the test kills every agent at a moment that it does not choose. The store rightly said `uncertain`, and asked for `abandon`, which the test's operator never ran.
-It now does, but only for a create that no machine carried out, and for one on each host. No second reader has checked that.
+It now does, but only for a create that no machine carried out, and for one on each host. [A second reader](replaced-checks.md) limited that to requests from before the kill.

@@ -7,6 +7,8 @@ import msgspec
 
 from rollcall.replica.columns.column import Column
 
+RECORD_BYTES = 200  # Even in a batch of one, which gains nothing by compression.
+
 
 def sizes(root):
     """The items of every container, summed by the path of attributes that leads to it."""
@@ -30,6 +32,14 @@ def _attributes(thing):
     if isinstance(thing, msgspec.Struct):
         return thing.__struct_fields__
     return getattr(thing, "__dict__", None) or getattr(thing, "__slots__", ())
+
+
+def take_packed(audit):
+    """The audit log's older records are kept for good. Takes them out, and holds each to its share of room."""
+    batches = [batch for kind in audit.older.values() for batch in kind]
+    assert all(len(batch.packed) <= RECORD_BYTES * len(batch.records()) for batch in batches)
+    audit.older.clear()
+    return [record for batch in batches for record in batch.records()]
 
 
 def growing(samples):

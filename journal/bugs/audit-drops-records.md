@@ -12,6 +12,6 @@ A file beside the log was not chosen: a replica that rejoins with an empty disk 
 
 Callers that were turned away are the exception. They need no certificate, so keeping each would let anyone fill the store. Each batch of them becomes one record with their number.
 
-**Cost.** Memory grows by under 100 bytes a provision. The two tests that no container grows now leave these batches out.
+**Cost.** Memory grows by under 100 bytes a provision. The two tests that no container grows now bound these batches by their records.
 
 **Test.** tests/ledger/test_audit.py.

@@ -1,5 +1,6 @@
 """Nothing in the ledger grows while VMs are provisioned, move and are deleted, once its bounded tables have filled."""
 
+from collections import Counter
 from random import Random
 
 import pytest
@@ -18,6 +19,7 @@ HOSTS = ["hv1", "hv2", "hv3", "hv4"]
 class Churn:
     def __init__(self, seed):
         self.random, self.desk, self.guests = Random(seed), Desk(), {}
+        self.packed = []
         for host in HOSTS:
             self.desk.join(host, rows(subnets=[{"subnet": "s", "cidr": "10.0.0.0/20"}]))
         self.desk.decide(requests.Roster())
@@ -49,12 +51,16 @@ class Churn:
         self.desk.report(made.host, removed=held, why="deleted")
         assert self.desk.provision(f"{name}-too-large", vcpus=100).outcome == "refused"
 
+    def audited(self):
+        state = self.desk.state
+        return Counter(record.kind for record in self.packed + state.audit.newest("", 10**6, state.index))
+
     def sample(self):
         """Does the chores of the store's driver first."""
         self.desk.run(0.3)
         ledger = self.desk.world
         ledger.effects = facts.Effects()
-        ledger.state.audit.older.clear()  # It keeps each record for good.
+        self.packed += containers.take_packed(ledger.state.audit)
         ledger.judge()
         if ledger.claims.notes.forgotten > 50:
             ledger.claims.compact()
@@ -77,6 +83,7 @@ def small_bounds(monkeypatch):
 @pytest.mark.parametrize("seed", [1, 2])
 def test_no_container_grows(seed):
     churn, samples = Churn(seed), []
+    before = churn.audited()
     for turn in range(200):
         churn.migrate()
         churn.replace(f"replacement-{turn}")
@@ -87,15 +94,17 @@ def test_no_container_grows(seed):
     assert samples[-1]["[].claims.notes.reports._packed"] and samples[-1]["[].state.requests.created"]
     assert containers.growing(samples).keys() == {"[].state.requests.spent_ids"}
     assert sum(map(len, churn.desk.world.state.requests.spent_ids.values())) <= 6 * (400 + 200 + 50)  # Six bytes an id.
+    assert churn.audited() - before == {"provision": 400, "decision": 50}
 
 
 def test_rows_that_were_needed_for_a_while_go_without_any_release():
     churn, samples = Churn(1), []
+    before = churn.audited()
     for turn in range(600):
         churn.migrate()
         churn.replace(f"replacement-{turn}")
         samples.append(churn.sample())
-    assert not containers.growing(samples)
+    assert not containers.growing(samples) and churn.audited() == before
 
 
 def test_a_row_keeps_its_report_through_compactions_and_restarts():

@@ -1,6 +1,7 @@
 """See journal/bugs/credited-despite-a-volume.md."""
 
 import signal
+import time
 import uuid
 
 import pytest
@@ -17,6 +18,12 @@ def answer_to_another_request(folder, makers_terms):
     """It comes before the VM's host has reported to the restored store, and is open through a power cut."""
     other = {"request": "other", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     folder.mkdir()
+    dark_at = []
+
+    def wake_the_host(*_):
+        dark_at.append(time.time())
+        cloud.signal("a", signal.SIGCONT)
+
     with setting_up(), rebuilt(folder, MACHINES, {"subnets": [SUBNET], "volumes": [VOLUME]}) as cloud:
         restart_the_store(cloud, copy)
         settle(cloud, 3)
@@ -29,15 +36,21 @@ def answer_to_another_request(folder, makers_terms):
         cloud.give_up_on(other, 1)
         if not cloud.get(0, "status")[1].get("provisioning"):
             return None
-        restart_the_store(cloud, lambda *_: cloud.signal("a", signal.SIGCONT))
+        restart_the_store(cloud, wake_the_host)
         settle(cloud, 3)
         assert provision(cloud, **other | makers_terms | {"request": "maker"})["outcome"] == "created"
-        return provision(cloud, **other)
+        told, again = provision(cloud, **other), provision(cloud, **other)
+        its = [each for each in cloud.read(0, "audit", kind="provision") if other["request"] in each["why"]]
+        was_refused = any(each["what"].startswith("Refused") and each["at"] < dark_at[-1] for each in its)
+        creates = [act for act in cloud.acts() if act["action"] == "create"]
+    assert told == again and not (told["host"] or told["ip"] or told["ports"]) and len(creates) == 1, (told, again)
+    return told, was_refused
 
 
 @pytest.mark.parametrize("terms", [{"ram_mb": 2}, {"volume": "v"}], ids=["size", "volume"])
 def test_a_request_is_not_credited_with_a_lost_vm_that_has_other_terms(tmp_path, terms):
     answers = (answer_to_another_request(tmp_path / str(number), terms) for number in range(TRIES))
-    if not (told := next(filter(None, answers), None)):
+    if not (found := next(filter(None, answers), None)):
         raise RuntimeError("no request stayed open")
-    assert told["outcome"] in ("lapsed", "refused"), told
+    told, was_refused = found  # Just before the power cut, since only its own era may refuse it.
+    assert told["outcome"] == ("refused" if was_refused else "lapsed"), told

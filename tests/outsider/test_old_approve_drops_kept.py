@@ -24,4 +24,4 @@ def test_a_plan_does_not_delete_the_last_copy_whoever_approves_it(tmp_path, old,
             tables.clear()
         wait(lambda: cloud.read(0, "read", kind="vm", id="v")["state"] == "live")
         cloud.cli("apply", "plan.json", codes=(0, 1, 2, 3))
-        assert cloud.tables("b")["vms"], "the last copy was deleted"
+        assert cloud.tables("b")["vms"] and not cloud.acts(), "the last copy was stopped or deleted"

@@ -59,8 +59,9 @@ def test_the_last_copy_is_not_deleted_long_after_the_store_has_called_it_live(tm
             if CONTROL:
                 cloud.spawn("apply", "apply", "plan.json")
             time.sleep(15)
-            assert "delete" not in [act["action"] for act in cloud.acts()]
+            assert not {"stop", "delete"} & {act["action"] for act in cloud.acts()}
             assert state(cloud, "vm", "twin") == "live"
             (tmp_path / "go").touch()
             cloud.finish("apply", codes=(0, 1, 3))
-        assert "twin" in [vm["vm"] for vm in cloud.tables(busy)["vms"]], "no copy of the VM is left"
+        left = [vm["power"] for vm in cloud.tables(busy)["vms"] if vm["vm"] == "twin"]
+        assert left == ["running"], "no copy of the VM runs"

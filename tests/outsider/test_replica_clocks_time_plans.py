@@ -101,6 +101,7 @@ def test_a_step_that_may_yet_remove_one_copy_protects_the_other(tmp_path):
             with cloud.editing(b) as tables:  # The first plan's step takes effect.
                 tables["vms"] = []
         assert cloud.holders() == [a], "no copy of the VM is left"
+        assert cloud.tables(a)["vms"][0]["power"] == "running"
 
 
 def test_a_step_waits_for_a_host_that_answers_within_seconds(tmp_path):

@@ -78,12 +78,13 @@ def strike(cloud, blow):
 def last_word(cloud, wish, caught):
     """An agent that is killed between its note of a create and the script leaves a doubt that only an operator ends.
 
-    Each is killed once, so each may be `caught` once.
+    Each is killed once, so each may be `caught` once. That is None for a request from after the kill.
     """
 
     def ask():
         status, answer = cloud.post(0, "provision", vcpus=1, ram_mb=1, **wish)
-        if status == 202 and (begun := re.match(r"(\w+) has begun to create VM (\S+),", answer["problem"]["message"])):
+        begun = status == 202 and re.match(r"(\w+) has begun to create VM (\S+),", answer["problem"]["message"])
+        if begun and caught is not None:
             host, vm = begun.groups()
             if all(act["rows"]["vms"][0]["vm"] != vm for act in creates(cloud)):
                 assert caught.setdefault(host, vm) == vm, answer
@@ -105,6 +106,8 @@ def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
                 for blow in Random(SEED).sample(["power cut", "restore", "unnoticed restore"], 3):
                     callers.go_on()
                     strike(cloud, blow)
+                    if blow == "unnoticed restore":
+                        earlier = list(callers.wishes)
                 callers.go_on()
             finally:
                 callers.over.set()
@@ -112,7 +115,7 @@ def test_no_request_makes_two_vms_or_is_told_a_falsehood(tmp_path):
             each.result()
         cloud.cli("roster", "confirm")
         caught = {}
-        finals = {wish["request"]: last_word(cloud, wish, caught) for wish in callers.wishes}
+        finals = {it["request"]: last_word(cloud, it, caught if it in earlier else None) for it in callers.wishes}
         made = {act["rows"]["vms"][0]["name"]: (act["host"], act["rows"]["ips"][0]["ip"]) for act in creates(cloud)}
         assert len(creates(cloud)) == len(made) == len({ip for _, ip in made.values()})
         assert made.keys() == {id for id, final in finals.items() if final["outcome"] == "created"}

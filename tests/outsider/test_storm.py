@@ -68,6 +68,10 @@ def judge_reads(storm):
     return len(answered)
 
 
+def is_of_an_ended_era(cloud, wish):
+    return "-" in wish["request"] and not wish["request"].startswith(f"{cloud.read(0, 'era')}-")
+
+
 def judge_provisions(storm):
     cloud = storm.cloud
     acts = cloud.acts()
@@ -82,9 +86,11 @@ def judge_provisions(storm):
         outcomes[outcome := call.answer.get("outcome", "unanswered")] += 1
         if outcome in ("created", "refused"):
             assert hosts.get(call.asked["vm"], "") == call.answer["host"], call
+            before = is_of_an_ended_era(cloud, call.asked)
             again = cloud.write(outcomes[outcome] % len(cloud.replicas), "provision", **call.asked)
+            ignored = before or (again.get("ignored", False) and is_of_an_ended_era(cloud, call.asked))
             first = with_new_fields(call.asked, call.answer)
-            assert again | {"ignored": first["ignored"]} == first, "a request's answer changed"
+            assert again == first | {"ignored": ignored} and first["ignored"] <= ignored, "a request's answer changed"
     assert outcomes["created"]
     return dict(outcomes)
 

@@ -24,7 +24,8 @@ SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
-VERDICT = ("disputed", "state", "reason", "proof")  # These follow today's rules.
+VERDICT = ("state", "reason", "proof")  # These follow today's rules.
+DISPUTES = {("vms", "v0"): "host name"}  # No release has this column.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
 last_two = pytest.mark.parametrize("old", ["0.3.0", "0.4.0"], indirect=True)
 
@@ -96,12 +97,23 @@ def all_live(exported):
     return all(("state", "live") in host for host in exported["hosts"]) and exported
 
 
+def take_disputes(exported):
+    found = {}
+    for table, rows in exported.items():
+        for cells in rows:
+            if disputed := dict(cells).get("disputed"):
+                found[table, dict(cells)["vm"]] = disputed
+                cells.remove(("disputed", disputed))
+    return found
+
+
 def stored(cloud, replica, source=None, reaching=True):
     """Every row with its report, the history of some, and the audit log."""
     exported = cloud.export(replica, source)
     if source and reaching:  # A release shows the earlier side of v0's conflict while it cannot reach the later.
         exported = all_live(exported) or until(lambda: all_live(cloud.export(replica, source)))
     del exported["scopes"], exported["hosts"]
+    assert take_disputes(exported) == ({} if source else DISPUTES)
     # Without blanks, since one row's attribute gives all the others an empty cell.
     tables = {
         name: {tuple(c for c in r if c[1] and c[0] not in VERDICT) for r in rows} for name, rows in exported.items()

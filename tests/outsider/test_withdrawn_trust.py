@@ -122,6 +122,7 @@ def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
             cloud.start_agent(host)
         until(lambda: "revoked" in cloud.log("later") and statuses(cloud).keys() >= {"spared", "other"})
         assert {host for host, status in statuses(cloud).items() if status == "connected"} == {"spared", "other"}
+        assert "later" not in statuses(cloud)
 
 
 def test_a_host_gives_up_the_old_signing_key_by_itself_even_if_it_missed_two_changes(tmp_path):
@@ -131,6 +132,7 @@ def test_a_host_gives_up_the_old_signing_key_by_itself_even_if_it_missed_two_cha
         shutil.rmtree(tmp_path / "signer")
         replace_signing_key(cloud)
         cloud.start_agent("away")
+        until(lambda: cloud.hosts_are("covered"))
         cloud.cli("epoch", "advance", "--config", "signer/client.toml")
         until(lambda: cloud.hosts_are("covered"))
         assert [provision(cloud, host=host)["outcome"] for host in ("away", "here")] == ["created"] * 2

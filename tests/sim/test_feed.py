@@ -82,6 +82,7 @@ def run(seed, profile):
     chaos.limits += [(history, "KEPT_ROWS", 100_000)] * (seed % 2)
     follower = Follower(chaos.sim, seed)
     chaos.run()
+    chaos.sim.counts["told deleted in its own story"] = chaos.sim.counts["told deleted"]
     follower.see_a_deletion()
     return chaos.sim.counts
 
@@ -90,6 +91,7 @@ def run(seed, profile):
 def test_a_listing_and_the_feed_equal_a_later_listing(profile):
     counts = sum((run(seed, profile) for seed in range(4)), Counter())
     assert counts["feeds compared"] and counts["told unknown"] and counts["told deleted"]
+    assert counts["told deleted in its own story"] or profile in ("medium", "corners")  # These delete few VMs.
     assert counts["history-replaced"] or profile != "restores"
 
 

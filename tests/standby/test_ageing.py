@@ -185,7 +185,7 @@ def churn(days, also=lambda name, host: {}):
         desk.nights(1, *(own for _, own in running.values()))
         desk.world.claims.compact()
         desk.world.effects = Effects()
-        desk.state.audit.older.clear()  # It keeps each night's record for good.
+        assert len(containers.take_packed(desk.state.audit)) <= 1  # A night's backup is one decision.
         snapshot.write(desk.world, file := io.BytesIO())
         yield file.tell(), containers.sizes([desk.world, desk._planner])
 

@@ -1,7 +1,5 @@
 """`plan stop` and its way back, for a guest whose saved definition has one of its devices under another name."""
 
-import contextlib
-
 import pytest
 
 from tests.real.lab.nodes import CommandFailed
@@ -19,8 +17,13 @@ def test_it_runs_again_with_one_disk_and_one_card(hv1, bare, edit):
     hv1.run("truncate", "--size=1M", "/run/volume-data")
     vm = plain.boot(hv1, 1, DISK + plain.card(1, "10.1.0.11"))
     virsh(hv1, "define", "/dev/stdin", input=virsh(hv1, "dumpxml", "--inactive", vm).replace(*EDITS[edit]))
-    with plain.sealed(hv1, {}, others={bare: STORAGE}, volumes=ACCESS) as site, contextlib.suppress(CommandFailed):
-        site.carry_out("plan", "stop", vm)  # To refuse this is right as well.
-        site.carry_out("plan", "start", vm)
+    with plain.sealed(hv1, {}, others={bare: STORAGE}, volumes=ACCESS) as site:
+        if edit != "mac":
+            site.carry_out("plan", "stop", vm)
+            assert virsh(hv1, "domstate", vm).strip() == "shut off"
+            site.carry_out("plan", "start", vm)
+        else:
+            with pytest.raises(CommandFailed, match="saved definition has"):
+                site.carry_out("plan", "stop", vm)
     xml = virsh(hv1, "dumpxml", "--inactive", vm)
     assert (virsh(hv1, "domstate", vm).strip(), xml.count("<disk "), xml.count("<interface ")) == ("running", 1, 1)

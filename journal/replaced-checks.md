@@ -1,0 +1,47 @@
+# Are the replaced tests as strict?
+
+An independent reader (a model), who wrote none of them, read each test and checker that changed from 2e9d9d29 to a6be2e49, and six that earlier readers had called weaker than in 0.5.0.
+The system passes every check that was added here. No fault was planted to see one fail.
+
+## Weaker, and now made strict
+
+| Test | What passed | What it asks now |
+| --- | --- | --- |
+| outsider/test_queued_step_outlives_its_proof, test_old_approve_drops_kept, test_replica_clocks_time_plans | Stopping the last copy. A plan now stops before it deletes, and these looked only for the delete | The copy still runs |
+| outsider/test_withdrawn_trust | A revoked token's agent in the list of hosts. A host that takes the new key only after `epoch advance` | Neither |
+| outsider/test_requests_through_restores | `abandon` for a request from after the agents' kill | Only for earlier ones. It still cannot tell a kill from another cause of one stuck create on each host |
+| sim/test_feed | No deletion told under faults | One in `losses` and one in `restores`, which have 18 and 9. The other two have 1 and 2, too few to outlast a change of timing |
+| outsider/test_storm | Any `ignored` | True just if the id's era has ended |
+| outsider/test_upgrade | Any `disputed` | The twin's host and name, and nothing else |
+| outsider/test_credited_despite_a_volume | `lapsed` or `refused` | `lapsed`, unless the audit log has a refusal from before the power cut. A repeat gets the same, and one VM was made |
+| ledger/test_churn, standby/test_ageing | Any growth of the audit log | One record for a provision, decision or night, of at most 200 bytes. The first guess was 150, but a record packed alone has 173 |
+| real/machines/test_stop_doubles_an_edited_device | Any failure, in the control too | Two cases stop and start, and the third is refused for its definition |
+
+## As strict
+
+- The stopped twins in the fault tests of a delete, and each list of steps that gained a stop. A delete that follows its stop meets each loss only in ledger/test_steps_in_doubt.
+- The machines that no longer delete on `stop`, formats/write.py, formats/test_upgrade and ledger/desk.py. The former MACs of ledger/plain.py have a test of their own.
+- The drill's data plane. It accepts no further command, but its truth has the copy running between its stop and its delete.
+- sim/test_pending_steps, which now refuses more, and the changes in machines/, openstack/, export/ and the labs.
+- ledger/test_forgotten_reservations and standby/test_backups_that_pass check the promised result by other means. The loss of all three copies of a reservation no longer has an expected failure.
+
+## The oracle's report.py excuses too much in three places
+
+It was read and not run, so it is unchanged. Its three newest rows each cover only their own fields.
+
+- Any line under "Kept as in the dump" excuses every stale field of each port, network, subnet, floating IP or snapshot whose id it has, whatever the line speaks of. It needs a pattern for each kind of line.
+- Any reason for a lock excuses the VM's state and all its stale fields, such as its host. `locks.unfounded` and the check of hosts bound that after the second repair.
+- A field is excused whatever its new value. "Is single-attach" passes a volume that became multi-attach, and "will pass more" any rules at all.
+
+## Arguments that no fix is possible
+
+| Bug | Verdict | Left to try |
+| --- | --- | --- |
+| [no-record-of-an-id-is-left](bugs/no-record-of-an-id-is-left.md) | The two worlds are equal. But serving such ids is a choice, so this is a cost | Never serve a new id that has no era, and grant a caller's UUID only once every hypervisor has answered. That breaks 0.5.0's callers |
+| [power-cut-undoes-override](bugs/power-cut-undoes-override.md) | Sound for the log: those voters hear just what they would after a power cut | None |
+| [flight-outlasts-its-hold](bugs/flight-outlasts-its-hold.md) | Sound only where a departure names neither an id nor a destination | Keep the destination, as it says. Doubting every such deletion costs an `abandon` each, and does not refuse everything |
+| [match-all-joins-a-newer-vm](bugs/match-all-joins-a-newer-vm.md) | The two worlds are equal, but the default guesses, and gives a VM to another owner | Leave pairs that share only a MAC out of `--all`, until the operator says that the cloud never reuses one |
+| [early-deletion-loses-its-cause](bugs/early-deletion-loses-its-cause.md) | Sound within `gap_s`, and it errs safely | None that needs no word on how long a flight takes |
+| [unheard-revocation](bugs/unheard-revocation.md) | Sound for a machine that meets only the thief. Expiry would only bound it | Gateways and clients could follow the root's word on a new key, as agents do |
+| [step-removes-the-last-copy](bugs/step-removes-the-last-copy.md) | Sound: no proof closes the window | The harm could be undone: call the kept side after the step, and if it has gone, say so and define the copy again |
+| [outages-of-the-store](bugs/outages-of-the-store.md) | The six waits are no bugs, though the last is a choice. "Not reproduced" shows little, with a nearly empty store and no load | Repeat both under load, and run the four that were not tried |
