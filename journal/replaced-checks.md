@@ -1,6 +1,6 @@
 # Are the replaced tests as strict?
 
-An independent reader (a model), who wrote none of them, read each test and checker that changed from 2e9d9d29 to a6be2e49, and six that earlier readers had called weaker than in 0.5.0.
+An independent reader (a model), who wrote none of them, read each test and checker that changed from 2e9d9d29 to f5c99f60, and six that earlier readers had called weaker than in 0.5.0.
 The system passes every check that was added here. No fault was planted to see one fail.
 
 ## Weaker, and now made strict
@@ -11,6 +11,7 @@ The system passes every check that was added here. No fault was planted to see o
 | outsider/test_withdrawn_trust | A revoked token's agent in the list of hosts. A host that takes the new key only after `epoch advance` | Neither |
 | outsider/test_requests_through_restores | `abandon` for a request from after the agents' kill | Only for earlier ones. It still cannot tell a kill from another cause of one stuck create on each host |
 | sim/test_feed | No deletion told under faults | One in `losses` and one in `restores`, which have 18 and 9. The other two have 1 and 2, too few to outlast a change of timing |
+| faults/test_pacing | A grant on the roster alone, since it came with the attestation | None until the attestation |
 | outsider/test_storm | Any `ignored` | True just if the id's era has ended |
 | outsider/test_upgrade | Any `disputed` | The twin's host and name, and nothing else |
 | outsider/test_credited_despite_a_volume | `lapsed` or `refused` | `lapsed`, unless the audit log has a refusal from before the power cut. A repeat gets the same, and one VM was made |
@@ -24,6 +25,9 @@ The system passes every check that was added here. No fault was planted to see o
 - The drill's data plane. It accepts no further command, but its truth has the copy running between its stop and its delete.
 - sim/test_pending_steps, which now refuses more, and the changes in machines/, openstack/, export/ and the labs.
 - ledger/test_forgotten_reservations and standby/test_backups_that_pass check the promised result by other means. The loss of all three copies of a reservation no longer has an expected failure.
+- ledger/test_grants, and the scripted fault in log/test_simulation. But none of 300 random seeds catches that mutant any more, so they seldom empty a follower under one leader.
+
+Four tests of shelved VMs and a shared volume left real/cloud/test_volumes_through_two_repairs in f5c99f60. The lab could not make the move of one, and the other three had not run. Nothing in that lab replaces them.
 
 ## The oracle's report.py excuses too much in three places
 

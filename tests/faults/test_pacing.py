@@ -84,8 +84,10 @@ def test_after_a_cold_start_provisions_wait_a_while_for_agents_that_were_reachab
     assert outcomes.outcome(desk.world.state, request) is None
     desk.run(2)
     assert outcomes.outcome(desk.world.state, request) is None  # The seal may be older than what that host was given.
-    desk.decide(requests.Attest(hosts=["knows-better"]))
     desk.decide(requests.Roster())  # It may be the only one that was told of a new host.
+    desk.run(1)
+    assert outcomes.outcome(desk.world.state, request) is None
+    desk.decide(requests.Attest(hosts=["knows-better"]))
     desk.run(1)
     assert outcomes.outcome(desk.world.state, request).outcome == "created"
 
