@@ -1,0 +1,11 @@
+# An attested host must vouch for its own attestation
+
+**Found by** an independent tester (a model). Open.
+
+**How it shows.** One of two hosts is off and attested, and the other serves. After a plain power cut the other vouches, but provisions are refused until the operator speaks again. With one of three they are served, as they were with one of two before each witness had to vouch.
+
+**Promise.** Attestations count again once each agent that was in service, and half of all, have vouched.
+
+**Cause.** Silent hosts stay witnesses unless most remain, even once attested (`facts/witnesses.py`). `suspension.begin` awaits them, though they may not vouch, so every cold start ends the words for good.
+
+**Test.** tests/outsider/test_power_cuts_drop_an_attestation.py.
