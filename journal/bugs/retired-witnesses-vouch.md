@@ -8,4 +8,7 @@
 
 **Cause.** Once all witnesses are retired, `witnesses.tick` appoints new ones, though none of the old has synced anything. The copy still asks only the old ones.
 
+**Why it is open.** The restored store has the same evidence as after a plain power cut in which b and c were off. So only the lost history could prevent it, by giving no VM to a host that is taken back once all witnesses are retired, for the rest of the incident.
+That has not been tried. The refusal now advises retiring only hosts that are gone for good, which is no fix.
+
 **Test.** tests/outsider/test_retired_witnesses_vouch.py.

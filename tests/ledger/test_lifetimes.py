@@ -66,7 +66,7 @@ OTHERS = {
         "evidence": "lost given_up",
         "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor",
         "requests": "created refused created_terms refused_terms spent_ids broken",
-        "plans": "runs",
+        "plans": "runs trimmed",
         "map": "excused",
         "deeds": "last",
     },

@@ -3,12 +3,16 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.model import requests
+from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
-from rollcall.model.signed import Approval, sign
+from rollcall.model.signed import Approval, contents, sign
+from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.effects import Ruling
 from tests.ledger.desk import KEY, Desk, host_row, rows
 
 HOSTS = ["a", "b", "c", "d"]
@@ -146,3 +150,20 @@ def test_a_step_that_may_yet_happen_is_not_called_refused():
     problem = progress(desk).problem
     assert (problem.code, problem.evidence) == ("step-uncertain", ["Steps that may have been carried out: 1."])
     assert not sent(desk)
+
+
+@pytest.mark.parametrize("done", [True, False])
+def test_a_plan_is_used_also_once_its_run_is_no_longer_kept(done, monkeypatch):
+    monkeypatch.setattr("rollcall.replica.ledger.plans.MAX_RUNS", 1)
+    desk = applied("unbind a 1")
+    plans = desk.world.state.plans
+    first = plans.runs["p"].approvals
+    finish(desk, 0, done)
+    for plan in "qr":
+        step = replace(contents(first[0], Approval), plan=plan, boot="another")
+        assert desk.decide(requests.Apply(approvals=[sign(step, KEY)])).count == 1
+        answer(desk)
+    assert "p" not in plans.runs
+    with pytest.raises(Refused) as refused:
+        apply_plan(desk.world, requests.Apply(approvals=first), Ruling())
+    assert refused.value.code == "plan-lapsed"

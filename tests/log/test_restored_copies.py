@@ -3,6 +3,7 @@
 import pytest
 
 from rollcall.model.protocol.log import Applied, Restore
+from rollcall.replica.log.core.messages import ColdStart
 from rollcall.replica.log.core.waiting import OVERRIDE
 from tests.log.fakes import FakeFolder
 from tests.log.simulation import Store
@@ -140,3 +141,15 @@ def test_an_override_keeps_the_majoritys_history():
     save(cluster)
     cluster.machines[4].start()
     assert goes_on_whole(cluster)
+
+
+def test_a_snapshot_takes_the_cold_starts_of_the_log_that_it_replaces():
+    cluster, _ = started(3, compact_every=5)
+    save(cluster)
+    leader = cluster.leader()
+    old = next(machine for machine in cluster.machines if machine is not leader)
+    restart(old, FakeFolder())
+    cluster.clock.run(1, lambda: old.node)
+    old.node.member.note_cold_starts([ColdStart(10**6, 1)])  # As when a longer log has been set aside.
+    save(cluster)
+    assert old.node.member.lineage == leader.node.member.lineage

@@ -23,7 +23,7 @@ def rebuild_with_no_roster(cloud, hosts):
     cloud.cli("rebuild", "--backup", "backup")
 
 
-@pytest.mark.parametrize("cuts", [1, bug(2, "second-power-cut-drops-an-attestation")])
+@pytest.mark.parametrize("cuts", [1, 2])
 def test_a_host_is_late_after_a_power_cut(tmp_path, cuts):
     with Cloud(tmp_path) as cloud:
         with setting_up():

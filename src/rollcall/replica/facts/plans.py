@@ -33,3 +33,6 @@ class Run(msgspec.Struct):
 class Plans(msgspec.Struct):
     runs: dict[str, Run] = {}  # By plan.
     running: list[str] = []
+    trimmed: dict[
+        str, int
+    ] = {}  # Plans that have left `runs`, with the last generation in which they could be applied.

@@ -28,6 +28,8 @@ def begin(facts: Facts) -> None:
     known = {*pending.witnesses, *pending.awaited}
     pending.witnesses = {host: min(index, state.index) for host, index in pending.witnesses.items()}
     pending.awaited |= (gaps.witnesses or heard) | (witnesses.connected_hosts(state) & heard)
+    witnesses.appoint(facts)  # A history that went on from here had these, and may have told no other.
+    pending.awaited |= gaps.witnesses
     pending.witnesses |= dict.fromkeys(sorted((pending.awaited & heard) - known), state.index)
     pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
     pending.attested |= _suspend(facts)
@@ -36,7 +38,8 @@ def begin(facts: Facts) -> None:
 
 def _is_superseded(state: State, pending: Suspension) -> bool:
     """The operator has spoken since. Those words need not wait for a host that fell silent before them."""
-    has_spoken = any(state.operator.attested.values()) or (pending.of_the_list and not state.gaps.list_in_doubt)
+    has_confirmed = state.operator.roster and pending.of_the_list and not state.gaps.list_in_doubt
+    has_spoken = has_confirmed or any(state.operator.attested.values())
     return has_spoken and len(pending.vouched) >= pending.needed
 
 

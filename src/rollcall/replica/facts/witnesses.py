@@ -42,7 +42,7 @@ def has_synced(facts: Facts, after: int) -> bool:
     return any(each.round > after for each in agents(facts))
 
 
-def _appoint(facts: Facts) -> None:
+def appoint(facts: Facts) -> None:
     """An incident's first witnesses."""
     state = facts.state
     if state.epoch.signed and not state.gaps.witnesses:
@@ -50,10 +50,10 @@ def _appoint(facts: Facts) -> None:
         state.gaps.witnesses = {
             host for host, last in reports if last and last.generation > state.epoch.last_generation
         }
-        _drop_the_silent(state, connected_hosts(state))
+        drop_the_silent(state, connected_hosts(state))
 
 
-def _drop_the_silent(state: State, connected: set[str]) -> None:
+def drop_the_silent(state: State, connected: set[str]) -> None:
     """Only while most remain, since the last few might never come back."""
     if 2 * len(present := state.gaps.witnesses & connected) > len(state.gaps.witnesses):
         state.gaps.witnesses = present
@@ -62,7 +62,7 @@ def _drop_the_silent(state: State, connected: set[str]) -> None:
 def tick(facts: Facts) -> None:
     gaps, sources = facts.state.gaps, facts.topology.sources
     if facts.state.epoch.has_settled:
-        _appoint(facts)
+        appoint(facts)
     if not (gaps.witnesses or gaps.untold):
         return
     connected = connected_hosts(facts.state)
@@ -73,8 +73,8 @@ def tick(facts: Facts) -> None:
     if gaps.witnesses:
         gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
         gaps.witnesses -= {host for host in gaps.witnesses - connected if not sources.get(host)}
-        _drop_the_silent(facts.state, connected)
-        _appoint(facts)
+        drop_the_silent(facts.state, connected)
+        appoint(facts)
 
 
 def note_return(state: State, source: Source) -> None:
@@ -98,7 +98,7 @@ def note_refusal(state: State, id: str, limit: int) -> None:
 def begin_era(facts: Facts) -> None:
     """Whoever has yet to vouch for the last cold start must vouch for both."""
     state, gaps = facts.state, facts.state.gaps
-    _appoint(facts)
+    appoint(facts)
     asked = gaps.witnesses | connected_hosts(state) if state.epoch.signed else set()
     gaps.to_vouch = {
         host: min(gaps.to_vouch.get(host, gaps.cold), gaps.cold) for host in sorted({*asked, *gaps.to_vouch})

@@ -5,7 +5,7 @@ import numpy as np
 from rollcall.model.rows import HostRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
-from rollcall.replica.facts import effects, suspension
+from rollcall.replica.facts import effects, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
@@ -26,6 +26,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 state.operator.once_attested.add(host)
                 topology.touch(host)
             _write_off(facts)
+            witnesses.drop_the_silent(state, witnesses.connected_hosts(state))  # A power cut may precede the next tick.
         case effects.Readmitted(hosts):
             for host in hosts:
                 state.operator.barred.discard(host)

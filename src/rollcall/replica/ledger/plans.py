@@ -19,8 +19,11 @@ def record(facts: Facts, effect: effects.OfPlans) -> None:
     plans = facts.state.plans
     match effect:
         case effects.PlanBegan(plan, approvals, side_by_side):
+            generation = facts.state.epoch.generation
+            plans.trimmed = {name: last for name, last in plans.trimmed.items() if last >= generation}
             for old in [name for name in plans.runs if name not in plans.running][:-MAX_RUNS]:
                 del plans.runs[old]
+                plans.trimmed[old] = generation
             progress = Progress(plan=plan, state="running", done=0, steps=len(approvals))
             plans.runs[plan] = Run(progress, approvals, side_by_side, began=facts.state.index)
             plans.running.append(plan)

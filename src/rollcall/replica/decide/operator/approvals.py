@@ -30,6 +30,9 @@ def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
         raise Refused("Daemons are being released.", code="handing-back", next_step="Wait, or cancel the hand-back.")
     if plan in state.plans.runs:
         raise Refused("This plan has been applied already.", code="plan-used", next_step="Draft it again.")
+    if plan in state.plans.trimmed:
+        message = "This plan has been applied already, and its result is no longer kept."
+        raise Refused(message, code="plan-lapsed", next_step="Draft it again.")
     ruling.effects.append(effects.PlanBegan(plan, what.approvals, what.side_by_side))
     actions = [f"({step.step + 1}) {step.action} {step.resource} on {step.host}" for step in steps]
     return f"Applied plan {plan[:16]}: {', '.join(actions)}", len(steps)

@@ -186,4 +186,5 @@ class Follower:
             member.log.reset(snapshot)
             member.listed_by = None
             member.commit = self._received = snapshot.index
+            member.note_cold_starts(each for each in member.state.cold_starts if each.index <= snapshot.index)
             self._learn_cold_starts()

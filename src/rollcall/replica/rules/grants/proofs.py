@@ -125,7 +125,8 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     message = f"{host} has come back, and no agent that was in service before it has been told"
     if called := novelty.to_call(world):
         return Obstacle("host-slow", message, "Try again.", passing=True, call=called, after=since)
-    next_step, silent = "Restore one of those, or `rollcall retire` them.", tuple(sorted(world.state.gaps.witnesses))
+    next_step = "Restore one of those, or `rollcall retire` them if they are gone for good."
+    silent = tuple(sorted(world.state.gaps.witnesses))
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
     return Obstacle(
