@@ -2,7 +2,6 @@
 
 import pytest
 
-from rollcall.model import requests
 from tests.open_bugs import bug
 from tests.sim.owed import Violation
 from tests.sim.restores import copy_of_store, roll_back
