@@ -39,7 +39,7 @@ Those that lost were judged by reading.
 are refused meanwhile. After a power cut of the whole cloud, that is every host. A hand-back that is under way can neither release nor hold such a host until then.
 
 An agent whose container loses /run at a restart needs a signature too: it cannot tell that from a restore. So does one that first starts after the
-signature, unless it has the /run of the host's process 1, and so does a host that runs its bundle after it. Trials that share a machine and
+signature, unless it has the /run of the host's process 1, and so does a host that runs its bundle after it. Trials that share a network namespace and
 host names stop each other's restarted agents, unless `ROLLCALL_MACHINE` tells them apart. The tests set it.
 
 ## Later finds
@@ -60,7 +60,9 @@ The new store treats such a host as silent, so it gives out nothing that the hos
 A machine that is resumed from a snapshot of its memory is in the same position. So is one whose folder was written before the old signature, and whose agent
 first starts after the new one: it looks just like a host of the dark rack.
 
-Not impossible, but not done: installations that run as different users, or side by side with differently written sources, do not hear of each other.
+Not impossible, but not done: installations that run as different users, in different network namespaces, or side by side with differently written sources, do not hear of each other.
+An independent tester (a model) only read this change. Its two leads are untried: an order that already waits may run after a namesake has obeyed a later store,
+and one agent's failed write in /run makes the next restart of every agent of that user count as a boot.
 
 A second reader (a model) found this sound, given promise 6. But an expiry that a person renews would bound the harm, so to do without one is a choice of availability.
 

@@ -127,7 +127,10 @@ def folder_for(path: Path, place: Path) -> Path:
 
 def register_for(place: Path) -> Path:
     """It has a folder for each host's name, with a link to each installation's credentials."""
-    return folder_for(Path("/"), place) / ".hosts-1" / _hashed(os.environ.get(MACHINE_VARIABLE, ""))
+    machine = os.environ.get(MACHINE_VARIABLE, "")
+    with suppress(OSError):  # A trial with a network of its own is another machine too.
+        machine += os.readlink("/proc/self/ns/net")
+    return folder_for(Path("/"), place) / ".hosts-1" / _hashed(machine)
 
 
 def _file_system(place: Path, pid: str) -> str:
