@@ -27,8 +27,6 @@ The system passes every check that was added here. No fault was planted to see o
 - ledger/test_forgotten_reservations and standby/test_backups_that_pass check the promised result by other means. The loss of all three copies of a reservation no longer has an expected failure.
 - ledger/test_grants, and the scripted fault in log/test_simulation. But none of 300 random seeds catches that mutant any more, so they seldom empty a follower under one leader.
 
-Four tests of shelved VMs and a shared volume left real/cloud/test_volumes_through_two_repairs in f5c99f60. The lab could not make the move of one, and the other three had not run. Nothing in that lab replaces them.
-
 ## The oracle's report.py excuses too much in three places
 
 It was read and not run, so it is unchanged. Its three newest rows each cover only their own fields.

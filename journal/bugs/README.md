@@ -10,6 +10,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [advance-before-a-power-cut](advance-before-a-power-cut.md)
 - [agent-leaves-a-new-store](agent-leaves-a-new-store.md)
 - [agent-restart-forgets-a-detach](agent-restart-forgets-a-detach.md)
+- [attested-host-must-vouch-for-itself](attested-host-must-vouch-for-itself.md)
 - [attested-host-vm-made-again](attested-host-vm-made-again.md)
 - [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
 - [cancel-denies-a-lost-reservation](cancel-denies-a-lost-reservation.md)
@@ -27,6 +28,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [early-advance-revives-refused](early-advance-revives-refused.md)
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
 - [every-record-of-a-step-is-lost](every-record-of-a-step-is-lost.md)
+- [first-witnesses-are-not-awaited](first-witnesses-are-not-awaited.md)
 - [generation-file-falls-behind](generation-file-falls-behind.md)
 - [half-made-vm-is-created](half-made-vm-is-created.md)
 - [hand-back-loses-its-signature](hand-back-loses-its-signature.md)
@@ -72,6 +74,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [restored-standby-drops-a-reservation](restored-standby-drops-a-reservation.md)
 - [restored-store-makes-a-vm-again](restored-store-makes-a-vm-again.md)
 - [restored-store-went-on](restored-store-went-on.md)
+- [retired-witnesses-vouch](retired-witnesses-vouch.md)
 - [retry-after-a-bind](retry-after-a-bind.md)
 - [retry-after-a-power-cut](retry-after-a-power-cut.md)
 - [retry-beside-a-silent-host](retry-beside-a-silent-host.md)
@@ -83,8 +86,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
 - [second-other-store-goes-unnoticed](second-other-store-goes-unnoticed.md)
+- [second-power-cut-drops-an-attestation](second-power-cut-drops-an-attestation.md)
 - [second-unexport-is-forgotten](second-unexport-is-forgotten.md)
 - [silent-host-vouches-for-an-attestation](silent-host-vouches-for-an-attestation.md)
+- [silent-hosts-answer-an-inquiry](silent-hosts-answer-an-inquiry.md)
 - [status-mistakes-the-restored](status-mistakes-the-restored.md)
 - [traceless-create-in-a-power-cut](traceless-create-in-a-power-cut.md)
 - [traceless-create-lapses](traceless-create-lapses.md)
@@ -267,6 +272,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [stray-witness-and-a-dark-host](stray-witness-and-a-dark-host.md)
 - [stray-witness-is-unbound](stray-witness-is-unbound.md)
 - [stray-witness-reads-absent](stray-witness-reads-absent.md)
+- [subnet-made-again-loses-its-addresses](subnet-made-again-loses-its-addresses.md)
 - [subnet-without-a-network](subnet-without-a-network.md)
 - [taken-address-reads-absent](taken-address-reads-absent.md)
 - [true-port-hides-a-lookalike](true-port-hides-a-lookalike.md)
@@ -367,16 +373,19 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [reserved-address-is-leased](reserved-address-is-leased.md)
 - [running-data-file](running-data-file.md)
 - [script-prints-a-table-twice](script-prints-a-table-twice.md)
+- [scripts-autostart-fails-a-stop](scripts-autostart-fails-a-stop.md)
 - [scripts-gateway-is-given-out](scripts-gateway-is-given-out.md)
 - [scripts-kept-back-is-dropped](scripts-kept-back-is-dropped.md)
 - [second-dhcp-server-leases-it](second-dhcp-server-leases-it.md)
 - [shared-volume-locks-out-its-vm](shared-volume-locks-out-its-vm.md)
 - [stale-bindings-of-plain-guests](stale-bindings-of-plain-guests.md)
+- [stop-doubles-a-file-and-a-device](stop-doubles-a-file-and-a-device.md)
 - [stop-doubles-an-edited-device](stop-doubles-an-edited-device.md)
 - [stop-drops-a-namesake-disk](stop-drops-a-namesake-disk.md)
 - [stop-lifts-a-live-restriction](stop-lifts-a-live-restriction.md)
 - [stop-loses-hot-plugged-devices](stop-loses-hot-plugged-devices.md)
 - [stop-undoes-a-live-change](stop-undoes-a-live-change.md)
+- [stop-widens-a-filter](stop-widens-a-filter.md)
 - [stopped-copy-keeps-autostart](stopped-copy-keeps-autostart.md)
 - [stopped-copy-starts-at-boot](stopped-copy-starts-at-boot.md)
 - [stopped-overlay](stopped-overlay.md)
@@ -398,6 +407,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unplug-a-subport](unplug-a-subport.md)
 - [unplug-blocks-the-cloud](unplug-blocks-the-cloud.md)
 - [unsupervised-daemon-is-killed](unsupervised-daemon-is-killed.md)
+- [version-blinds-a-script](version-blinds-a-script.md)
 - [veth-router-addresses](veth-router-addresses.md)
 - [volume-as-host-device](volume-as-host-device.md)
 
@@ -614,6 +624,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [diff-order-after-compaction](diff-order-after-compaction.md)
 - [diff-pages-differ](diff-pages-differ.md)
 - [dropped-backup-keeps-its-hosts](dropped-backup-keeps-its-hosts.md)
+- [dropped-cold-start-wins-an-election](dropped-cold-start-wins-an-election.md)
 - [early-choice-skips-the-planner](early-choice-skips-the-planner.md)
 - [except-misses-a-second-role](except-misses-a-second-role.md)
 - [expired-agent-stays](expired-agent-stays.md)
@@ -678,10 +689,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [start-writes-anothers-base](start-writes-anothers-base.md)
 - [step-removes-the-last-copy](step-removes-the-last-copy.md)
 - [stolen-replica-enrols-agents](stolen-replica-enrols-agents.md)
+- [three-labs-failed-in-a-full-run](three-labs-failed-in-a-full-run.md)
 - [trimmed-attachment-stays-moving](trimmed-attachment-stays-moving.md)
+- [trimmed-plan-is-applied-again](trimmed-plan-is-applied-again.md)
 - [two-plans-queue-one-step](two-plans-queue-one-step.md)
 - [two-starts-share-an-address](two-starts-share-an-address.md)
 - [uncertain-link-up-is-forgotten](uncertain-link-up-is-forgotten.md)
+- [undo-advice-misleads](undo-advice-misleads.md)
 - [unheard-revocation](unheard-revocation.md)
 - [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
 - [watch-misses-a-second-role](watch-misses-a-second-role.md)
