@@ -50,3 +50,12 @@ Their limits were left alone.
 tests/outsider/test_requests_through_restores.py once waited in vain for a request's last word. A replay of that run's log showed that its agent had noted the create as begun,
 and the test kills every agent at a moment that it does not choose. The store rightly said `uncertain`, and asked for `abandon`, which the test's operator never ran.
 It now does, but only for a create that no machine carried out, and for one on each host. [A second reader](replaced-checks.md) limited that to requests from before the kill.
+
+## Beside other work, at a load of up to 300
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| test_base_of_a_retired_host | `seal` gave its roll call 5 s. Inferred from the log | It waits up to 15 s |
+| test_hold_hides_an_addresses_port | The kernel collected the test's stale neighbour entry. Inferred | The entry is `extern_learn` |
+| test_withdrawn_trust | It advanced the epoch before a host had vouched, which ends the roster. Inferred | It waits for that host first |
+| test_settings_shown | In the set-up, before Rollcall ran, a VM of nova's never became active. Not traced. neutron was still setting up its networks' DHCP servers | None |

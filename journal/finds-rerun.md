@@ -104,3 +104,12 @@ On 9ceb08be, with adapted rigs, all 196 older scripts were right. So were 190 of
 The independent load ran on 10da3ab9, with its checker unchanged, on seeds 3001 to 3010: 399,729 requests and 419 faults. Seed 3006 ended early, by an error in the load itself.
 Nothing was given twice. On the other nine, some requests had no outcome at the end, nearly all of them with ids that have no era. Three left a deleted VM `moving`.
 On one, a request read `lapsed` after a lost history, although it had made a VM that was since deleted.
+
+On 81b94023 the 196 older scripts were right again, and 188 of the 192 newer ones, with no controls. None showed its bug, and four could not run:
+
+| Script | Why |
+| --- | --- |
+| `checker_blames_an_open_provision` | As above |
+| `template_boot_order_skips_root_disk` | A regression: [its template was refused](bugs/template-shares-a-socket.md). It is right since |
+| `half_done_delete_loses_last_copy` | It takes the plan's first action for the delete, which now follows a stop |
+| `verify_passes_a_started_vm` | A slip in our copy of it |

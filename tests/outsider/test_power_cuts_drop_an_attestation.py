@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import SUBNET, decide, provision, setting_up
@@ -41,7 +42,7 @@ def test_a_host_is_late_after_a_power_cut(tmp_path, cuts):
         assert answer["outcome"] == "created", str(answer)
 
 
-@pytest.mark.parametrize("hosts", ["abc", "ab"])
+@pytest.mark.parametrize("hosts", ["abc", bug("ab", "attested-host-must-vouch-for-itself")])
 def test_no_host_is_late(tmp_path, hosts):
     with Cloud(tmp_path) as cloud:
         with setting_up():

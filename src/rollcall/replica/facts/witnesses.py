@@ -50,21 +50,13 @@ def appoint(facts: Facts) -> None:
         state.gaps.witnesses = {
             host for host, last in reports if last and last.generation > state.epoch.last_generation
         }
-        _drop_the_silent(state, connected_hosts(state))
+        drop_the_silent(state, connected_hosts(state))
 
 
-def _drop_the_silent(state: State, connected: set[str]) -> None:
+def drop_the_silent(state: State, connected: set[str]) -> None:
     """Only while most remain, since the last few might never come back."""
     if 2 * len(present := state.gaps.witnesses & connected) > len(state.gaps.witnesses):
         state.gaps.witnesses = present
-
-
-def drop_attested(state: State, hosts: list[str]) -> None:
-    """They cannot vouch for their own attestation. Fewer witnesses are as safe, so long as one is left."""
-    connected = connected_hosts(state)
-    if (others := state.gaps.witnesses.difference(hosts)) & connected:
-        state.gaps.witnesses = others
-    _drop_the_silent(state, connected)  # A power cut may precede the next tick.
 
 
 def tick(facts: Facts) -> None:
@@ -81,7 +73,7 @@ def tick(facts: Facts) -> None:
     if gaps.witnesses:
         gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
         gaps.witnesses -= {host for host in gaps.witnesses - connected if not sources.get(host)}
-        _drop_the_silent(facts.state, connected)
+        drop_the_silent(facts.state, connected)
         appoint(facts)
 
 
