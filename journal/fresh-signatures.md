@@ -12,7 +12,7 @@ a VM for the old store, on an address that the new one had given out. A host tha
 | /run was emptied with no boot, as by a container's restart | Its memory names the date of that folder too | The new folder |
 | It is new | `credentials/enrolled-1` has the time at which it joined, by the earlier of its own clock and the replica's. For `enroll agents`, when the folder was written | That time |
 | Its container is from any old image | The copy is kept only in a tmpfs, so no image has it | The start of process 1, if that has the same tmpfs. Otherwise the agent's first start there |
-| Another installation on this machine has obeyed a later store | Installations of one host name leave each other their generations in /run. An agent looks before each command | That generation's |
+| Another installation on this machine has obeyed a later store | Installations of one host name leave each other their generations in /run. An agent looks when a command comes, and again as its action begins | That generation's |
 
 Until then it saves the generation, reports, and counts as fenced, so reads and other hosts' subnets go on. It reports itself unfit, as with a full disk,
 and refuses commands. One `rollcall epoch renew` serves the whole fleet, and a hand-back runs it when needed. A restart keeps the boot, and a rebuild signs after
@@ -61,8 +61,8 @@ A machine that is resumed from a snapshot of its memory is in the same position.
 first starts after the new one: it looks just like a host of the dark rack.
 
 Not impossible, but not done: installations that run as different users, in different network namespaces, or side by side with differently written sources, do not hear of each other.
-An independent tester (a model) only read this change. Its two leads are untried: an order that already waits may run after a namesake has obeyed a later store,
-and one agent's failed write in /run makes the next restart of every agent of that user count as a boot.
+An independent tester (a model) only read this change. [One lead](bugs/waiting-order-outlasts-a-namesake.md) is fixed. The other is untried:
+one agent's failed write in /run makes the next restart of every agent of that user count as a boot.
 
 A second reader (a model) found this sound, given promise 6. But an expiry that a person renews would bound the harm, so to do without one is a choice of availability.
 

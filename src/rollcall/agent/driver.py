@@ -254,10 +254,12 @@ class Agent:
             else:
                 self._perform()
 
-    def _hear_namesakes(self) -> None:
-        if self._witness and (told := self._witness.of_namesakes()) != self._of_namesakes:
-            self._of_namesakes = told
-            self._core.namesake_obeyed(told, _now())
+    def _hear_namesakes(self) -> bool:
+        """Whether one has obeyed a later store since this agent last looked."""
+        if not self._witness or (told := self._witness.of_namesakes()) == self._of_namesakes:
+            return False
+        self._of_namesakes = told
+        return self._core.namesake_obeyed(told, _now())
 
     def _rests(self, connection: Connection, ping: Ping) -> bool:
         """All that an idle agent does. It wakes to cold caches, so each line that it runs is slow."""
@@ -356,6 +358,9 @@ class Agent:
                 self._send(link, message)
             case Look():
                 self._run(self._collector.scan, self._scanned, on=self._probes)
+            case Act() if self._hear_namesakes():
+                self._core.called_off("older-generation", _now())
+                self._perform()
             case Act(action, rows):
                 self._run(partial(self._actuator.act, action, rows), self._acted, on=self._probes)
             case Save(memory, creating):

@@ -235,6 +235,13 @@ class Commands:
             attempt.error, attempt.certain = error, certain
             self._effects.append(Judged(job.session.link, job.command.order, True, error))
 
+    def call_off(self, reason: str, now: Now) -> None:
+        job, self._running = self._running, None
+        if job:
+            job.attempt = None
+            self._reject(job.session.link, job.sender, job.command, reason, now)
+            self._record(job, None)
+
     def watch(self, scan: Scan) -> None:
         """Every scan, even one that proves nothing else."""
         self._permits.legacy = scan.legacy

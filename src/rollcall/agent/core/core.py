@@ -164,10 +164,11 @@ class AgentCore:
             self._scan_at = now.steady
             self._proceed(now)
 
-    def namesake_obeyed(self, signed: Signed | None, now: Now) -> None:
-        """Another installation of this host has, so each store must be judged anew."""
-        if self.fence.recall_witnessed(signed):
+    def namesake_obeyed(self, signed: Signed | None, now: Now) -> bool:
+        """Another installation of this host has. If that is later than all it knew, each store is judged anew."""
+        if is_later := self.fence.recall_witnessed(signed):
             self._judge_anew(now)
+        return is_later
 
     def key_replaced(self, operator: Ed25519PublicKey, now: Now) -> None:
         self.fence.operator, self._commands.approvals = operator, Approvals(self.host, self.boot, operator)
@@ -272,6 +273,12 @@ class AgentCore:
         self._busy, self._hung_at, self._scan_at = False, inf, now.steady
         self._seen_at += now.steady - self._busy_since
         self._commands.acted(error, certain)
+        self._proceed(now)
+
+    def called_off(self, reason: str, now: Now) -> None:
+        """In place of `acted`, if the actuator was never asked."""
+        self._busy, self._hung_at, self._scan_at = False, inf, now.steady
+        self._commands.call_off(reason, now)
         self._proceed(now)
 
     def _is_idle(self, line: Line, now: float) -> bool:

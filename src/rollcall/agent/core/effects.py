@@ -54,7 +54,7 @@ class Look(msgspec.Struct, frozen=True):
 
 
 class Act(msgspec.Struct, frozen=True):
-    """Run the actuator, then answer with `acted`."""
+    """Run the actuator, then answer with `acted`. Or answer with `called_off`."""
 
     action: Action
     rows: Tables
