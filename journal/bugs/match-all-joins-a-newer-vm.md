@@ -20,7 +20,21 @@ But the backup shows whether a MAC ends with its port's address. Such a MAC now 
 
 **Cost.** Each such pair needs a `match` of its own. With no UUIDs or domains' names in the backup, that is every VM that has moved or grown. With a panel's own UUIDs that no XML names, it is every VM. A `uuid` column avoids both.
 
-**What is left.** With no UUID and no domain's name on record, a newer VM with the same MAC, host and size looks just like the old one. That takes a cloud which reuses MACs by a table or a hash,
-and nothing in the store tells it from one with random MACs. Doubting every MAC would leave `match --all` nothing to join in just the clouds that need it.
-
 **Test.** tests/ledger/test_heir_of_a_mac.py. 15 of its first 18 cases failed before the first fix, and the six with a derived MAC before the second.
+
+## No difference is not proof
+
+A second reader (a model) found that the default still guessed. With no UUID on record, a newer VM with the same MAC, host and size looks just like the old one.
+Nothing in the store tells a cloud that reuses MACs, by a table or a hash, from one with random MACs. The same goes for a name, and for a port that had no VM.
+
+**Fix.** `match --all` never joins on one such trait (`Pair.may_be_inherited`). The queue offers both answers for the pair. It also offered `match --all --new`
+beside every pair, which is the opposite guess and lets a living VM's address be released. It now does so only when every pair has a difference.
+
+| Option | Why, or why not |
+| --- | --- |
+| One `match` for each pair | Right, but 120,000 commands where a backup has no UUIDs |
+| Infer from how sparse the backup's MACs are | A hash of the address is as sparse as chance |
+| Join only by UUID | A cloud that reuses a domain's name and its MAC together reuses ids, which every other source is trusted not to do |
+| **The operator says `--never-reused`** | Chosen. Only the operator knows how the cloud makes MACs. The queue states the condition, and does not list it as a command |
+
+**Cost.** A script that ran `match --all` on a backup with only MACs now needs that word. The 17 new cases, and the old expected failure, failed before.

@@ -37,6 +37,10 @@ def offered(desk):
     return [command for item in queue(desk.world) if item.cause == "lookalikes" for command in item.commands]
 
 
+def both_answers(reported, listed):
+    return [f"rollcall match {reported} {listed}", f"rollcall match {reported} --new"]
+
+
 @either_first
 @pytest.mark.parametrize("interface", ["", some_uuid("interface")])
 @pytest.mark.parametrize(
@@ -140,8 +144,11 @@ def test_a_likeness_holds_all_that_it_might_be_until_one_command_joins_them(back
     assert (states(desk, "port")["port-1"], states(desk, "ip")) == ("unknown", {"10.0.0.1": "unknown"})
     assert (refusal(desk, ip="10.0.0.1"), is_complete(desk)) == ("ip-taken", False)
     assert Scopes(desk.world).get(f"subnet:{SUBNET}").state == "open"
-    assert offered(desk) == ["rollcall match --all", "rollcall match --all --new"]
-    match(desk)
+    if is_weak := likeness.startswith("its "):
+        assert (offered(desk), match(desk).count) == (both_answers(uuid(1), vm), 0)
+    else:
+        assert offered(desk) == ["rollcall match --all"]
+    match(desk, never_reused=is_weak)
     for _ in range(2):
         assert (states(desk, "vm", project="acme"), states(desk, "port")) == ({vm: "live"}, {"port-1": "live"})
         assert (states(desk, "ip"), is_complete(desk), queue(desk.world)) == ({"10.0.0.1": "reserved"}, True, [])

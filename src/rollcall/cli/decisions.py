@@ -325,8 +325,11 @@ def revoke(
 def match(
     reported: Annotated[str, typer.Argument(metavar="[ID]", help="The made-up id of a VM or a port.")] = "",
     listed: Annotated[str, typer.Argument(metavar="[BACKUP_ID]", help="The backup's id for it.")] = "",
-    every: Annotated[bool, typer.Option("--all", help="Every pair in the queue that has no rival.")] = False,
+    every: Annotated[bool, typer.Option("--all", help="Every pair in the queue that is surely one.")] = False,
     new: Annotated[bool, typer.Option("--new", help="It is not in the backup; with --all, none is.")] = False,
+    never_reused: Annotated[
+        bool, typer.Option("--never-reused", help="With --all: no VM gets a deleted one's MAC or domain name.")
+    ] = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -334,7 +337,10 @@ def match(
     """Say which of the backup's VMs or ports is one that its machine knows only by a made-up id."""
     if bool(reported) == every or (listed and (new or every)) or (reported and not (listed or new)):
         raise BadInput("give an id with the backup's id or with --new, or give --all")
-    _decide(connect(config), requests.Match(reported=reported, listed=listed, new=new), why, json)
+    if never_reused and (new or not every):
+        raise BadInput("--never-reused goes with --all, and not with --new")
+    what = requests.Match(reported=reported, listed=listed, new=new, never_reused=never_reused)
+    _decide(connect(config), what, why, json)
 
 
 def abandon(

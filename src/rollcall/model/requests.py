@@ -215,12 +215,13 @@ class Abandon(Act, frozen=True, kw_only=True):
     vm: Known
 
 
-class Match(Act, frozen=True, kw_only=True):
+class Match(Act, frozen=True, kw_only=True, omit_defaults=True):
     """Says which of the backup's VMs or ports is one whose id its source made up."""
 
     reported: KnownOrEmpty = ""  # Empty: every pair in the queue that has no rival, or with `new` all in the queue.
     listed: KnownOrEmpty = ""  # The backup's id for it.
     new: bool = False  # It is none of the backup's.
+    never_reused: bool = False  # For every pair: no VM has had a deleted one's MAC or domain name.
 
 
 class VolumeKind(Act, frozen=True, kw_only=True):

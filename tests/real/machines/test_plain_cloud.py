@@ -98,8 +98,9 @@ def provision(site, *terms):
 
 def test_from_a_csv_backup_to_the_lost_database(site, hv2):
     assert site.ask("get", "vm", f"10{UNLINKED}")["state"] == "unknown"
-    assert "rollcall match --all" in site.run("queue")
-    site.run("match", "--all")
+    site.run("match", "--all")  # A newer VM might have its MAC.
+    assert f"rollcall match {domain(UNLINKED)} 10{UNLINKED}" in site.run("queue")
+    site.run("match", "--all", "--never-reused")
     site.run("seal", "--all")
     site.run("release", "--all")
     wait_for("the cloud to be complete", lambda: site.ask("status")["cloud"] == "complete", 30)

@@ -24,7 +24,7 @@ def match(world: World, what: requests.Match, ruling: Ruling) -> Chore:
     ruling.names = [what.listed] if what.listed else []
     if what.reported or what.new:
         return _begin(world, [_one(world, what)] if what.reported else _all_as_new(world), Chore("match", []), ruling)
-    return _begin(world, _all_that_are_clear(world), Chore("match-all", []), ruling)
+    return _begin(world, _all_that_are_clear(world, what.never_reused), Chore("match-all", []), ruling)
 
 
 def _begin(world: World, words: list[_Word], chore: Chore, ruling: Ruling) -> Chore:
@@ -85,8 +85,9 @@ def _one(world: World, what: requests.Match) -> _Word:
     return table, id, what.listed
 
 
-def _all_that_are_clear(world: World) -> list[_Word]:
-    return [(pair.table, pair.reported, pair.listed) for pair in lookalikes.one_to_one(identity.open_pairs(world))]
+def _all_that_are_clear(world: World, never_reused: bool = False) -> list[_Word]:
+    clear = lookalikes.one_to_one(identity.open_pairs(world), never_reused)
+    return [(pair.table, pair.reported, pair.listed) for pair in clear]
 
 
 def _all_as_new(world: World) -> list[_Word]:

@@ -46,6 +46,11 @@ class Pair(NamedTuple):
     def telling(self) -> frozenset[str]:
         return self.shared - {"MAC"} if self.has_derived_mac else self.shared
 
+    @property
+    def may_be_inherited(self) -> bool:
+        """One trait that a newer VM or port can get is all that they share. A like host or size proves nothing."""
+        return self.telling - {"network"} in ({"MAC"}, {"name"})
+
 
 class _Sign(NamedTuple):
     """A reported row that shares something with the backup's."""
@@ -259,10 +264,11 @@ class Lookalikes:
         return self._doubted[1:]
 
 
-def one_to_one(pairs: list[Pair]) -> list[Pair]:
-    """Those in which each side has more in common with the other than with anything else that is left."""
+def one_to_one(pairs: list[Pair], never_reused: bool = False) -> list[Pair]:
+    """Those in which each side has more in common with the other than with anything else that is left, or with a newer
+    thing. `never_reused` is the operator's word that none inherits a MAC or a name."""
     found: list[Pair] = []
-    while clear := _clear(pairs):
+    while clear := [pair for pair in _clear(pairs) if never_reused or not pair.may_be_inherited]:
         found += clear
         taken = {side for pair in clear for side in _sides(pair)}
         pairs = [pair for pair in pairs if taken.isdisjoint(_sides(pair))]
@@ -289,4 +295,5 @@ def describe(pair: Pair) -> str:
     why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
     why += f", but differ in their {', '.join(pair.differences)}" * bool(pair.differences)
     why += "; any VM with that address would have that MAC" * pair.has_derived_mac
+    why += "; so would a newer one that was given it" * (pair.may_be_inherited and not pair.differences)
     return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"
