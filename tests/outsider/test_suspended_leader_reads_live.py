@@ -7,11 +7,13 @@ import time
 
 import pytest
 
+from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, guest, setting_up, state
 
 ASLEEP_S = 15
 # Linux leaves a suspend out of CLOCK_MONOTONIC. The time of day and CLOCK_BOOTTIME stay right.
+# In a VM that its hypervisor freezes, all three stand still.
 SHIM = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -27,7 +29,9 @@ __attribute__((constructor)) static void begin(void) {
 }
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int failed = syscall(SYS_clock_gettime, clock, now);
-    if (!failed && slept && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) now->tv_sec -= *slept;
+    int stood = clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE;
+    stood |= FROZEN && (clock == CLOCK_BOOTTIME || clock == CLOCK_REALTIME);
+    if (!failed && slept && stood) now->tv_sec -= *slept;
     return failed;
 }
 int sem_clockwait(void *sem, clockid_t clock, const struct timespec *end) {
@@ -52,10 +56,11 @@ def first_read_after_a_sleep(cloud, slept, suspended):
         return state(cloud, "vm", "vm")
 
 
-@pytest.mark.parametrize("suspended", [True, False])
-def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monkeypatch, suspended):
+@pytest.mark.parametrize("sleep", ["suspended", "paused", bug("frozen", "suspended-leader-reads-live")])
+def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monkeypatch, sleep):
     """The control is a pause of the same length, which every clock counts."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "shim.so"], input=SHIM.encode(), check=True)
+    compiler = ["cc", "-shared", "-fPIC", f"-DFROZEN={int(sleep == 'frozen')}", "-xc", "-", "-o", tmp_path / "shim.so"]
+    subprocess.run(compiler, input=SHIM.encode(), check=True)
     (slept := tmp_path / "slept").write_bytes(bytes(8))
     with Cloud(tmp_path) as cloud:
         with setting_up():
@@ -66,4 +71,4 @@ def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monk
             cloud.add_agents({"hv": ("hypervisor", guest("vm", "hv", "10.1.0.5"))})
             cloud.rebuild({"subnets": [SUBNET]})
         for _ in range(3):  # On a busy machine, one first read may come too late to show it.
-            assert first_read_after_a_sleep(cloud, slept, suspended) == "unknown"
+            assert first_read_after_a_sleep(cloud, slept, sleep != "paused") == "unknown"

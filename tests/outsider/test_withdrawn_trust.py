@@ -5,9 +5,13 @@ import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from rollcall.common.net.revocations import Revocations
-from tests.outsider.cloud import Cloud, ask, until
-from tests.outsider.small_cloud import SUBNET, provision, rebuilt
+from tests.open_bugs import bug
+from tests.outsider.cloud import Cloud, ask, slow, until
+from tests.outsider.small_cloud import SUBNET, provision, rebuilt, setting_up
+from tests.outsider.test_upgrade import old, upgrade  # noqa: F401
 
 
 def hand_out(cloud, *names):
@@ -103,6 +107,12 @@ def statuses(cloud):
     return {each["host"]: each["status"] for each in cloud.read(0, "hosts")}
 
 
+def join(cloud, host, token, source=None):
+    cloud.cli("enroll", "join", "--token-file", token, "--host", host, "--out", f"agents/{host}", source=source)
+    with (cloud.folder / f"agents/{host}/agent.toml").open("a") as file:
+        file.write('kind = "switch"\nlegacy = []\nsources = [{ type = "exec", command = ["echo", "{}"] }]\n')
+
+
 def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
     hosts = {"open": "leaked", "later": "leaked", "spared": "spent", "other": "sound"}
     with Cloud(tmp_path) as cloud:
@@ -111,9 +121,7 @@ def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
         for token in set(hosts.values()):
             (tmp_path / token).write_text(cloud.cli("enroll", "token", *(f"--host={host}" for host in hosts)))
         for host, token in hosts.items():
-            cloud.cli("enroll", "join", "--token-file", token, "--host", host, "--out", f"agents/{host}")
-            with (tmp_path / f"agents/{host}/agent.toml").open("a") as file:
-                file.write('kind = "switch"\nlegacy = []\nsources = [{ type = "exec", command = ["echo", "{}"] }]\n')
+            join(cloud, host, token)
         cloud.start_agent("open")
         until(lambda: statuses(cloud) == {"open": "connected"})
         cloud.cli("revoke", "--token", "leaked")
@@ -123,6 +131,25 @@ def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
         until(lambda: "revoked" in cloud.log("later") and statuses(cloud).keys() >= {"spared", "other"})
         assert {host for host, status in statuses(cloud).items() if status == "connected"} == {"spared", "other"}
         assert "later" not in statuses(cloud)
+
+
+@slow
+@pytest.mark.parametrize("old", ["0.5.0"], indirect=True)
+@pytest.mark.parametrize("named", ["certificate", bug("token", "revoked-token-leaves-certificates")])
+def test_a_certificate_of_the_last_release_can_be_revoked(tmp_path, old, named):  # noqa: F811
+    with Cloud(tmp_path, source=old) as cloud:
+        with setting_up():
+            cloud.start(*cloud.replicas, source=old)
+            cloud.ready()
+            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a", source=old))
+            join(cloud, "a", "token", old)
+            upgrade(cloud)
+            cloud.cli(
+                "revoke", *(("--token", "token") if named == "token" else ("--cert", "agents/a/credentials/cert.pem"))
+            )
+            cloud.start_agent("a")
+            until(lambda: "revoked" in cloud.log("a") or statuses(cloud))
+        assert not statuses(cloud)
 
 
 def test_a_host_gives_up_the_old_signing_key_by_itself_even_if_it_missed_two_changes(tmp_path):
