@@ -20,8 +20,8 @@ network namespace. It also counts if it has [the host's sockets](bugs/gaps-aroun
 **Migrations.** Nova activates the destination's port binding after the guest has moved. Held at that moment, it would leave the
 guest without a network. This was reasoned, not tried; `hold` is refused while one of nova's VMs migrates.
 
-**Still open.** A stopped daemon's socket keeps receiving, so SIGCONT may run orders that a stale controller sent meanwhile.
-Killing it instead would be safe, but only where something restarts it. So it takes `--resume`.
+**Waking.** A stopped daemon's socket keeps receiving, so SIGCONT may run orders that a stale controller sent meanwhile.
+Killing it instead would be safe, but only where something restarts it. So it takes `--resume`, and is [refused while input waits](bugs/gaps-around-old-daemons.md).
 
 ## How daemons and their unfinished work are found
 

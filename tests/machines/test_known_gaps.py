@@ -36,16 +36,6 @@ def start(tmp_path):
             daemon.kill()
 
 
-@OPEN
-def test_an_order_that_came_during_a_hold_is_not_carried_out(start, monkeypatch):
-    monkeypatch.setattr("rollcall.agent.machines.legacy._HOLD_WITHIN_S", 300)
-    daemon, legacy = start()
-    legacy.hold()
-    daemon.stdin.write(b"delete\n")
-    legacy.unhold()
-    assert not daemon.stdout.read()
-
-
 def test_a_daemon_with_a_network_and_a_name_of_its_own_is_found(start):
     _, legacy = start("unshare", "--user", "--net", "--uts")
     assert legacy.survey()[0]
@@ -54,6 +44,29 @@ def test_a_daemon_with_a_network_and_a_name_of_its_own_is_found(start):
 @OPEN
 def test_also_if_it_has_none_of_the_hosts_sockets(start):
     assert start(*APART)[1].survey()[0]
+
+
+ENGINES = [
+    f"0::/system.slice/docker-{'a' * 64}.scope",
+    f"4:memory:/docker/{'a' * 64}\n0::/",
+    f"0::/machine.slice/libpod-{'a' * 64}.scope/container",
+    f"0::/kubepods.slice/kubepods-pod1.slice/cri-containerd-{'a' * 64}.scope",
+]
+
+
+@pytest.mark.parametrize("is_the_agents_too", [False, True])
+@pytest.mark.parametrize("group", ENGINES)
+def test_an_engines_container_that_shares_the_process_table_is_a_doubt(start, monkeypatch, group, is_the_agents_too):
+    daemon, legacy = start(*APART)
+    inside, text_of = (
+        {f"/proc/{pid}/cgroup" for pid in (daemon.pid, "self")[: 1 + is_the_agents_too]},
+        processes.text_of,
+    )
+    monkeypatch.setattr(processes, "text_of", lambda path: group if str(path) in inside else text_of(path))
+    assert bool(legacy.survey()[0]) != is_the_agents_too
+    guest = processes.Process(daemon.pid, ["qemu-system-x86_64"])
+    monkeypatch.setattr(processes, "everywhere", lambda wanted: list(filter(wanted, [guest])))
+    assert bool(qemu.unwatched()) != is_the_agents_too
 
 
 @pytest.mark.parametrize("has_kvm", [True, bug(False, "guest-under-another-monitor")])
@@ -117,3 +130,16 @@ def test_the_shorter_marks_of_older_agents_still_count():
 
 def test_the_cloud_is_not_complete_beside_the_folder_of_a_vm_that_is_newer_than_the_backup():
     assert beside_a_folder(Guest(12).vm).read("scope", "cloud") != "complete"
+
+
+@pytest.mark.parametrize(("racks", "waits"), [("", True), ("r1", True), ("r2", False)])
+@pytest.mark.parametrize("is_defined", [False, True])
+def test_nor_is_a_subnet_that_reaches_its_host(racks, waits, is_defined):
+    hosts = [host_row("hv1") | {"rack": "r1"}, host_row("hv2") | {"rack": "r2"}]
+    desk = Desk(rows(hosts=hosts))
+    subnet = {"subnet": "s", "cidr": "10.0.0.0/24", "racks": racks}
+    desk.connect("hv1"), desk.connect("hv2")
+    desk.report("hv1", rows(hosts=[hosts[0] | {"folders": folder_mark(A.vm)}]))
+    desk.report("hv2", rows(hosts=hosts[1:], subnets=[subnet], vms=[{"vm": A.vm, "host": "hv2"}] * is_defined))
+    desk.settle()
+    assert (desk.read("scope", "subnet:s") == "complete") == (is_defined or not waits)

@@ -77,7 +77,7 @@ def ways_back(plan: Plan) -> list[str]:
     if len(lines) > LARGE_PLAN_STEPS:
         lines[3:] = [f"And likewise for {len(lines) - 3:,} more."]
     if any(step.action == "hold" for step in undoable):
-        lines.append("An unhold lets old orders run, and so needs --resume. `rollcall handback` is the safe way.")
+        lines.append("An unhold needs --resume, and fails if input waits for a daemon. `rollcall handback` does not.")
     if any(_stops_a_stopped_vm(step) and (step.host, step.resource) not in deleted for step in plan.steps):
         lines.append("A stop of a stopped VM only switches its autostart off. To undo that, use `virsh autostart`.")
     if any(step.action == "stop" for step in undoable):

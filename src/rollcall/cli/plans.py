@@ -126,7 +126,7 @@ def _in_bulk(goal: Literal["leftovers", "unhold"], help: str) -> None:
     def command(
         hosts: Hosts = None,
         subnet: Annotated[str | None, typer.Option(help="For leftovers: only in this subnet.")] = None,
-        resume: Annotated[bool, typer.Option("--resume", help="For unhold: let old orders run.")] = False,
+        resume: Annotated[bool, typer.Option("--resume", help="For unhold: let half-done work go on.")] = False,
         out: Out = DEFAULT_OUT,
         config: ConfigOption = None,
         json: JsonOption = False,

@@ -12,7 +12,7 @@ import time
 from collections.abc import Collection
 from pathlib import Path
 
-from rollcall.agent.machines import daemon_names, processes, programs
+from rollcall.agent.machines import daemon_names, processes, programs, unread
 from rollcall.agent.machines.neutron_api import is_neutron_api, mounts_neutron_api
 from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import BadInput
@@ -79,6 +79,17 @@ class Legacy:
             time.sleep(0.01)
 
     def unhold(self) -> None:
+        """All or none. A daemon that is woken carries out what reached it while it was held."""
+        daemons = {process.pid: process for process in self._find()[0]}
+        for pid, place in unread.find(daemons) if any(map(processes.is_stopped, daemons)) else ():
+            if processes.is_stopped(pid):
+                raise ActionFailed(
+                    f"{self._name_of(daemons[pid])} (process {pid}) may carry out an old order that waits in {place}, "
+                    "so no daemon was woken; start it anew, as `rollcall handback` does without --resume"
+                )
+        self.wake()
+
+    def wake(self) -> None:
         for process in self._find()[0]:
             _signal(process, signal.SIGCONT)
 

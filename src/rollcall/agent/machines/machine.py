@@ -147,10 +147,10 @@ class Machine:
             return
         if action == "restart":  # First, so that a script's `unhold` wakes none of these.
             self._legacy.restart()
+        else:
+            self._legacy.unhold()
         for script in scripts:
             script.act(_for_sources(action), {})
-        if action == "unhold":
-            self._legacy.unhold()
 
     def _hold(self, scripts: list[Source]) -> None:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
@@ -165,7 +165,7 @@ class Machine:
             if free or scripted:
                 self._check_hold(daemons, has_daemons=True)
         except ActionFailed:  # Those that were held before stay held.
-            Legacy(free).unhold()
+            Legacy(free).wake()
             for script in (each for each in scripted if each.offers("unhold", {})):
                 script.act("unhold", {})
             raise

@@ -125,12 +125,20 @@ def is_here(pid: int) -> bool:
 
 def is_contained(pid: int) -> bool:
     """Whether one that is not here is in a container of this machine's. Each of the two then has a process table of
-    its own, with the network of that table's first process. Machines that share a table have not."""
+    its own, with the network of that table's first process. Machines that share a table have not.
+    A container that shares ours shows only by the control group that its engine has given it."""
+    if (container := _container_of(pid)) and container != _container_of("self"):
+        return True
     with contextlib.suppress(OSError):
         tree = (each for each in (pid, *ancestors(pid)) if _inner_pids(each) == ["1"])
         first = len(_inner_pids(pid)) == 1 and shares(1, "net") and next(tree, 0)
         return bool(first) and _places(first)[:1] == _places(pid)[:1]
     return False
+
+
+def _container_of(pid: int | str) -> str:
+    """Docker, Podman, containerd and CRI-O name the group after the container's id."""
+    return ["", *re.findall(r"\b[0-9a-f]{64}\b", text_of(Path(f"/proc/{pid}/cgroup")))][-1]
 
 
 def _inner_pids(pid: int) -> list[str]:

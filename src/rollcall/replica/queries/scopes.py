@@ -68,6 +68,7 @@ class Scopes:
         self._open_racks: dict[str, bool] = {}
         self._unsure_racks: dict[str, set[str]] = {}
         self._hidden_subnets: set[str] | None = None
+        self._stray_racks: set[str] | None = None
         self._silent: dict[tuple[int, int], tuple[Windows, list[str]]] = {}
         self._terse = False
         self._token = object()  # Its samples are its own, since it may be hasty or brief.
@@ -178,8 +179,19 @@ class Scopes:
         world = self._world
         if self._hidden_subnets is None:
             self._hidden_subnets = {key[0] for key in unsure.hidden_keys(world, "ips")}
-        racks = ("", *subnet.racks) if world.cover.trusts_reach(subnet) else ()
-        return subnet.name in self._hidden_subnets or bool(self._unsure_guests(racks, "ports"))
+        return subnet.name in self._hidden_subnets or bool(self._unsure_guests(self._racks_of(subnet), "ports"))
+
+    def _reaches_a_stray_folder(self, subnet: Subnet) -> bool:
+        """Its VM is named by nothing else, so it may be on any subnet that reaches a host with that folder."""
+        if self._stray_racks is None:
+            known, hosts = self._world.topology.hosts, unsure.hosts_with_strays(self._world)
+            self._stray_racks = {known[host].rack for host in hosts if host in known}
+        racks = self._racks_of(subnet)
+        return bool(self._stray_racks.intersection(racks) if racks else self._stray_racks)
+
+    def _racks_of(self, subnet: Subnet) -> tuple[str, ...]:
+        """Empty means any."""
+        return ("", *subnet.racks) if self._world.cover.trusts_reach(subnet) else ()
 
     def _ready(self, host: str) -> bool:
         source = self._world.topology.agent(host)
@@ -212,6 +224,8 @@ class Scopes:
         may_hide = self._world.state.map.unsure_vms or self._world.topology.folders.by_owner
         if not doubt and may_hide and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
+        if not doubt and may_hide and self._reaches_a_stray_folder(subnet):
+            doubt = ONLY_A_FOLDER
         if not doubt and subnet.name in self._world.lookalikes.subnets():
             doubt = LOOKALIKE
         if not doubt and verdicts.awaits_seal(self._world, subnet):

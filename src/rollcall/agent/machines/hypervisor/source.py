@@ -153,7 +153,7 @@ class Hypervisor(Source):
         elif nova.DAEMON in held and any(map(self._folders.may_miss_one, views)):
             why = (
                 "nova may have been held in a hard reboot that this agent did not see begin, and no folder shows which "
-                f"VMs are this host's. Unhold for {_MINUTES} with this agent running, and hold again."
+                f"VMs are this host's. Restart nova, let it run for {_MINUTES} with this agent, and hold it again."
             )
         elif not (why := self._add_shared_folders(reading, views)):
             return

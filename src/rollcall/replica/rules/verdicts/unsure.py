@@ -41,6 +41,11 @@ def stray_folders(world: World) -> list[str]:
     return sorted(marks)
 
 
+def hosts_with_strays(world: World) -> set[str]:
+    strays, lists = set(stray_folders(world)), world.topology.folders.by_owner
+    return {host for marks, hosts in lists.items() if not strays.isdisjoint(marks.split()) for host in hosts}
+
+
 def vms_with_folder(world: World) -> list[str]:
     """Those of the backup or of history for which `hosts_with_folder` names a host."""
     if not (lists := world.topology.folders.by_owner):
