@@ -1,6 +1,6 @@
 # A hold leaves a migrating guest paused for good
 
-**Found by** an independent tester (a model). Fixed.
+**Found by** an independent tester (a model). Fixed, but for one race.
 
 **How it showed.** An old daemon that is not nova led a migration, and was held. The guest ended up running nowhere.
 
@@ -16,6 +16,15 @@ resumed, and the hold fails.
 A third hypervisor falls under the same rule, unless all its daemons are OpenStack's. So on plain libvirt any migration ends the plan, and the rest must be held by another.
 tests/ledger/test_hold_beside_a_migration.py has these cases. They were not run on real daemons.
 
-**Not covered.** A migration that a third machine begins after the last report.
+**Still open.** A migration that a third machine begins after the last report. The daemon may begin one at any moment up to its signal, and only other hosts see that.
+So no check before the signal can close the race. These were reasoned, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Take back a hold that is on its way, as the expected failure in tests/ledger/test_hold_beside_a_migration.py asks | It only narrows the race |
+| Call the hypervisors after the signal, and wake the daemon if one has a migration | This would close it. But the signed step allows no waking, so it needs a new kind of approval and of order |
+| Refuse a daemon that has connections to two libvirts | A controller keeps one to each host, so none could be held |
+
+If it happens, send the daemon SIGCONT by hand. `plan unhold` [refuses](gaps-around-old-daemons.md) once libvirt's answer waits for it.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

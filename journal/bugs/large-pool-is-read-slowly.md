@@ -7,7 +7,13 @@ A slow file server's last answer likewise stands for 60 s. No grant rests on it:
 
 **Cause.** Ceph tells an image's watchers only when asked for that image, and a scan opens 250.
 
-**Why it stays.** To meet 10 s an agent would open 9,000 images a second, on the cluster that serves the guests. Calling older readings `unknown` would leave such a pool
-never `complete`. Neither was built.
+**Why it stays.** The figures are from [reading Ceph](../reading-ceph.md).
+
+| Option | Outcome |
+| --- | --- |
+| Open every image at every scan | Built, and it failed: at 90,000 images the agent was still blind after 61 s. At 6.5 ms an image, 10 s would take 58 cores, partly of the cluster that serves the guests |
+| Ask each OSD for all its watchers | Not tried. It needs an administrator's key, and tells no size |
+| Call an older reading `unknown` | Reasoned. Nearly all of such a pool would always be, so no scope would be `complete` and no volume given out |
+| Leave an older size out | Reasoned. The repair would then keep the backup's, which is days old |
 
 **Test.** tests/machines/test_large.py has an expected failure.

@@ -22,5 +22,9 @@ of it is refused. Doubting all the node's volumes lost: it would miss a new volu
 **A swap of names.** The agent remembers the inode to which each target's path first led. If the path leads elsewhere while tgtd has that open, both volumes have the target's clients,
 and neither is exported or unexported. If both targets are made again between two scans, that lasts until the agent restarts.
 
-**Still open.** A swap before the agent's start. tgtadm shows only the old path, and /proc only the new one, and nothing joins a unit to its descriptor. Sizes do not tell, since tgt
-also shows the old size after `lvextend`. tests/machines/test_easily_misread.py has an expected failure.
+**A swap before the agent's start.** tgtadm shows only the old path, and /proc only the new one, and nothing joins a unit to its descriptor. But tgt shows the size that each device had when it was opened.
+That was first dismissed, since it also differs after `lvextend`. A swap of unequal volumes, though, makes one seem to have shrunk. Each target with the size of another such volume then counts for both.
+
+**Still open.** Such a swap between volumes of one size, or whose sizes have changed since. Nothing that tgtadm, lvs or /proc shows then differs from a node where no name has changed.
+LVM's archive names renamings, but may be off or pruned, and does not say whether one came before tgt opened the device. The age of udev's link was not tried, since the lab has no device mapper.
+tests/machines/test_easily_misread.py has an expected failure.

@@ -35,6 +35,25 @@ def test_openstacks_daemons_lead_no_other_hosts_migration(daemon):
     assert is_held("hv-third", daemon)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hold-freezes-migrating-guest.md")
+def test_a_hold_is_taken_back_if_a_migration_begins_on_its_way():
+    desk = Desk(rows(hosts=[host_row("a"), host_row("sw-control")]))
+    running, leaving = (
+        rows(vms=[{"vm": "web", "host": "a", "power": power, "manager": "none"}])
+        for power in ("running", "migrating-out")
+    )
+    desk.join("a", running)
+    desk.join("sw-control", legacy=["cloud-manager"])
+    desk.settle()
+    start(desk, approved(desk, requests.Goal(goal="hold")))
+    answer(desk)
+    if sent(desk) != [("sw-control", "hold")]:
+        pytest.fail("the hold was never sent")
+    desk.report("a", leaving, running)
+    answer(desk)
+    assert not sent(desk)
+
+
 def test_no_daemon_is_woken_unless_its_old_orders_are_accepted():
     desk = Desk(rows(hosts=[host_row("a")]))
     desk.connect("a")

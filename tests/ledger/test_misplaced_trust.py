@@ -5,6 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol.agent import Rejection
 from rollcall.model.signed import Generation, sign
+from rollcall.replica.decide import history
 from rollcall.replica.facts.fleet import allowance
 from tests.ledger.desk import KEY, Desk, rows, vm
 from tests.open_bugs import bug
@@ -53,6 +54,21 @@ def test_one_host_cannot_fill_the_store(way, monkeypatch):
     desk.connect("liar")
     desk.report("liar", **lie(100))
     assert desk.source("liar").reachable
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lying-agent.md")
+def test_a_host_is_not_blinded_by_rows_that_the_store_has_forgotten(monkeypatch):
+    monkeypatch.setattr(allowance, "MAX_BYTES", 50_000)
+    monkeypatch.setattr(history, "KEPT_ROWS", 10)
+    monkeypatch.setattr(history, "_STEP", 5)
+    desk = Desk()
+    desk.join("a")
+    desk.settle()
+    for number in range(500):
+        for change in ("added", "removed"):
+            desk.report("a", **{change: vm(f"guest-{number}", "a")}, why="deleted")
+            assert not desk.source("a").blind
+        desk.run(0.3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/payload-is-logged.md")

@@ -110,6 +110,33 @@ def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, w
     assert client in clients_of_the_first_device(source, "ab" if when == "never" else "ba")
 
 
+@pytest.mark.parametrize(
+    ("then", "now", "exports"),
+    [
+        ("12", "21", "aa ab ba bb"),
+        ("123", "231", "aa ab bb bc ca cc"),
+        ("123", "213", "aa ab ba bb cc"),
+        ("12", "23", "aa bb"),  # Both were extended.
+        ("22", "12", "aa bb"),
+    ],
+)
+def test_sizes_show_a_swap_from_before_the_agents_start(tmp_path, monkeypatch, then, now, exports):
+    """Each target is for the client of its volume's name."""
+    paths = {name: str(tmp_path / name) for name in "abc"[: len(then)]}
+    shown = "".join(
+        f"Target {n}: {name}\n  Size: {round(int(size) * 1073.741824)} MB, Block size: 512\n"
+        f"  Backing store path: {paths[name]}\n    ACL information:\n  10.0.0.{n}\n"
+        for n, (name, size) in enumerate(zip(paths, then, strict=True))
+    )
+    clients = {f"10.0.0.{n}": name for n, name in enumerate(paths)}
+    monkeypatch.setattr(tgt.Targets, "_sizes", lambda _: {v: int(n) << 30 for v, n in zip(paths, now, strict=True)})
+    monkeypatch.setattr(tgt.Targets, "_admin", lambda *_: shown)
+    monkeypatch.setattr(tgt, "_opened_by_tgtd", lambda: set(paths.values()))
+    source = tgt.Targets("st", settings.Tgt(devices=str(tmp_path), prefix="", clients=clients))
+    for _ in range(2):
+        assert sorted(row[0] + row[2] for row in source.read().tables["exports"]) == exports.split()
+
+
 @pytest.mark.parametrize("name", ["unsure", "omits", "unseen"])
 @pytest.mark.parametrize("table", ["hosts", "vms"])
 def test_a_doubt_that_nothing_would_heed_makes_its_agent_blind(machine, table, name):

@@ -47,3 +47,20 @@ def test_nor_if_it_swaps_names_with_a_free_volume_that_has_a_target(tgt):
         assert not find(machine.whole(), "exports")
         machine.act("export", export(machine, "b", "hv1"))
         assert [(each["volume"], each.get("cannot")) for each in find(machine.whole(), "exports")] == [("b", None)]
+
+
+def test_nor_if_that_was_before_the_agent_started_and_their_sizes_differ(tgt):
+    source = {"type": "tgt", "devices": "/run/volumes", "clients": {HV1: "hv1"}, "timeout_s": 60}
+    tgt.run("lvextend", "-L", "16M", "cinder-volumes/volume-b")
+    tgt.run("truncate", "-s", "16M", "/run/volumes/volume-b")
+    with RemoteMachine(tgt, "storage", source) as machine:
+        machine.scan()
+        for action, volume in (("export", "a"), ("export", "b"), ("unexport", "b")):
+            machine.act(action, export(machine, volume, "hv1"))
+    for old, new in ("ax", "ba", "xb"):
+        tgt.run("lvrename", "cinder-volumes", f"volume-{old}", f"volume-{new}")
+        tgt.run("mv", f"/run/volumes/volume-{old}", f"/run/volumes/volume-{new}")
+    with RemoteMachine(tgt, "storage", source) as machine:
+        assert find(machine.whole(), "exports", volume="b", client="hv1", cannot="unexport")
+        with pytest.raises(ActionFailed, match="former name"):
+            machine.act("export", export(machine, "b", "hv1"))

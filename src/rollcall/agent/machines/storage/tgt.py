@@ -15,6 +15,7 @@ from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
 _ANYONE = "ALL"
+_MB = 10**6
 
 
 @dataclass
@@ -25,6 +26,7 @@ class Target:
     paths: list[str] = field(default_factory=list)
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
     accounts: list[str] = field(default_factory=list)  # A client must have the password of one, if there are any.
+    megabytes: dict[str, int] = field(default_factory=dict)  # By path: the size of its device when tgt opened that.
     is_misnamed: bool = False  # One of its paths no longer leads to the device that it serves.
 
     @property
@@ -44,7 +46,7 @@ def parse_targets(text: str) -> Iterator[Target]:
         if not found:
             raise Blind("tgtadm's output is cut short")
         number, _, name = details.partition("\n")[0].partition(": ")
-        target, initiator = Target(int(number), name, allowed=acl.split()), ""
+        target, initiator, size = Target(int(number), name, allowed=acl.split()), "", ""
         details, _, accounts = details.partition("    Account information:")
         target.accounts = [
             line.strip() for line in accounts.splitlines() if len(line.split()) == 1
@@ -55,8 +57,11 @@ def parse_targets(text: str) -> Iterator[Target]:
                 initiator = value.partition(" alias: ")[0]
             elif label == "IP Address":
                 target.logins.append((value.removeprefix("::ffff:"), initiator))
+            elif label == "Size":
+                size = value.partition(" MB")[0]
             elif label == "Backing store path" and value != "None":
                 target.paths.append(value)
+                target.megabytes |= {value: int(size)} if size.isdecimal() else {}
         yield target
 
 
@@ -67,12 +72,12 @@ class Targets(Source):
         self._host = host
         self._described = described
         self._clients = Clients(described)
-        self._volumes: set[str] = set()
+        self._volumes: dict[str, int] = {}  # Their sizes.
         self._first_seen: dict[tuple[int, str, str], object] = {}  # By target and path: the inode that it then led to.
 
     def read(self) -> Reading:
         reading, sizes = Reading(self._host), self._sizes()
-        self._volumes = set(sizes)
+        self._volumes = sizes
         served, opened = self._served(self._targets())
         for volume, size in sizes.items():
             own = served.get(self._device(volume), [])
@@ -194,10 +199,23 @@ class Targets(Source):
                 target.is_misnamed |= first != now
                 for device in {first, now}:
                     served.setdefault(device, []).append(target)
+        for target, device in self._swapped(targets, opened):
+            target.is_misnamed = True
+            served.setdefault(device, []).append(target)
         if inodes.keys() - served.keys():  # Renamed before we looked.
             for target in (target for device in served.keys() - opened for target in served[device]):
                 target.is_misnamed = True
         return served, opened
+
+    def _swapped(self, targets: list[Target], opened: set[str]) -> list[tuple[Target, str]]:
+        """Those with another volume's size, and its device. Volumes grow under tgt, so one must seem to have shrunk."""
+        sizes = {self._device(volume): (size + _MB // 2) // _MB for volume, size in self._volumes.items()}
+        units = ((each, os.path.realpath(path), size) for each in targets for path, size in each.megabytes.items())
+        odd = [(each, device, size) for each, device, size in units if size != sizes.get(device, size)]
+        if not any(size > sizes[device] for _, device, size in odd):
+            return []
+        devices = sorted(opened.intersection(device for _, device, _ in odd))
+        return [(each, device) for each, _, size in odd for device in devices if sizes[device] == size]
 
     def _path(self, volume: str) -> str:
         described = self._described
