@@ -1,5 +1,6 @@
 """A held daemon is not woken while input waits for it. Each has a name that no other process can have."""
 
+import io
 import os
 import select
 import socket
@@ -22,13 +23,13 @@ os.write(pipe, b"its own"), pair.send(b"its own"), print(flush=True), signal.pau
 
 
 def a_pipe(keep, folder):
-    inlet, outlet = os.pipe()
-    return keep(open(inlet)), lambda outlet=keep(open(outlet, "wb", 0)): outlet.write(b"delete")
+    inlet, outlet = map(keep, map(io.FileIO, os.pipe(), "rw"))
+    return inlet, lambda: outlet.write(b"delete")
 
 
 def a_named_pipe(keep, folder):
     os.mkfifo(path := folder / "orders")
-    return keep(open(path, "r+b", 0)), lambda: path.write_text("delete")
+    return keep(io.FileIO(path, "r+")), lambda: path.write_text("delete")
 
 
 def a_unix_socket(keep, folder):
