@@ -263,7 +263,7 @@ def _legacy(world: World, goal: Goal) -> Plan:
         raise Refused(
             "A daemon that is woken carries out the orders that reached it while it was held, and may delete VMs.",
             code="may-be-in-use",
-            next_step="`rollcall handback` starts them anew. With --resume, an agent wakes only those for which no input waits.",
+            next_step="`rollcall handback` starts them anew. --resume wakes them, unless input waits for one.",
         )
     return _plan(world, f"{action} the old management daemons", found)
 
