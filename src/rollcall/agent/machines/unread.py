@@ -58,7 +58,7 @@ def _ip_sockets(pid: int) -> dict[str, bool]:
 
 def _unix_sockets(pid: int, own: Collection[str]) -> dict[str, bool]:
     """Likewise. One that `ss` cannot show is left out."""
-    found = {}
+    found: dict[str, bool] = {}
     for enter in [[]] if processes.shares(pid, "net") else [[], ["nsenter", f"--net=/proc/{pid}/ns/net", "--"]]:
         with contextlib.suppress(programs.ProgramFailed):
             listed = programs.run([*enter, "ss", "-Haxn"], _SS_WITHIN_S).decode(errors="replace")
