@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 from ipaddress import IPv4Address
 
-from rollcall.model.made_up import attribute, digits
+from rollcall.model.made_up import attribute, digits, reported_id
 from rollcall.model.rows import PortRow, VmRow
 from rollcall.model.tables import Row
 from rollcall.replica.facts.backup import blanks
@@ -12,9 +12,15 @@ from rollcall.replica.facts.backup.joins import domain_uuids, is_uuid
 _Trait = tuple[str, str, str]  # Its name, the backup's value and the reported one.
 
 
-def differences(table: str, listed: Sequence[Row], reported: Sequence[Row], shared: frozenset[str]) -> tuple[str, ...]:
-    """Each names both values, the backup's first."""
+def differences(
+    table: str, listed: Sequence[Row], reported: Sequence[Row], shared: frozenset[str], former: Sequence[Row]
+) -> tuple[str, ...]:
+    """Each names both values, the backup's first. `former` is what agents once reported as the backup's."""
     traits: set[_Trait] = set()
+    if table == "vms":
+        traits.update(
+            ("UUID", digits(reported_id(table, old, "vm")), digits(new[0])) for old in former for new in reported
+        )
     for old, new in ((old, new) for old in listed for new in reported):
         if table == "vms":
             traits.update(_of_vms(VmRow._make(old), VmRow._make(new), shared))

@@ -192,7 +192,7 @@ class Lookalikes:
     def _pairs_of(self, table: str, listed: str) -> Iterator[Pair]:
         signs = self._signs[table].get(listed, ())
         is_faceless = table == "vms" and self._unjoined_vms and listed in self._known().faceless
-        if not (signs or is_faceless) or self._claims.find(table, (listed,)):
+        if not (signs or is_faceless) or self._claims.current(table, (listed,)):
             return
         shared = defaultdict(set)
         for sign in signs:
@@ -205,7 +205,8 @@ class Lookalikes:
             sides = self._backup.find(table, (listed,)), [claim.row for claim in claims]
             is_derived = table == "vms" and "MAC" in shared[reported] and self._has_derived_mac(listed)
             pair = Pair(table, listed, reported, frozenset(shared[reported]), has_derived_mac=is_derived)
-            yield pair._replace(differences=differences(table, *sides, pair.telling))
+            former = [claim.row for claim in self._claims.find(table, (listed,))]
+            yield pair._replace(differences=differences(table, *sides, pair.telling, former))
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
 
