@@ -1,5 +1,7 @@
 """See journal/bugs/refused-removal-lands-later.md."""
 
+from itertools import islice
+
 import pytest
 
 from rollcall.client import Client, calls
@@ -22,14 +24,17 @@ REFUSAL = Reply(409, b"no")
         (Reply(503, b'{"code": "no-quorum", "message": "rejoining"}'), Refused),
     ],
 )
-def test_a_change_counts_as_refused_only_if_no_copy_is_still_out(tmp_path, other, error, refusal_first):
+@pytest.mark.parametrize("call", [calls.change_members(zones={0: "a"}), calls.cancel("r")], ids=["members", "cancel"])
+def test_a_change_counts_as_refused_only_if_no_copy_is_still_out(tmp_path, call, other, error, refusal_first):
     with Client.from_file(layout.init(tmp_path).client_config()) as client:
-        failover = Failover(client, call := calls.change_members(zones={0: "a"}), 0)
-        results = [(failover.due(0)[0], other), (failover.due(1)[0], REFUSAL)]
+        failover = Failover(client, call, 0)
+        sent = (failover.due(tenths / 10) for tenths in range(100))
+        first, second = islice((server for server, what in filter(None, sent) if what is call), 2)  # Not the probes.
+        results = [(first, other), (second, REFUSAL)]
         for server, result in reversed(results) if refusal_first else results:
-            assert not failover.over(2)
-            failover.record(server, call, result, 2)
-        assert failover.over(2)
+            assert not failover.over(10)
+            failover.record(server, call, result, 10)
+        assert failover.over(10)
         with pytest.raises(error) as raised:
             failover.result()
         failover.close()

@@ -219,7 +219,7 @@ def reservations() -> Call[list[views.ReservationView]]:
 
 def cancel(request: str) -> Call[views.Cancellation]:
     """Your word that you build nothing more on this request's reservation."""
-    return _order("cancel", views.Cancellation, requests.Cancel(request=request))
+    return dataclasses.replace(_order("cancel", views.Cancellation, requests.Cancel(request=request)), lands_late=True)
 
 
 def request_id(era: str) -> str:
