@@ -158,3 +158,12 @@ def test_a_read_of_a_scope_holds_up_no_other_of_its_batch(replicas):
         return [*others, await scope]
 
     assert [json.loads(each)["id"] for each in replicas.run(together())] == ["a", "b", "cloud"]
+
+
+@pytest.mark.parametrize("count", [1, 2, 3])
+def test_the_revocations_of_a_history_that_replaces_its_own_reach_it_however_many_they_are(replicas, count):
+    link, service = replicas.links[0], replicas.services[0]
+    service.revoked_serials.update({"a1", "a2"})
+    eventually(lambda: "a2" in link.revoked)
+    service.revoked_serials = later = {f"b{n}" for n in range(count)}
+    eventually(lambda: later <= link.revoked)

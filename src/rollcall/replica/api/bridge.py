@@ -9,6 +9,7 @@ from typing import Any, Protocol
 
 import msgspec
 
+from rollcall.common.growth import Mark
 from rollcall.common.net.link import Link
 from rollcall.model.protocol.api import MAX_FRAME_BYTES, PIECE_BYTES, PIECES_AHEAD, Answers, Ask, Asks, Failed, Kind
 from rollcall.model.requests import Ref
@@ -41,14 +42,15 @@ class _Caller:
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._room: dict[int, asyncio.Semaphore] = {}
         self._told_replica: ReplicaView | None = None
-        self._told_revoked: set[str] = set()
+        self._told_revoked, self._revoked_mark = set[str](), Mark()
 
     def flush(self, replica: ReplicaView, revoked: Collection[str], anyway: bool) -> None:
-        new = [] if len(revoked) <= len(self._told_revoked) else list(set(revoked) - self._told_revoked)
+        new = [] if self._revoked_mark.fits(revoked) else list(set(revoked) - self._told_revoked)
         changed = replica if replica != self._told_replica else None
         if self.link.open and (anyway or new or changed or self._answers):
             answers, self._answers, self._told_replica = self._answers, [], replica
             self._told_revoked.update(new)
+            self._revoked_mark = Mark(revoked)
             self.link.send(Answers(os.getpid(), changed, new, answers))
 
     def drop_all(self) -> None:

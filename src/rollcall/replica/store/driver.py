@@ -16,6 +16,7 @@ import structlog
 
 from rollcall.common import heap
 from rollcall.common.config import ServerConfig
+from rollcall.common.growth import Mark
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.documents import Documents
 from rollcall.common.net.link import Link
@@ -103,9 +104,9 @@ class Driver:
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
         self._chores_at = self._bulk_at = self._busy_at = time.monotonic()
-        self._bytes_seen = self._signed_told = 0
+        self._bytes_seen, self._signed_told = 0, Mark()
         self._patience = Patience()  # With the credentials' folder.
-        self._revoked_told: object = None
+        self._revoked_told: tuple[Mark, object] = Mark(), None  # With the version of the file.
         self._documents: tuple[Documents, ...] = ()  # They go on trying to save those that they could not.
         self._snapshot_at = 0.0  # After a failure, not before then.
         self._indexes: deque[tuple[float, int]] = deque([(0.0, 0)])
@@ -369,20 +370,20 @@ class Driver:
         """An index that the log had reached by then."""
         return max(1, next((index for at, index in reversed(self._indexes) if at <= moment), 0))
 
-    def _save_revocations(self, documents: list[Signed]) -> None:
+    def _save_revocations(self, documents: list[Signed], mark: Mark) -> None:
         """The API reads them there."""
         (directory := Directory(self._config.credentials)).learn(documents)
         (kept := Revocations(self._config.credentials)).learn(documents)
-        self._signed_told, self._documents = len(documents), (kept, directory)
+        self._signed_told, self._documents = mark, (kept, directory)
 
     def _tell_revoked(self) -> None:
-        if len(documents := self.node.world.state.epoch.revocations) != self._signed_told:
-            self._patience.run(lambda: self._save_revocations(list(documents)))
-        serials = self.node.world.state.epoch.revoked
-        if serials and (told := (len(serials), revoked.version(self._config.data))) != self._revoked_told:
+        if (documents := self.node.world.state.epoch.revocations) and not self._signed_told.fits(documents):
+            self._patience.run(lambda: self._save_revocations(list(documents), Mark(documents)))
+        serials, (mark, version) = self.node.world.state.epoch.revoked, self._revoked_told
+        if serials and ((now := revoked.version(self._config.data)) != version or not mark.fits(serials)):
             try:
                 revoked.add(self._config.data, serials)
-                self._revoked_told = told
+                self._revoked_told = Mark(serials), now
             except (OSError, BadInput) as error:
                 logger.warning("cannot tell the log of revoked certificates; trying again", error=str(error))
 

@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Collection
 from pathlib import Path
 
+from rollcall.common.growth import Mark
 from rollcall.common.net.link import Link
 from rollcall.common.net.versions import GATEWAYS
 from rollcall.model.protocol import agent, gateway
@@ -13,6 +14,7 @@ from rollcall.replica.log.admin import socket_address
 from rollcall.replica.store.certifier import Certifier
 
 BACKLOG = 4096
+_UNTOLD = Mark()
 
 
 class Feeds:
@@ -21,8 +23,8 @@ class Feeds:
     def __init__(self, node: Node, step: Callable[..., None], credentials: Path) -> None:
         self._node, self._step, self._certifier = node, step, Certifier(credentials)
         self._links: dict[int, Link[gateway.FromFront]] = {}
-        self._watchers: dict[int, int] = {}  # By link: how many revocations it has been told of.
-        self._signed: dict[int, int] = {}  # The same for gateways, which get only the signed ones.
+        self._watchers: dict[int, Mark] = {}  # By link: the revocations that it has been told of.
+        self._signed: dict[int, Mark] = {}  # The same for gateways, which get only the signed ones.
 
     async def open(self, data: Path) -> None:
         (data / gateway.STORE_SOCKET).unlink(missing_ok=True)
@@ -33,12 +35,12 @@ class Feeds:
     def flush(self, revoked: Collection[str]) -> None:
         if documents := self._node.world.state.epoch.revocations:
             for number, feed in self._links.items():
-                if number not in self._watchers and self._signed.get(number) != len(documents):
-                    self._signed[number] = len(documents)
+                if number not in self._watchers and not self._signed.get(number, _UNTOLD).fits(documents):
+                    self._signed[number] = Mark(documents)
                     feed.send(agent.Revoking(documents))
         for number, told in self._watchers.items():
-            if told != len(revoked):
-                self._watchers[number] = len(revoked)
+            if not told.fits(revoked):
+                self._watchers[number] = Mark(revoked)
                 self._links[number].send(gateway.Revoked(list(revoked)))
         messages, self._node.to_gateways = self._node.to_gateways, []
         for number, message in messages:
@@ -55,7 +57,7 @@ class Feeds:
     def _on_message(self, link: Link[gateway.FromFront], message: gateway.FromFront) -> None:
         self._links[id(link)] = link
         if isinstance(message, gateway.Watch):
-            self._watchers[id(link)] = -1
+            self._watchers[id(link)] = _UNTOLD
         elif isinstance(message, gateway.Certify):
             if prolonged := self._certifier.prolong(self._node.world, message.certificate):
                 link.send(gateway.Certified(message.peer, prolonged))
