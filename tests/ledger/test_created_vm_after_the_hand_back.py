@@ -11,7 +11,7 @@ from rollcall.agent.machines.hypervisor.template import Wiring, domain_xml
 from rollcall.agent.machines.network.southbound import Binding
 from rollcall.model import requests
 from rollcall.model.made_up import any_made_up
-from rollcall.replica.queries import accounts, diff
+from rollcall.replica.queries import accounts, diff, explain
 from rollcall.replica.rules import customers
 from tests.handback.test_compare import findings
 from tests.ledger.billing import listing
@@ -151,3 +151,23 @@ def test_it_has_the_address_that_ovn_binds_now(ip):
     binding = Binding(network="front", addresses=[ip])
     desk = cloud(database(ip), a=unfiltered(Surroundings(bindings={database(ip)["ports"][0][0]: binding}))[1])
     assert states(desk, "ip") == {ip: "live"}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_address_that_a_gone_vm_of_the_backup_had_is_on_its_own_port_for_every_reader(restarts):
+    order, told = unfiltered()
+    port, gone = order["ports"][0][0], listed(5, host="b")
+    desk = cloud(gone, a=told)
+    if restarts:
+        desk.restart()
+    assert (states(desk, "ip"), fields(desk, "ip", FIRST, SUBNET)["port"]) == ({FIRST: "live"}, port)
+    assert [(row["port"], row["from_backup"]) for row in exported(desk, "ips")] == [(port, "")]
+    assert (
+        "backup"
+        not in explain.explain(desk.world, requests.Ref(kind="ip", id=FIRST, within=SUBNET)).field_sources.values()
+    )
+    (change,) = (each for each in diff.diff(desk.world, "p", 10).differences if each.kind == "ip")
+    assert (change.change, change.before, change.after) == ("changed", {"port": "port-5"}, {"port": port})
+    assert billed(desk) == [(FIRST, False)]
+    assert findings(desk, PLACES, order) == {}
+    assert f"ip {FIRST}" in findings(desk, PLACES, order | {"ips": gone["ips"]})

@@ -224,7 +224,8 @@ def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]
 
 
 def _rows_of_address(world: World, key: Key) -> list[IpRow]:
-    return [*world.backup.find("ips", key), *(claim.row for claim in world.claims.find("ips", key))]
+    told = [claim.row for claim in world.claims.find("ips", key)]
+    return [row for row in told if ordered.stands(world, "ips", row)] or [*world.backup.find("ips", key), *told]
 
 
 def _ports_for(world: World, held: Reservation, key: Key) -> set[str]:

@@ -8,13 +8,14 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields, row_key
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, pack_attributes, row_fields, row_key, unpack_attributes
 from rollcall.model.views import Diff, Difference
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
 from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
@@ -111,6 +112,8 @@ def differing(table: str, row: Row | None, old: Row | None) -> list[int]:
 
 def sides_of(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:
     row = world.claims.columns.row(table, claim) if claim >= 0 else None
+    if row and listed >= 0 and ordered.stands(world, table, row):
+        row = (*row[:-1], pack_attributes(unpack_attributes(row[-1]) | {"unseen": ""}))
     old = world.backup.columns.row(table, listed) if listed >= 0 else None
     return row, old
 
@@ -163,6 +166,8 @@ def _changes(world: World, table: str, claim: Numbers, listed: Numbers, label: c
     # A suspect may differ only from another holder's row, or in a column that its agent cannot see.
     changed, columns = np.flatnonzero(changes == CHANGES.index("changed")), world.claims.columns
     lacking, is_same = blanks.each_lacking(columns, table, claim[changed]), np.ones(len(changed), np.bool_)
+    if table == "ips" and lacking["port"].any():
+        lacking["port"] &= ~np.isin(claim[changed], ordered.standing(world))
     for at in _compared(table):
         same = columns.same(table, [at], claim[changed], world.backup.columns, listed[changed])
         if COLUMNS[table][at] == "host" and PARENT_TABLE.get(table) == "vms":

@@ -126,7 +126,7 @@ def _explain(world: World, ref: Ref) -> Explanation:
         because=verdict.because + _operators_word(world, table, key, verdict),
         claims=claims,
         field_sources=_field_sources(
-            table, shown, shown and readings.counterpart(table, shown, verdict.backup), reading.source
+            table, shown, shown and readings.counterpart(world, table, shown, verdict.backup), reading.source
         ),
         waiting_for=list(verdict.waiting_for[:MAX_NAMES]),
         hint=hint(world, table, key, verdict),

@@ -59,7 +59,7 @@ class Shared:
         for address, unmet in self._unmet():
             for at, row in address.entries:
                 if entries.claim[at] >= 0:
-                    old = readings.counterpart("ips", row, list(address.listed))
+                    old = readings.counterpart(self._world, "ips", row, list(address.listed))
                     entries.backup[at] = address.listed[old] if old else -1
             first = address.entries[0][0]
             if entries.claim[first] < 0:

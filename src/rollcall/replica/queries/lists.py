@@ -153,7 +153,7 @@ def _read_all(world: World, found: census.Census) -> list[Reading]:
         else:
             (state, reason), parent = census.LABELS[label], key[0] if len(key) > 1 else ""
             reading = Reading(kind=kind, id=key[-1], within=parent, state=state, reason=reason, index=index)
-            old = backup and readings.counterpart(table, row, [backup])
+            old = backup and readings.counterpart(world, table, row, [backup])
             shown.append(readings.show(world, reading, row, old, claim))
     return shown
 

@@ -13,7 +13,7 @@ from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpac
 from rollcall.model.views import Reading, ScopeView, State
 from rollcall.replica.columns.tables import hash_key
 from rollcall.replica.facts.backup import blanks
-from rollcall.replica.facts.rows import dropped
+from rollcall.replica.facts.rows import dropped, ordered
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries import set_apart, sides
@@ -96,9 +96,11 @@ def header(attribute: str) -> str:
     return f"attribute_{attribute}" if attribute in (*EXPORT_COLUMNS, DISPUTED) else attribute
 
 
-def counterpart(table: str, row: Row, listed: Sequence[Row]) -> Row | None:
+def counterpart(world: World, table: str, row: Row, listed: Sequence[Row]) -> Row | None:
     """Which of the backup's rows for a resource goes with this row. A shared address has one for each holder."""
     if table == "ips" and listed:
+        if ordered.stands(world, table, row):
+            return None
         address, holders = IpRow._make(row), list(map(IpRow._make, listed))
         if address.port and any(old.shared == "true" for old in holders):
             listed = rows_for_holder(address, holders)
@@ -197,7 +199,7 @@ def read(world: World, ref: Ref, scopes: Scopes | None = None) -> Reading:
         if verdict.proven:
             reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
         if row := verdict.row:
-            show(world, reading, row, counterpart(table, row, verdict.backup), next(iter(verdict.shown), None))
+            show(world, reading, row, counterpart(world, table, row, verdict.backup), next(iter(verdict.shown), None))
     return reading
 
 

@@ -28,6 +28,7 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup import blanks, contradictions
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.rows.state import Provenance
@@ -103,6 +104,11 @@ def _prefer_unshared(world: World, found: census.Survey) -> None:
         taken[shared] = [safer.get(row[0], at) for row, at in zip(listed.rows("volumes", shared), shared, strict=True)]
         for numbers in (found.backup, found.rest.backup):
             numbers[numbers >= 0] = taken[numbers[numbers >= 0]]
+
+
+def _leave_out_earlier_holders(world: World, found: census.Survey) -> None:
+    if numbers := ordered.standing(world):
+        found.backup[numbers] = found.rest.backup[np.isin(found.rest.claim, numbers)] = -1
 
 
 def _extras(world: World, part: census.Census) -> _Extras:
@@ -243,6 +249,7 @@ class _Resources:
         bare += _only_named(self._world, withheld.take_out(self._world, found))
         if table == "ips":
             holders.Shared(self._world, found).show_each()
+            _leave_out_earlier_holders(self._world, found)
         if table == "volumes":
             _prefer_unshared(self._world, found)
         slices, measured, names = self._cut(found, SLICE_ROWS)

@@ -5,6 +5,7 @@ claim is only a hold, since the guest may still use the address. See journal/bug
 """
 
 from rollcall.model.rows import IpRow
+from rollcall.model.tables import Row
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows.claim import Claim
@@ -13,6 +14,18 @@ from rollcall.replica.facts.rows.reported import WITNESS
 
 def is_ordered(address: IpRow) -> bool:
     return "port" in blanks.unseen(address)
+
+
+def stands(facts: Facts, table: str, row: Row) -> bool:
+    """It is still a claim. So its port is true, and the backup's row for the address is an earlier holder's."""
+    if table != "ips" or not is_ordered(IpRow._make(row)):
+        return False
+    return any(each.role == "claim" and each.row == row for each in facts.claims.current(table, row[:2]))
+
+
+def standing(facts: Facts) -> list[int]:
+    """The numbers of those rows."""
+    return [each.number for each in addresses(facts) if each.role == "claim"]
 
 
 def addresses(facts: Facts, source: int = 0) -> list[Claim[IpRow]]:
