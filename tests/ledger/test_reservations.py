@@ -14,7 +14,9 @@ from rollcall.replica.queries.queue import queue
 from rollcall.replica.queries.queue.reservations import OLD_S
 from rollcall.replica.rules import handing_back
 from tests.handback.incident import Incident
+from tests.handback.test_compare import findings
 from tests.ledger.desk import rows, vm
+from tests.ledger.plain import exported
 from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_several_parts import BACK, HOSTS, cloud
 
@@ -97,6 +99,27 @@ def test_a_released_address_is_listed_as_reserved_again():
     reserve(desk)
     listed = lists.listing(desk.world, requests.Filter(kind="ip", subnet="t", state="reserved")).readings
     assert [(each.id, each.state) for each in listed] == [(BACK.ip, "reserved")]
+
+
+@pytest.mark.parametrize("reserves", [True, False])
+def test_every_reader_shows_it_held_under_a_subnet_that_overlaps_its_own(reserves):
+    desk, old = cloud(), vm("old", "a", ip=BACK.ip, subnet="older")
+    desk.report("a", older := rows(subnets=[{"subnet": "older", "network": "back", "cidr": "10.1.0.0/24"}]))
+    desk.report("a", old)
+    desk.report("a", removed=old, why="deleted")
+    desk.run(3)
+    desk.decide(requests.Release())
+    desk.ask("web", reserve=reserves, subnet="t", ip=BACK.ip, host="a")
+    desk.run(1, obey=False)
+    listed = lists.listing(desk.world, requests.Filter(kind="ip", state="reserved")).readings
+    assert sorted(each.within for each in listed) == ["older", "t"]
+    assert sorted((row["subnet"], row["state"]) for row in exported(desk, "ips")) == [
+        ("older", "reserved"),
+        ("t", "reserved"),
+    ]
+    for subnets in (["t"], ["t", "older"]):
+        database = rows(ips=[{"subnet": subnet, "ip": BACK.ip} for subnet in subnets])
+        assert f"ip {BACK.ip}" not in findings(desk, older, database)
 
 
 def test_nobody_may_build_on_it_until_its_host_has_saved_a_copy():

@@ -6,9 +6,24 @@ from rollcall.model import blocks, requests
 from rollcall.model.tables import COLUMNS, make_row
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.queries import accounts, provisions, search
+from tests.handback.test_compare import findings
 from tests.ledger.billing import listing
 from tests.ledger.desk import rows
-from tests.ledger.plain import SUBNET, card, cloud, exported, fields, guest, listed, load, mac, refusal, states, uuid
+from tests.ledger.plain import (
+    PLACES,
+    SUBNET,
+    card,
+    cloud,
+    exported,
+    fields,
+    guest,
+    listed,
+    load,
+    mac,
+    refusal,
+    states,
+    uuid,
+)
 from tests.ledger.test_reservations import notes_due
 
 IP = "10.0.0.9"
@@ -94,3 +109,24 @@ def test_a_later_backup_outranks_the_request():
     desk, port, _ = reserve_and_build()
     load(desk, listed(9, port={"mac": port.mac}, project="buyer"), name="later")
     assert (fields(desk, "vm", uuid(9))["project"], states(desk, "port")) == ("buyer", {"port-9": "live"})
+
+
+@pytest.mark.parametrize("on_port", ["its own", "", "another"])
+def test_a_database_must_have_the_address_on_its_card(on_port):
+    desk, port, _ = reserve_and_build()
+    own = rows(
+        vms=[
+            {
+                "vm": uuid(9),
+                "host": "a",
+                "name": "i-9",
+                "project": "acme",
+                "vcpus": "1",
+                "ram_mb": "64",
+                "power": "running",
+            }
+        ],
+        ports=[{"port": port.port, "host": "a", "vm": uuid(9), "network": "front", "mac": port.mac}],
+        ips=[{"subnet": SUBNET, "ip": IP, "port": port.port if on_port == "its own" else on_port}],
+    )
+    assert set(findings(desk, PLACES, own)) == (set() if on_port == "its own" else {f"ip {IP}"})

@@ -106,7 +106,16 @@ def test_a_backup_with_its_address_ends_the_reservation(built):
     assert not desk.state.requests.reservations
 
 
-def test_so_do_two_without_it_if_its_vm_was_never_built():
+@pytest.mark.parametrize("port", ["", "another"])
+def test_but_not_if_its_card_may_have_the_address_and_the_backup_does_not_put_it_there(port):
+    desk, _ = reserved(built=True)
+    nights(desk, 3, rows(ips=[{"subnet": "s", "ip": IP, "port": port}]))
+    desk.lose()
+    desk.decide(requests.Release())
+    assert desk.read("ip", IP, "s") != "absent" and ("s", IP) in desk.world.reserved.addresses
+
+
+def test_two_backups_without_it_end_it_if_its_vm_was_never_built():
     desk, _ = reserved(built=False)
     nights(desk, 2)
     assert not desk.state.requests.reservations

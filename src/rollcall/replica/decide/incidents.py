@@ -40,11 +40,18 @@ def _is_taken_over(world: World, held: Reservation) -> bool:
     backup = world.backup
     if world.state.backup.index < held.index:  # A restored standby has learnt of it since.
         return False
-    listed = {ip for subnet, ip in held.addresses if backup.find("ips", (subnet, ip))}
+    listed = {ip for subnet, ip in held.addresses if _is_listed(world, held, subnet, ip)}
     attached = (backup.find("attachments", (volume, held.request.vm)) for volume in held.volume_ids)
     if listed.issuperset(ip for _, ip in held.addresses) and all(attached):
         return True
     return world.state.standby.cut > held.index and listed.issuperset(reservations.used_unseen(world, held))
+
+
+def _is_listed(world: World, held: Reservation, subnet: str, ip: str) -> bool:
+    """If a card may have it unseen, then on that card: the next incident would release it from any other."""
+    ports = {row.port for row in world.backup.find("ips", (subnet, ip))}
+    cards = {row.port for row in reservations.unseen_users(world, held, subnet)}
+    return bool(ports & cards if cards else ports)
 
 
 def _mended(world: World) -> list[Effect]:

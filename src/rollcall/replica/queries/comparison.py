@@ -55,6 +55,8 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     reserved = (reserved | _on_live_ports(copy, unproven) | ordered_for) - renumbered
     on_record, holders = list(_on_record(copy)), _holders(copy, reserved | unproven)
     attached = _on_live_ports(copy, {name for name in reserved if name[0] == "ips"})
+    attached |= {(table, key) for table, key in reserved if table == "ips" and set_apart.reserved_port(copy, key)}
+    may_stay = reserved.union(("ips", key) for key in set_apart.under_other_subnets(copy))
     shared = {key for key in holders if any(row.shared == "true" for row in _rows_of_address(copy, key))}
     subnets, baseline = _subnets_on_record(copy), copy.backup.columns
     kept_back = {name: ranges.kept_back(row) for name, row in copy.state.map.backup_subnets.items()}
@@ -76,7 +78,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             each.change, each.after = "gone", {}
         elif each.change == "gone" and (table, key) in in_doubt:  # The ground for that went with the store's backup.
             each.change = "unknown"
-        if (table, key) not in {"gone": reserved, "unknown": excused}.get(each.change, ()):
+        if (table, key) not in {"gone": may_stay, "unknown": excused}.get(each.change, ()):
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy), *_given_away(copy, last_owners)

@@ -1,5 +1,7 @@
 """What open provisions and reservations hold. No report may name it, and yet no reader may show it as free."""
 
+from collections.abc import Set
+
 import numpy as np
 
 from rollcall.model.pending import Pending
@@ -37,12 +39,19 @@ def _names(world: World, create: Pending, key: Key) -> bool:
     return create.row[0] in (mates(world, key[0]) if create.table == "ips" else world.claims.names.all(key[0]))
 
 
-def unshown(world: World, table: str) -> dict[Key, dict[str, str]]:
+def under_other_subnets(world: World) -> set[Key]:
+    """The same addresses, where an overlapping subnet has a record of them."""
+    promised = {*reservations.promised(world, "ips")}
+    keys = {(name, ip) for subnet, ip in promised for name in mates(world, subnet)} - promised
+    return {key for key in keys if world.claims.find("ips", key) or world.backup.find("ips", key)}
+
+
+def unshown(world: World, table: str, further: Set[Key] = frozenset()) -> dict[Key, dict[str, str]]:
     """Those that a census lacks, calls absent or shows with no port. Each has its row for an export."""
     found = {}
-    for key in reservations.promised(world, table):
+    for key in (*reservations.promised(world, table), *sorted(further)):
         verdict = verdicts.judge(world, table, key)
-        port = _unseen_port(world, key, verdict) if table == "ips" else ""
+        port = _unseen_port(world, key, verdict) if table == "ips" and key not in further else ""
         if port or verdict.state == "absent" or not verdict.row:
             state = "reserved" if verdict.state == "absent" else verdict.state
             found[key] = dict(zip(COLUMNS[table], key, strict=False)) | ({"port": port} if port else {})
@@ -55,6 +64,11 @@ def _unseen_port(world: World, key: Key, verdict: verdicts.Verdict) -> str:
     """For an address that nothing else ties to its card. With no port, the next rebuild could release it."""
     if any(each.row.port and not each.ending for each in verdict.shown) or verdict.state == "live":
         return ""
+    return reserved_port(world, key)
+
+
+def reserved_port(world: World, key: Key) -> str:
+    """The card that may have a reservation's address unseen, if any."""
     ports = (port_with(world, each, key[0], key[1]) for each in reservations.holding(world, "ips", key))
     return next(filter(None, ports), "")
 
@@ -62,6 +76,6 @@ def _unseen_port(world: World, key: Key, verdict: verdicts.Verdict) -> str:
 def take_over(world: World, found: census.Survey) -> dict[Key, dict[str, str]]:
     """`unshown`, which are removed from the survey."""
     rest, table = found.rest, found.rest.table
-    if rows := unshown(world, table):
+    if rows := unshown(world, table, under_other_subnets(world) if table == "ips" else set()):
         found.rest = rest.only(~within(rest.hashes(world, range(KEY_WIDTH[table])), np.unique(hash_keys(list(rows)))))
     return rows
