@@ -12,6 +12,7 @@ from rollcall.backup.openstack.repair.steps import TABLES
 from rollcall.model.errors import BadInput, Refused
 from tests.openstack.samples import locked, section
 from tests.openstack.tenants import DUMP, IDS, Tenants, dump_text
+from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import statements
 
 # What was done since the dump: how it differs, and the words of a statement that repairs it. Labels stand for ids.
@@ -126,13 +127,22 @@ def test_an_unseen_vm_is_not_left_with_a_host_that_would_take_its_port(cloud, re
     assert ["'hv9'" in each for each in moves] == [True] * has_moved and vm in locked(report)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unused-newer-subnet-stops-verify.md")
-def test_a_newer_subnet_that_no_port_uses_is_restored(cloud, repair):
-    new = "11111111-2222-4333-8444-555555555555"
-    row = {"cidr": "2001:db8:49::/64", "options": ["map", [["server_id", "fa:16:3e:b6:c6:74"]]]}
+@pytest.mark.parametrize("is_used", [False, True])
+def test_a_newer_subnet_whose_network_nothing_tells_differs_only_if_a_port_may_be_in_it(cloud, repair, is_used):
+    """Else it is named, and no pool gives out its range."""
+    new, cidr = "11111111-2222-4333-8444-555555555555", "2001:db8:49::/64"
+    row = {"cidr": cidr, "options": ["map", [["server_id", "fa:16:3e:b6:c6:74"]]]}
     cloud.add_to_ovn("DHCP_Options", row | {"external_ids": ["map", [["subnet_id", new]]]})
+    for each in cloud.port("spare")["external_ids"][1]:
+        each[1] += " 2001:db8:49::5/64" * (is_used and each[0] == "neutron:cidrs")
     cloud.save()
-    assert statements(repair(cloud, dump_text(), northbound=cloud.copy)[0], "INTO `neutron`.`subnets`", new)
+    text = with_row(dump_text(), "subnetpools", "'p','pool','pool',6,64,64,64,0,NULL,'',NULL,0,900")
+    text = with_row(text, "subnetpoolprefixes", "'2001:db8:49::/48','pool'")
+    _, report = repair(cloud, text, northbound=cloud.copy)
+    found = wiring.differences(Running(cloud.copy), Recorded(Databases([DUMP], TABLES).one("neutron"), "2025.1"))
+    assert any(new in line for line in found) == is_used
+    assert (f"Subnet {new} ({cidr}) is not added" in report) != is_used
+    assert section(report, "Prefixes withheld") == [f"  {cidr} of subnet pool pool"]
 
 
 def test_a_subnet_that_was_made_anew_replaces_the_dumps(cloud, repair):

@@ -90,12 +90,20 @@ class _Reader:
             self._read_network(row["name"].removeprefix("neutron-"), row)
         for row in self._neutrons("Logical_Router", "router_name"):
             self._read_router(row["name"].removeprefix("neutron-"), row)
+        self._find_adrift()
         if any((nat["type"], nat["logical_ip"]) == ("snat", "0.0.0.0/0") for nat in self.tables["NAT"].values()):
             self.into.idle_routers.clear()  # That setting is on.
         for table in sorted(self.tables.keys() - _KNOWN_TABLES):
             for row in self.tables[table].values():
                 if any(key.startswith("neutron:") for key in row.get("external_ids", ())):
                     self._cannot_read(table, row)
+
+    def _find_adrift(self) -> None:
+        into = self.into
+        if unlinked := into.dhcp.keys() - set(into.subnet_ids.values()):
+            held = {(port.network, range_of(address)) for port in into.ports.values() for address in port.addresses}
+            unnamed = {cidr for _, cidr in held - into.subnet_ids.keys()}
+            into.adrift = {subnet for subnet in unlinked if into.dhcp[subnet].cidr not in unnamed}
 
     def _neutrons(self, table: str, key: str) -> list[Record]:
         return [row for row in self.tables[table].values() if f"neutron:{key}" in row["external_ids"]]

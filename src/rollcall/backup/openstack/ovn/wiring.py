@@ -162,6 +162,7 @@ class Wiring:
     address_groups: dict[str, AddressGroup] = field(default_factory=dict)
     routers: dict[str, Router] = field(default_factory=dict)
     floating_ips: dict[str, FloatingIp] = field(default_factory=dict)
+    adrift: set[str] = field(default_factory=set)  # Subnets in `dhcp` that name no network, and that no port can be in.
 
 
 _KINDS = {
@@ -182,7 +183,8 @@ def differences(running: Wiring, recorded: Wiring, plugged: Container[str] = ())
         ours, theirs = getattr(running, kind), getattr(recorded, kind)
         for key in sorted(ours.keys() | theirs.keys()):
             if key not in theirs:
-                yield f"{name} {key}: OVN has it, and neutron does not"
+                if not (kind == "dhcp" and key in running.adrift):  # No traffic rests on one, and the report names it.
+                    yield f"{name} {key}: OVN has it, and neutron does not"
             elif key in ours:
                 for what, value in ours[key].unlike(theirs[key]).items():
                     other = getattr(theirs[key], what)

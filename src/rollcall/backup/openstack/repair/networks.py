@@ -114,6 +114,7 @@ class Networks:
         self.links = {row.neutron_subnet_id: row.id for row in database.rows(schema.IpamSubnet)}
         self.subnets: dict[str, list[Subnet]] = defaultdict(list)  # By address space.
         self.deleted: set[str] = set()  # The dump's subnets whose place a newer one has.
+        self.lost: list[Range] = []  # Newer subnets whose network nothing tells.
         for row in database.rows(schema.Subnet):
             ipam = self.links.get(row.id) or self.links.get(unlinked(row.id), "")
             is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")

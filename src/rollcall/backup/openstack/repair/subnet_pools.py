@@ -33,7 +33,7 @@ def withhold_prefixes(work: Work, networks: Networks) -> None:
             _spans(ipaddress.ip_network(row.cidr, strict=False) for row in prefixes[each])
             for each in (pool.id, _store(pool.id))
         )
-        taken, unsure = [], []
+        taken, unsure = [], [each for each in networks.lost if each.version == version]
         for subnet in (each for each in subnets if each.range.version == version):
             row = dumped.get(subnet.id)
             if row and row.subnetpool_id == pool.id:

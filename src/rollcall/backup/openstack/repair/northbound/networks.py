@@ -41,6 +41,10 @@ class OvnNetworks(Networks):
             self._place_subnet(network, cidr, ids.get((network, cidr), ""))
         for subnet in [subnet for subnets in self.subnets.values() for subnet in subnets]:
             self._follow_dhcp(subnet)
+        for adrift in sorted(self.running.adrift - self.recorded.subnets.keys()):
+            self.lost.append(ipaddress.ip_network(cidr := self.running.dhcp[adrift].cidr))
+            why = "no port uses it, and OVN does not name its network. Create it again"
+            self.work.note(Topic.LOST, f"Subnet {adrift} ({cidr}) is not added: {why}.")
         self.work.script.about("neutron makes anew, in OVN, whatever has a revision that is behind")
         gone = (self.recorded.networks.keys() - self.running.networks.keys()) | (
             self.recorded.ports.keys() - self.running.ports.keys()
