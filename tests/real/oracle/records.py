@@ -1,7 +1,7 @@
 """All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
 
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 
 from tests.real.oracle.report import warnings
 
@@ -40,10 +40,12 @@ def listing(cloud):
     # By name, since on Zed a newer hypervisor keeps its id nowhere.
     providers = {each["uuid"]: each["name"] for each in cloud.api.get("placement", "/resource_providers")}
     providers = providers if cloud.release.name == "zed" else {}
-    ways = _ways_to_an_address(cloud)
+    ways, groups = _ways_to_an_address(cloud), _groups_by_name(found)
     for (kind, resource), row in found.items():
         if kind == "server":
             row["uses_dhcp"] = ways[resource]
+            listed = (groups[resource, each["name"]] or [each["name"]] for each in row.get("security_groups", ()))
+            row["security_groups"] = [ids.pop() for ids in listed]
             row["addresses"] = [each for network in row["addresses"].values() for each in network]  # Keyed by names.
             for volume in row["os-extended-volumes:volumes_attached"]:
                 found["volume", volume["id"]][_DOOMED] = volume.pop(_DOOMED)
@@ -67,6 +69,15 @@ def listing(cloud):
             row["member_of"] = row["security_groups"]
             row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
     return {key: _in_order(row) for key, row in found.items()}
+
+
+def _groups_by_name(found):
+    """By VM and name, the ids of its ports' groups. nova lists only names, which are compared on the groups."""
+    groups = defaultdict(list)
+    for port in (row for (kind, _), row in found.items() if kind == "port"):
+        for group in port["security_groups"]:
+            groups[port["device_id"], found["security-group", group]["name"] or group].append(group)
+    return groups
 
 
 def _ways_to_an_address(cloud):
@@ -142,9 +153,7 @@ def _other_names(kind, row, lost, dumped):
 
 def _is_only_behind(lost, now, dumped):
     """Whether a VM lacks only groups that it has joined since the dump, and has only those besides that it has left."""
-    lost, now, dumped = (
-        Counter(each["name"] for each in row.get("security_groups", ())) for row in (lost, now, dumped)
-    )
+    lost, now, dumped = (Counter(row.get("security_groups", ())) for row in (lost, now, dumped))
     return lost - now <= lost - dumped and now - lost <= dumped - lost
 
 
