@@ -153,14 +153,15 @@ def second(cloud, operator, lost, first, dark):
 
 
 @pytest.fixture(scope="module")
-def used(cloud, tenants, second):
+def used(cloud, tenants, lost, second):
     """Each resource is edited, and each VM is hard rebooted and migrated. A locked one is first unlocked, unmended."""
 
     def use(label):
         if (vm := tenants.vms[label]) in locked(second):
             tenants.request(label, "unlock", None)
             if tenants.server(label)["status"] == "ERROR":
-                tenants.act(label, "os-resetState", {"state": "active"})
+                is_on = any(vm in running for running in lost.guests.values())  # nova finds out, and stops any other.
+                tenants.act(label, "os-resetState", {"state": "active"}, "ACTIVE" if is_on else "SHUTOFF")
         tenants.api.call("PUT", "compute", f"/servers/{vm}", {"server": {"name": f"{label}-again"}})
         if tenants.server(label)["status"] != "ACTIVE":
             tenants.wake_vm(label)
