@@ -15,7 +15,7 @@ _OF_A_REBUILD = (
 _PARTS = {
     "qemu_guest_agent": '<channel |<controller type="virtio-serial"',
     "devices/channel": '<channel |<controller type="virtio-serial"',
-    "watchdog": "<watchdog ",
+    "watchdog": '<watchdog |<controller [^>]*only-for="watchdog"',
     "input_bus": '<input |<controller type="usb"',
     "video_model": "<video>",
 }

@@ -51,7 +51,16 @@ def _root_ports(devices):
     return {f"{len(ports) - spare} root ports in use", f"{spare} spare root ports"} if ports else set()
 
 
+def _mark_watchdogs_bridge(devices):
+    """Under q35, libvirt makes this bridge for any device that is not PCI Express."""
+    for bridge in devices.iterfind("controller[@model='pcie-to-pci-bridge']"):
+        placed = ((each.tag, address) for each in devices for address in each.iterfind("address[@type='pci']"))
+        if [tag for tag, address in placed if int(address.get("bus"), 16) == int(bridge.get("index"))] == ["watchdog"]:
+            bridge.set("only-for", "watchdog")
+
+
 def _parts(domain):
+    _mark_watchdogs_bridge(domain.find("devices"))
     root_ports = _root_ports(domain.find("devices"))
     for parent in domain.iter():
         parent[:] = [child for child in parent if child.tag not in _CHOSEN]
