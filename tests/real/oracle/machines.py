@@ -20,6 +20,7 @@ _NORTHBOUND = {
     "NAT": "type,external_ip,logical_ip",
     "QoS": "direction,match,bandwidth",
 }
+_LIMITED = re.compile(r'QoS [\w-]+,"(?:in|out)port == ""([\w-]+)""",')
 
 
 def guests(cloud):
@@ -83,11 +84,14 @@ def wiring(cloud, ports):
     """A line for each thing that the network does. `ports` are as from `Scene.ports`."""
     if cloud.driver.name == "ovn":
         options = ("--format=csv", "--no-headings", "--data=bare")
-        return {
+        rows = {
             f"{table} {row}"
             for table, columns in _NORTHBOUND.items()
             for row in cloud.network.run("ovn-nbctl", *options, f"--columns={columns}", "list", table).splitlines()
         }
+        there = set(re.findall(r"^Logical_Switch_Port ([^,]+),", "\n".join(rows), re.MULTILINE))
+        # A limit for a port that no switch has matches no packet.
+        return {row for row in rows if not (port := _LIMITED.match(row)) or port[1] in there}
     lines = set()
     for node in cloud.hypervisors.values():
         running, allowed, admissions = processes(node), allowed_addresses(node), _admissions(node)
