@@ -1,8 +1,10 @@
 """All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
 
 import json
+import re
 from collections import Counter, defaultdict
 
+from tests.openstack.samples import section
 from tests.real.oracle.report import warnings
 
 LISTS = {
@@ -157,7 +159,26 @@ def _is_only_behind(lost, now, dumped):
     return lost - now <= lost - dumped and now - lost <= dumped - lost
 
 
-def differences(lost, now, dumped):
+def _without_former_ports(vm, lost, now, reports):
+    """The VM's fields, less what it gets from each port that has left it indeed, and that its lock names so."""
+    locks = "".join(line for report in reports for line in section(report, "VMs locked") if vm in line)
+    named = (("port", port) for port in re.findall(r"port (\S+) seems to have left it", locks))
+    former = [now[key] for key in named if key in now and lost.get(key, {}).get("device_id") != vm]
+    kept = [row for (kind, _), row in now.items() if kind == "port" and row["device_id"] == vm and row not in former]
+
+    def ranges(ports):
+        return {now["subnet", each["subnet_id"]]["cidr"] for port in ports for each in port["fixed_ips"]}
+
+    row, macs = now["server", vm], {port["mac_address"] for port in former}
+    groups = Counter(row["security_groups"]) - Counter(group for port in former for group in port["member_of"])
+    return {
+        "addresses": [each for each in row["addresses"] if each[_MAC] not in macs],
+        "security_groups": sorted(groups.elements()),
+        "uses_dhcp": {cidr: way for cidr, way in row["uses_dhcp"].items() if cidr not in ranges(former) - ranges(kept)},
+    }
+
+
+def differences(lost, now, dumped, reports):
     """Each with its kind, the words by which a report may name it, and the fields of which the line must speak."""
     for kind, resource in sorted(lost.keys() | now.keys()):
         old, new, backed_up = lost.get((kind, resource)), now.get((kind, resource)), dumped.get((kind, resource), {})
@@ -175,6 +196,10 @@ def differences(lost, now, dumped):
             names, fields = {resource}, {field}
             if field in backed_up and new.get(field) == backed_up[field]:
                 fields.add("dumped")
+            if kind == "server" and _without_former_ports(resource, lost, now, reports).get(field, ...) == old.get(
+                field
+            ):
+                fields.add("former-port")
             if field in _OWNER and (kind == "subnet" or row.get("device_owner", "").startswith("network:")):
                 names.add(row["network_id"])  # These take their owner from their network.
             elif (kind, field) == ("server", "security_groups") and _is_only_behind(old, new, backed_up):
@@ -190,7 +215,7 @@ def differences(lost, now, dumped):
 
 def unnamed(lost, now, dumped, *reports):
     said, silent = warnings(*reports), []
-    for difference, kind, names, fields in differences(lost, now, dumped):
+    for difference, kind, names, fields in differences(lost, now, dumped, reports):
         lines = (line for line, of, covered in said if of == kind and fields & covered)
         is_named = any(name in line for line in lines for name in names)
         print("named:" if is_named else "UNNAMED:", difference)
