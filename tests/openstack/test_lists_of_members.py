@@ -5,7 +5,7 @@ import re
 import pytest
 
 from rollcall.backup.openstack.repair.work import derived_id
-from tests.openstack.samples import Export, dump_text
+from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, groups_of
 from tests.openstack.test_routers import with_row
@@ -21,6 +21,29 @@ def test_a_stopped_members_pair_stays_only_if_others_admit_it(complete, repair, 
     complete.change("ports", {"owner": ""}, firewall=rules)
     text = with_row(dump_text(), "allowedaddresspairs", f"'{port['port']}','{port['mac']}','{PAIR}'")
     assert bool(statements(repair(complete, text)[0], "DELETE FROM `neutron`.`allowedaddresspairs`")) != is_listed
+
+
+@pytest.mark.parametrize("pair", [PAIR, "198.51.100.29"])
+@pytest.mark.parametrize("case", ["listed", "unlisted", "another port's", "in another project", "blind"])
+def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complete, repair, pair, case):
+    port, other = (complete.one("ports", vm=complete.vm(name)) for name in ("dozer", "steady"))
+    if case != "unlisted":
+        complete.change("ports", {"owner": ""}, firewall=port["firewall"].replace("4,,,,@self", f"4,,,,@self+{pair}"))
+    for each in (port, other) if case == "another port's" else (port,):
+        shown = {"allowed_ranges": f"{pair},{each['mac']}"} if "/" in pair else {"unclaimed": f"{pair},{each['mac']},flows"}
+        complete.change("ports", {"port": each["port"]}, **shown)
+    text = dump_text()
+    if case == "in another project":
+        project = complete.one("vms", name="dozer")["project"]
+        rows = (line for line in text.splitlines() if f"'{port['vm']}'" in line and f"'{project}'" in line)
+        text = text.replace(row := next(line for line in rows if "'dozer'" in line), row.replace(project, "other"))
+    elif case == "blind":
+        complete.forget_roster()
+        text = re.sub(rf"'active'(?=.*'dozer'.*{port['vm']})", "'stopped'", text)
+    script, report = repair(complete, text)
+    is_restored = bool(statements(script, "INTO `neutron`.`allowedaddresspairs`", port["port"], pair))
+    assert is_restored == (case in ("listed", "blind")) and port["vm"] in locked(report)
+    assert (pair in "".join(section(report, "VMs locked"))) == (case != "listed")
 
 
 def test_no_list_stands_for_a_group_that_a_repair_made(complete, repair):
