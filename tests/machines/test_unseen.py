@@ -225,14 +225,25 @@ def test_an_address_that_only_a_witness_would_show_is_not_free_without_one(aroun
     assert "complete" not in (desk.read("scope", "cloud"), desk.read("scope", f"subnet:{SUBNET}"))
     refusal = desk.provision("early", subnet=SUBNET, ip=UNLISTED)
     assert refusal.outcome == "refused" and "dnsmasq" in refusal.problem.next_step
+    (item,) = (each for each in queue(desk.world) if each.cause == "needs-witness")
+    assert set(item.blocks) == {"cloud", f"subnet:{SUBNET}"} and A.port in item.commands[0]
 
     subnet = {"subnet": SUBNET, "network": NETWORK, "cidr": "10.1.0.0/24"}
     desk.join("sw1", rows(subnets=[subnet], ips=[{"subnet": SUBNET, "ip": UNLISTED, "host": "sw1", "witness": "true"}]))
     desk.settle()
     assert desk.provision("taken", subnet=SUBNET, ip=UNLISTED).problem.code == "ip-taken"
+    assert "needs-witness" not in {each.cause for each in queue(desk.world)}
     assert desk.provision("unsealed", subnet=SUBNET, ip="10.1.0.78").problem.code == "subnet-blocked"
     desk.decide(Seal())
     assert is_given(desk, ip="10.1.0.78")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unwired-port-blocks-other-networks.md")
+def test_such_a_port_leaves_the_subnets_of_other_networks_alone():
+    elsewhere = unfiltered()
+    elsewhere.switch.plugs[0].network = some_uuid("another network")
+    desk = cloud(read(A.xml(), elsewhere))
+    assert desk.read("scope", f"subnet:{SUBNET}") == "complete"
 
 
 def test_a_port_whose_addresses_are_shown_needs_no_witness():

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from rollcall.model.request_ids import OUR_PORT
-from rollcall.model.tables import ANY_SUBNET, COLUMNS
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, KINDS
 from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.queries.scopes import awaiting_seal
@@ -20,6 +20,11 @@ _UNFILTERED_ADVICE = [
     "`seal` is your word that none has, and that only this store gives out addresses.",
     "First add any that you know of to the backup's ips.csv, and load that with `rebuild --replace-backup`.",
 ]
+_WITNESS_ADVICE = [
+    "Its VM may be stopped, or the port cut off or unfiltered. This clears once a firewall or OVN shows each such port.",
+    "Or run a `dnsmasq` or `ovn` agent for those subnets.",
+    'If such an agent lists every guest\'s addresses, set `unlisted_addresses = "witnessed"` on the hypervisors.',
+]
 _MOST_REGISTRARS_APART = 3  # A site has many.
 _MOST_NAMED = 20  # In a command.
 
@@ -33,6 +38,21 @@ def _unfiltered_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[Qu
         evidence = [f"Nothing can be provisioned in {some(names)}.", f"Hosts with such ports: {some(hosts)}."]
         seal = command("seal", *names) if len(names) <= _MOST_NAMED else command("seal", "--all")
         item = make_item("unfiltered", "", title, evidence + _UNFILTERED_ADVICE, [seal])
+        held = ("cloud", *(f"subnet:{name}" for name in names))
+        yield blocking(item, [scopes[name] for name in held if name in scopes])
+
+
+def _witness_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
+    """While a host is silent, that one may be the witness."""
+    topology = world.topology
+    if not topology.needs_witness or world.cover.anywhere(*KINDS).missing:
+        return
+    if names := [name for name in topology.subnet_names() if world.cover.lacks_witness(topology.subnet(name))]:
+        ports = sorted(topology.needs_witness.items())
+        title = f"Subnets whose addresses no agent lists, while a port may have gained one: {len(names):,}"
+        evidence = [f"Nothing can be provisioned in {some(names)}."]
+        evidence += [f"{host} cannot see all the addresses of port {port[:100]}." for host, port in ports[:5]]
+        item = make_item("needs-witness", "", title, evidence + _WITNESS_ADVICE, [command("explain", "port", ports[0][1])])
         held = ("cloud", *(f"subnet:{name}" for name in names))
         yield blocking(item, [scopes[name] for name in held if name in scopes])
 
@@ -56,7 +76,7 @@ def _lost_items(world: World) -> Iterator[QueueItem]:
 
 def subnet_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     if world.state.reports_count:
-        yield from (*_unfiltered_items(world, scopes), *_lost_items(world))
+        yield from (*_unfiltered_items(world, scopes), *_witness_items(world, scopes), *_lost_items(world))
     orphans: dict[str, list[str]] = {}
     for subnet in filter(None, map(world.topology.subnet, world.topology.subnet_names())):
         if subnet.registrar in world.state.map.retired and subnet.name not in world.state.operator.sealed:
