@@ -84,7 +84,7 @@ def lost(cloud, tenants, operator):
     ports = {port: row for port, row in tenants.ports().items() if row[0] in guests.get(row[1], ())}
     wiring, domains = machines.settled_wiring(cloud, ports), machines.domains(cloud)
     machinery = {"guests": guests, "ports": ports, "wiring": wiring, "domains": domains}
-    machinery["up"] = machines.ports_up(cloud, wiring)
+    machinery["up"] = machines.ports_up(cloud, wiring, tenants.ports().keys() - ports.keys())
     return SimpleNamespace(dump=dump, records=listed, dumped=tenants.dumped, rebuilt=tenants.rebuilt, **machinery)
 
 

@@ -123,12 +123,11 @@ def settled_wiring(cloud, ports):
     return now
 
 
-def ports_up(cloud, lines):
-    """`lines` are from `wiring`."""
+def ports_up(cloud, lines, resting):
+    """`lines` are from `wiring`. `resting` have no guest, though OVN can go on saying that such a port is up."""
     if cloud.driver.name == "ovn":
-        return cloud.network.run(
-            "ovn-nbctl", "--bare", "--columns=name", "find", "Logical_Switch_Port", "up=true"
-        ).split()
+        up = cloud.network.run("ovn-nbctl", "--bare", "--columns=name", "find", "Logical_Switch_Port", "up=true")
+        return set(up.split()) - resting
     return re.findall(r"(\S+) is on ", "\n".join(lines))
 
 
