@@ -30,7 +30,9 @@ def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complet
     if case != "unlisted":
         complete.change("ports", {"owner": ""}, firewall=port["firewall"].replace("4,,,,@self", f"4,,,,@self+{pair}"))
     for each in (port, other) if case == "another port's" else (port,):
-        shown = {"allowed_ranges": f"{pair},{each['mac']}"} if "/" in pair else {"unclaimed": f"{pair},{each['mac']},flows"}
+        shown = (
+            {"allowed_ranges": f"{pair},{each['mac']}"} if "/" in pair else {"unclaimed": f"{pair},{each['mac']},flows"}
+        )
         complete.change("ports", {"port": each["port"]}, **shown)
     text = dump_text()
     if case == "in another project":

@@ -204,6 +204,11 @@ def differences(lost, now, dumped, reports):
                 names.add(row["network_id"])  # These take their owner from their network.
             elif (kind, field) == ("server", "security_groups") and _is_only_behind(old, new, backed_up):
                 names.add(_GROUPS)  # Only their names. What they pass is compared on the VM's ports.
+            elif (kind, field) == ("network", "subnets") and new[field] == [
+                each for each in old[field] if ("subnet", each) in now
+            ]:
+                names |= set(old[field]) - set(new[field])  # Each is also lost by itself, and must be named so.
+                fields.add("lost-subnet")
             elif (kind, field) == ("server", "host_status"):
                 names = {f"  {new['OS-EXT-SRV-ATTR:host']}"}
             elif field == "attachments" and new[field] == backed_up.get(field, []):

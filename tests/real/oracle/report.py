@@ -47,6 +47,7 @@ _COVERED = (
     ("Not recovered", "Security group .* has no owner", {"security-group": "project_id tenant_id"}),
     ("Not recovered", "Router .* has no owner", {"router": "project_id tenant_id"}),
     ("Not recovered", "has lost its name and pools", {"subnet": "allocation_pools"}),
+    ("Not recovered", "Subnet .* is not added: no port uses it", {"subnet": "lost", "network": "lost-subnet"}),
     ("Not recovered", "IPv6 mode", {"subnet": "ipv6_address_mode ipv6_ra_mode"}),
     ("Not recovered", "It has no gateway", {"subnet": "gateway_ip"}),
     ("Not recovered", "gets DNS server", {"subnet": "dns_nameservers"}),
