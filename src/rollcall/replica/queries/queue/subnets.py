@@ -52,7 +52,9 @@ def _witness_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[Queue
         title = f"Subnets whose addresses no agent lists, while a port may have gained one: {len(names):,}"
         evidence = [f"Nothing can be provisioned in {some(names)}."]
         evidence += [f"{host} cannot see all the addresses of port {port[:100]}." for host, port in ports[:5]]
-        item = make_item("needs-witness", "", title, evidence + _WITNESS_ADVICE, [command("explain", "port", ports[0][1])])
+        item = make_item(
+            "needs-witness", "", title, evidence + _WITNESS_ADVICE, [command("explain", "port", ports[0][1])]
+        )
         held = ("cloud", *(f"subnet:{name}" for name in names))
         yield blocking(item, [scopes[name] for name in held if name in scopes])
 
