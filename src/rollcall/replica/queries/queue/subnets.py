@@ -21,7 +21,7 @@ _UNFILTERED_ADVICE = [
     "First add any that you know of to the backup's ips.csv, and load that with `rebuild --replace-backup`.",
 ]
 _WITNESS_ADVICE = [
-    "Its VM may be stopped, or the port cut off or unfiltered. This clears once a firewall or OVN shows each such port.",
+    "Its VM may be stopped, or the port cut off or unfiltered. This clears once a firewall or OVN shows each one.",
     "Or run a `dnsmasq` or `ovn` agent for those subnets.",
     'If such an agent lists every guest\'s addresses, set `unlisted_addresses = "witnessed"` on the hypervisors.',
 ]
