@@ -58,4 +58,4 @@ It now does, but only for a create that no machine carried out, and for one on e
 | test_base_of_a_retired_host | `seal` gave its roll call 5 s. Inferred from the log | It waits up to 15 s |
 | test_hold_hides_an_addresses_port | The kernel collected the test's stale neighbour entry. Inferred | The entry is `extern_learn` |
 | test_withdrawn_trust | It advanced the epoch before a host had vouched, which ends the roster. Inferred | It waits for that host first |
-| test_settings_shown | In the set-up, before Rollcall ran, a VM of nova's never became active. Not traced. neutron was still setting up its networks' DHCP servers | None |
+| test_settings_shown | In the set-up, before Rollcall ran, a VM of nova's never became active. [A deadlock in nova's privsep daemon](bugs/lab-privsep-deadlock.md#nova-and-cinder) would do that, and was provoked. That it caused this hang is inferred | Those daemons have one thread |

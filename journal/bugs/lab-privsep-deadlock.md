@@ -13,3 +13,17 @@ with six networks hung at its 13th restart. A script that makes the same calls f
 No test changed.
 
 **Tried.** Long runs of those calls against one daemon did not hang in 16 rounds. Only runs with new daemons did.
+
+## nova and cinder
+
+tests/real/cloud/test_settings_shown.py later hung once in its set-up, under load, while nova made four VMs on volumes at once on one host. Its logs are lost.
+
+**Wrong guess.** That a port was bound before its network's DHCP port was up, so that neutron never told nova. In Zed's source the DHCP agent marks all of a network's ports ready whenever it
+enables or refreshes it, and a VM's port does not wait for the DHCP port. Seven rounds of that set-up in one lab, with new networks and VMs on images, did not hang.
+
+**Likely cause.** The same deadlock. `oslo.log` gives eventlet's locks to every process that has imported eventlet, and every privsep daemon has. The fix had covered only neutron's.
+Each build from a volume asks os-brick's daemon for the host's connector, and these were its first requests.
+A script made that call four times at once to a new daemon, and paused the daemon for 6 ms in every 6.5, as a busy machine might. All four calls hung in 6 of 53 rounds.
+In four of those the pauses were then ended, and 10 s later it still hung. os-vif's daemon hung in none of 30.
+
+**Fix.** One thread for each of nova's and cinder's daemons too. The script then hung in none of 30 rounds. No test changed.
