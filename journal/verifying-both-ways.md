@@ -14,6 +14,7 @@ tests/real/machines/test_verify_both_ways.py corrupts columns after a repair: th
 verify/volumes.py refuses a volume that is larger than cinder has it, has a snapshot that cinder lacks, or is on a backend of no known host, and a backend whose volumes lie in two pools.
 Writing that showed a fault in the repair: a newer volume in a pool that the dump lacks was given its host's only backend. It is now put in `maintenance`.
 
-**Not compared.** Image properties other than the firmware, request specs, `virtual_interfaces`, the amounts of allocations, volumes' owners, services, and subnet pools' prefixes.
-An administrator may attach a volume to another project's VM, so an owner cannot be judged from the result alone. The others have not been tried.
+[Owners and types](bugs/verify-passes-a-wrong-owner.md) are compared with the dump as well.
+
+**Not compared.** Image properties other than the firmware, request specs, `virtual_interfaces`, the amounts of allocations, services, and subnet pools' prefixes. These have not been tried.
 Under Open vSwitch, neutron's records are still judged by a second repair. The comparisons of local disks and of Ceph's connections share their readers with the repair.

@@ -16,7 +16,15 @@
 A VM that is locked again gets a new mark, or a third repair would have the same fault. And a volume with a reservation that stays is `reserved`, whatever a mark says.
 The marks of hosts and ports are in the columns that the remedy overwrites, so they cannot go stale.
 
-**Cost.** None measured. Two cases still look like the repair's own hold: a volume that an operator took out of `maintenance` and put back,
-and an administrator's lock with a reason on a VM that its owner had locked before the first repair. That becomes the owner's again.
+**Holds that look like the repair's.** That fix left an operator's own `maintenance`, and an administrator's lock with a reason on a VM that its owner had locked before.
+A developer (a model) then found a third: a lock on top of the repair's, which changes no column. Now each is told by its date.
 
-**Tests.** tests/openstack/test_kinds_and_marks.py, and on real services tests/real/cloud/test_volumes_through_two_repairs.py.
+- nova records every `lock` and `unlock` in `instance_actions`. One that is not older than the mark ends the repair's claim to the lock. An `unlock` also accepts an inexact record, even if the VM is locked again.
+- cinder records no reset, but dates the volume. The script dates its marks after its last change to a volume, so a later date is another's. Such a volume stays in `maintenance`, and the report says so.
+
+**Dropped.** Dating the lock's reason misses a lock that gives none. Comparing a volume's date with the mark's `created_at` fails when a script runs for over a second, since the volume's row is written later.
+
+**Cost.** The repair reads `instance_actions`; the time was not measured. A volume whose row cinder changed for another reason while it was held, such as by `cinder-manage volume update_host`, needs its state reset.
+So may one whose mark 0.5.0 wrote, which has only `created_at`. A change made in SQL leaves no date, and is not seen.
+
+**Tests.** tests/openstack/test_kinds_and_marks.py and test_holds_set_again.py, and on real services tests/real/cloud/test_volumes_through_two_repairs.py.

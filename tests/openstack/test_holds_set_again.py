@@ -2,25 +2,87 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.work import MARK
-from tests.openstack.samples import dump_text
-from tests.openstack.test_kinds_and_marks import INSTANCES, VOLUMES, volume_of, with_columns, with_notes, written
+from rollcall.backup.openstack.repair.locks import INEXACT
+from rollcall.backup.openstack.repair.work import MARK, REASON
+from tests.openstack.samples import dump_text, locked, section
+from tests.openstack.test_differences import SPARE
+from tests.openstack.test_kinds_and_marks import INSTANCES, NOTES, VOLUMES, volume_of, with_columns, written
 from tests.openstack.test_routers import with_row
+from tests.openstack.test_understood import statements
 
-pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-repair-trusts-old-marks.md"
-)
+EARLIER, BEGUN, ENDED, LATER = (f"2027-01-06 12:0{minute}:00" for minute in range(4))
 
 
-def test_an_administrators_newer_lock_stays_on_a_vm_that_its_owner_had_locked(complete, repair):
-    vm = complete.vm("steady")
+def locked_by_a_repair(vm, notes, **actions):
     text = with_columns(dump_text(), "instances", vm, locked=1, locked_by="admin")
-    script, _ = repair(complete, with_notes(text, vm, {MARK: "active owner", "locked_reason": "abuse"}))
+    for number, (key, value) in enumerate(notes.items(), 9000):
+        text = with_row(text, "instance_system_metadata", f"'{BEGUN}',NULL,NULL,{number},'{vm}','{key}','{value}',0")
+    for number, (action, time) in enumerate(actions.items(), 9000):
+        text = with_row(text, "instance_actions", f"'{time}',NULL,NULL,{number},'{action}','{vm}'{',NULL' * 6},0")
+    return text
+
+
+@pytest.mark.parametrize("name", ["steady", "doomed"])
+@pytest.mark.parametrize(("marked", "reason"), [("owner", "abuse"), ("owner", REASON), ("", REASON)])
+@pytest.mark.parametrize(
+    ("actions", "is_newer"),
+    [
+        ({"unlock": LATER, "lock": LATER}, True),
+        ({"lock": LATER}, True),
+        ({"lock": EARLIER}, False),
+        ({"reboot": LATER}, False),
+    ],
+)
+def test_an_administrators_newer_lock_stays(complete, repair, name, marked, reason, actions, is_newer):
+    vm, wanted = complete.vm(name), "admin" if is_newer else marked
+    script, _ = repair(complete, locked_by_a_repair(vm, {MARK: f"active {marked}", "locked_reason": reason}, **actions))
+    if name == "steady":
+        assert written(script, INSTANCES, vm, "locked_by") == [wanted or "NULL"]
+    else:  # It is locked again, and the next repair reads the mark.
+        assert bool(statements(script, NOTES, vm, f"'active {wanted}'")) == is_newer
+
+
+def test_a_mark_is_dated_anew_when_the_repair_locks_over_an_owners_newer_lock(complete, repair):
+    vm = complete.vm("doomed")
+    text = locked_by_a_repair(vm, {MARK: "active owner"}, unlock=LATER, lock=LATER)
+    script, _ = repair(complete, with_columns(text, "instances", vm, locked_by="owner"))
+    assert statements(script, "DELETE", NOTES, vm, MARK) and statements(script, NOTES, vm, "'active owner'")
+
+
+@pytest.mark.parametrize("actions", [{"lock": LATER}, {"unlock": LATER, "lock": LATER}])
+def test_only_unlocking_accepts_an_inexact_record(complete, repair, actions):
+    vm = complete.vm("steady")
+    script, report = repair(complete, locked_by_a_repair(vm, {MARK: "active ", INEXACT: "a sketch"}, **actions))
+    assert (vm in locked(report)) == ("unlock" not in actions)
     assert written(script, INSTANCES, vm, "locked_by") == ["admin"]
 
 
-def test_an_operators_newer_maintenance_stays(complete, repair):
+def held_by_a_repair(volume, status, changed_at, ended):
+    text = with_columns(dump_text(), "volumes", volume, status="maintenance", updated_at=changed_at)
+    return with_row(text, "volume_admin_metadata", f"'{BEGUN}',{ended},NULL,0,900,'{volume}','{MARK}','{status}'")
+
+
+TIMES = pytest.mark.parametrize(
+    ("changed_at", "ended", "is_newer"),
+    [(LATER, f"'{ENDED}'", True), (ENDED, f"'{ENDED}'", False), (LATER, "NULL", True), (BEGUN, "NULL", False)],
+)
+
+
+@TIMES
+def test_an_operators_newer_maintenance_stays(complete, repair, changed_at, ended, is_newer):
     volume = volume_of(complete, "mover")
-    text = with_columns(dump_text(), "volumes", volume, status="maintenance", updated_at="2027-01-05 12:00:00")
-    mark = f"'2027-01-04 12:00:00',NULL,NULL,0,900,'{volume}','{MARK}','in-use'"
-    assert not written(repair(complete, with_row(text, "volume_admin_metadata", mark))[0], VOLUMES, volume, "status")
+    script, report = repair(complete, held_by_a_repair(volume, "in-use", changed_at, ended))
+    assert written(script, VOLUMES, volume, "status") == ["in-use"] * (not is_newer)
+    assert (f"Volume {volume} stays in maintenance" in report) == is_newer
+    assert (volume in "".join(section(report, "No longer withheld"))) != is_newer
+
+
+@TIMES
+def test_nor_is_it_released_with_the_detached_volumes(complete, repair, tmp_path, changed_at, ended, is_newer):
+    repair(complete, held_by_a_repair(SPARE, "available", changed_at, ended))
+    assert (SPARE in (tmp_path / "out/release-volumes.sql").read_text()) != is_newer
+
+
+def test_the_marks_are_dated_after_every_change_to_a_volume(complete, repair):
+    script, _ = repair(complete)
+    assert script.rindex(VOLUMES) < script.index("`volume_admin_metadata` SET updated_at")

@@ -45,10 +45,11 @@ class Tenant(Scene):
         multi = {"name": "multi", "extra_specs": {"multiattach": "<is> True"}}
         self.api.post("volumev3", "/types", {"volume_type": multi})
         hosts = {"hv1": "hv1", "hv2": "hv2", "rival": "hv1", "shelf": "hv1", "sharer": "hv1"}
+        hosts |= {"relocked": "hv2", "untouched": "hv2"}
         together(
             *(lambda label=label: self.boot(label, hosts[label]) for label in hosts),
             *(lambda name=name: self.create_volume(name, volume_type="multi") for name in ("before", "after")),
-            *(lambda name=name: self.create_volume(name) for name in ("reset", "shared")),
+            *(lambda name=name: self.create_volume(name) for name in ("reset", "shared", "kept", "untouched")),
             *(lambda vm=vm: (self.boot(vm, "hv1"), self.shelve(vm)) for vm in ("once", "twice")),
         )
         self.retype("before")
@@ -90,6 +91,10 @@ def tenant(cloud, operator):
         for host in ("hv1", "hv2"):
             tenant.request(host, "unlock", None)
             owner.post("compute", f"/servers/{tenant.vms[host]}/action", {"lock": None})
+        tenant.order("kept", "os-reset_status", status="maintenance")
+        tenant.api.in_new_project("operators").post(
+            "compute", f"/servers/{tenant.vms['relocked']}/action", {"lock": None}
+        )
 
         cloud.stop_control_plane()
         dark.heal()
@@ -122,6 +127,13 @@ def test_a_shelved_vms_volume_cannot_be_deleted(tenant, volume):
 @pytest.mark.parametrize("host", ["hv1", "hv2"])
 def test_an_owners_lock_that_the_second_dump_has_stays(tenant, host):
     assert tenant.server(host)["locked"]
+
+
+def test_an_operators_own_lock_and_maintenance_stay_though_they_look_like_the_repairs(operator, tenant):
+    assert tenant.server("relocked")["locked"] and not tenant.server("untouched")["locked"]
+    released = (operator.folder / "second/release-volumes.sql").read_text()
+    assert tenant.volumes["kept"] not in released and tenant.volumes["untouched"] in released
+    assert tenant.volume("kept")["status"] == "maintenance"
 
 
 @pytest.mark.parametrize("host", ["hv1", "hv2"])

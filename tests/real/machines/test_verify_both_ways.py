@@ -69,6 +69,7 @@ FLAWS = {
         "attach_status": "detached",
     },
 }
+SNAPSHOT = "5a5a5a5a-0000-4000-8000-000000000000"
 KINDS = {kind.table: kind for kind in TABLES}
 
 
@@ -128,11 +129,42 @@ def test_a_wrong_value_in_a_shown_column_of_nova_or_cinder_is_found(repaired, ta
     assert objections(evidence, databases)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/verifying-both-ways.md")
-def test_so_is_a_volumes_wrong_owner(repaired):
-    evidence, databases = repaired[0], copy.deepcopy(repaired[1])
-    corrupt(databases, "cinder", "volumes", project_id="other")
-    assert objections(evidence, databases)
+def test_so_is_a_wrong_owner_or_type(tmp_path):
+    """Of what the dump has, and of what is newer. One run has them all."""
+    export, out = Export("complete", tmp_path / "export"), tmp_path / "out"
+    older, newer = (export.one("attachments", vm=export.vm(vm))["volume"] for vm in ("mover", "diskless"))
+    export.change("volumes", {"volume": older}, snapshots=f"{SNAPSHOT},1073741824")
+    write_repair(export.folder, [samples.DUMP], out)
+    assert not verify(export.folder, [samples.DUMP], out).waiting
+    flaws = {
+        f"VM {vm}: its project is other": f"nova.instances SET project_id = 'other' WHERE uuid = '{vm}'"
+        for vm in map(export.vm, ("steady", "pioneer", "doomed"))
+    }
+    for volume in (older, newer, SPARE):
+        for what, column in (("project", "project_id"), ("type", "volume_type_id")):
+            flaws[f"volume {volume}: its {what} is other"] = (
+                f"cinder.volumes SET {column} = 'other' WHERE id = '{volume}'"
+            )
+    flaws[f"snapshot {SNAPSHOT}: its project is third"] = "cinder.snapshots SET project_id = 'third'"
+    statements = ["INSERT INTO cinder.volume_types (id) VALUES ('other')", *(f"UPDATE {it}" for it in flaws.values())]
+    (mend := tmp_path / "mend.sql").write_text(";\n".join(statements))
+    differences(export.folder, [samples.DUMP], out, mend=mend)
+    assert not [words for words in flaws if words not in (out / "differences.txt").read_text()]
+
+
+def test_a_volume_that_may_have_been_transferred_is_held_or_given_to_its_vms_project(tmp_path):
+    export, out, mend = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "mend.sql"
+    vm = export.vm("pioneer")
+    export.change("vms", {"vm": vm}, project=GUEST)
+    like = export.one("attachments", vm=export.vm("holder"))
+    export.change("attachments", {"volume": like["volume"]}, vm=vm, host=export.one("vms", vm=vm)["host"])
+    write_repair(export.folder, [samples.DUMP], out)
+    assert not verify(export.folder, [samples.DUMP], out).waiting
+    mend.write_text(f"UPDATE cinder.volumes SET status = 'in-use' WHERE id = '{like['volume']}'")
+    (line,) = differences(export.folder, [samples.DUMP], out, mend=mend)
+    assert like["volume"] in line and "could copy it" in line
+    mend.write_text(mend.read_text().replace("SET", f"SET project_id = '{GUEST}',"))
+    assert not verify(export.folder, [samples.DUMP], out, mend=mend).waiting
 
 
 @pytest.mark.parametrize("change", [{"snapshots": "newer,1073741824"}, {"attribute_source": "other/image"}])

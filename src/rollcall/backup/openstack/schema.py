@@ -133,6 +133,16 @@ class SystemMetadata(SoftDeleted, frozen=True):
     instance_uuid: str
     key: str
     value: str
+    created_at: str = ""
+
+
+class Action(SoftDeleted, frozen=True):
+    """A request that nova accepted for a VM."""
+
+    table = "instance_actions"
+    instance_uuid: str
+    action: str
+    created_at: str = ""
 
 
 class InfoCache(SoftDeleted, frozen=True):
@@ -559,6 +569,8 @@ class VolumeNote(SoftDeleted, frozen=True):
     volume_id: str
     key: str
     value: str
+    created_at: str = ""
+    updated_at: str = ""
 
 
 # What every database of a service has. The first is the one by which it is known.

@@ -33,6 +33,8 @@ class Locks:
         self._reasons = {row.instance_uuid: row.value for row in ours if row.key == "locked_reason"}
         self.unproven: dict[str, str] = {}  # By VM, what is right only if the dump is as new as the loss.
         self._inexact = {row.instance_uuid: row.value for row in ours if row.key == INEXACT}
+        marked_at = {row.instance_uuid: row.created_at for row in ours if row.key == MARK}
+        self._since = _locking_since(work, marked_at)
 
     def has_locked(self, uuid: str) -> bool:
         return uuid in self._before
@@ -45,9 +47,13 @@ class Locks:
     def _locker_of(self, row: schema.Instance) -> str:
         """Whose lock the VM would have but for ours. Unlocking leaves our mark, but removes the lock's reason."""
         before, reason = self._before.get(row.uuid), self._reasons.get(row.uuid)
-        if before and row.locked_by == "admin" and (reason == REASON or (reason and before.locked_by)):
-            return before.locked_by
+        if before and row.locked_by == "admin" and row.uuid not in self._since:
+            return before.locked_by if reason == REASON or (reason and before.locked_by) else row.locked_by
         return row.locked_by
+
+    def _is_accepted(self, row: schema.Instance) -> bool:
+        """Unlocking it is how an operator accepts an inexact record."""
+        return row.locked_by != "admin" or "unlock" in self._since.get(row.uuid, ())
 
     def _without_our_lock(self, row: schema.Instance | None) -> Before:
         """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
@@ -66,8 +72,7 @@ class Locks:
             if row and is_deleted(row) and uuid not in work.restored:
                 continue
             doubts = work.doubts.get(uuid, {})
-            # Unlocking it is how an operator accepts an inexact record.
-            if row and uuid in self._inexact and row.locked_by == "admin" and uuid not in work.deleted:
+            if row and uuid in self._inexact and not self._is_accepted(row) and uuid not in work.deleted:
                 doubts = {self._inexact[uuid]: Doubt.INEXACT} | doubts
             if doubts and uuid in self.unproven and uuid not in self._before:  # It must outlast the other doubts.
                 doubts = doubts | {self.unproven[uuid]: Doubt.INEXACT}
@@ -94,7 +99,10 @@ class Locks:
         lasting = "; ".join(why for why, doubt in doubts.items() if doubt is Doubt.INEXACT)
         notes, before = {INEXACT: label(lasting)} if lasting else {}, self._without_our_lock(row)
         notes |= {MARK: f"{before.vm_state} {before.locked_by}", "locked_reason": REASON}
-        outdated = {MARK: before != self._before.get(uuid), INEXACT: row is not None and row.locked_by != "admin"}
+        outdated = {
+            MARK: before != self._before.get(uuid) or uuid in self._since,
+            INEXACT: row is not None and self._is_accepted(row),
+        }
         for key, is_outdated in outdated.items():
             if is_outdated and (uuid, key) in self._noted:
                 self._noted.remove((uuid, key))
@@ -123,6 +131,17 @@ class Locks:
         sql.update("instances", {"uuid": uuid}, _lock_of(self._without_our_lock(row).locked_by))
         for ours in ({"key": [MARK, INEXACT]}, {"key": "locked_reason", "value": REASON}):
             sql.delete("instance_system_metadata", {"instance_uuid": uuid, **ours})  # nova ignores `deleted` here.
+
+
+def _locking_since(work: Work, marked_at: dict[str, str]) -> dict[str, set[str]]:
+    """By VM, which of `lock` and `unlock` nova has done since our mark. A lock on top of ours shows nowhere else."""
+    done: dict[str, set[str]] = {}
+    for cell in work.databases.all("nova") if marked_at else ():
+        for row in cell.current(schema.Action):
+            since = marked_at.get(row.instance_uuid)
+            if since and row.action in ("lock", "unlock") and row.created_at >= since:
+                done.setdefault(row.instance_uuid, set()).add(row.action)
+    return done
 
 
 def _lock_of(locked_by: str) -> Columns:

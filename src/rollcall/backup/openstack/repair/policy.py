@@ -188,7 +188,11 @@ _NOVA: _Tables = {
         "cpu_allocation_ratio ram_allocation_ratio disk_allocation_ratio",
     },
     **_whole(LABEL, "tags"),
-    **_whole(UNUSED, "instance_actions instance_actions_events instance_id_mappings s3_images security_groups"),
+    "instance_actions": {
+        FIXED: "instance_uuid action",
+        UNUSED: "request_id user_id project_id start_time finish_time message deleted",
+    },
+    **_whole(UNUSED, "instance_actions_events instance_id_mappings s3_images security_groups"),
 }
 _NOVA_API: _Tables = {
     "cell_mappings": {FIXED: "uuid", FOR_LATER: "name disabled transport_url database_connection"},

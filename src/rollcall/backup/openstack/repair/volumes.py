@@ -11,7 +11,7 @@ from rollcall.backup.openstack.repair.attachments import CINDER_GONE, Attachment
 from rollcall.backup.openstack.repair.backends import Backends
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.instances import NEW
-from rollcall.backup.openstack.repair.sql import NOW, Writer
+from rollcall.backup.openstack.repair.sql import NOW, Writer, condition
 from rollcall.backup.openstack.repair.work import MARK, Doubt, Server, Topic, Work, is_derived
 from rollcall.model.ids import UUID
 from rollcall.model.tables import gathered
@@ -20,6 +20,7 @@ from rollcall.model.tables import gathered
 ABANDONED = ("deleting", "attaching", "detaching", "extending", "retyping", "uploading", "backing-up")
 HALF_WRITTEN = ("creating", "downloading", "restoring-backup", "reverting")
 FROZEN = "backing-up"  # Snapshots have no `maintenance`. In this state cinder neither deletes nor copies one.
+DEFAULT_TYPE = "__DEFAULT__"  # For a volume whose own is lost.
 MAX_HEADER_BYTES = 32 << 20  # An encrypted volume's image is larger than the volume by its LUKS header.
 
 
@@ -34,7 +35,8 @@ class Volumes:
         self._aliases = {row.name_id for row in self.rows.values()}
         self._aliases |= {image_of(each) for each in work.evidence.attachments if image_of(each) != each["volume"]}
         self._uses_encryption = any(row.encryption_key_id for row in every)
-        self._withheld = {row.volume_id: row.value for row in self.cinder.current(schema.VolumeNote) if row.key == MARK}
+        self._withheld = {row.volume_id: row for row in self.cinder.current(schema.VolumeNote) if row.key == MARK}
+        self._has_held = False
         self._services = {row.host: row for row in self.cinder.current(schema.Service) if row.binary == "cinder-volume"}
         records = list(self.cinder.current(schema.Attachment))
         self._attached = {(each.volume_id, each.instance_uuid): each.id for each in records}
@@ -83,6 +85,10 @@ class Volumes:
             # For a resize, nova stops the guest, and only then finds that cinder refuses it a new attachment.
             for vm in attachments.users.get(row.id, ()) if is_held else ():
                 self.work.doubt(vm, Doubt.LEFTOVER, f"volume {row.id} is in maintenance, so do not resize or move it")
+        if self._has_held:
+            self.work.script.about("Date the marks after the last change to a volume, so that a later one is another's")
+            marks = f"{self.sql.table('volume_admin_metadata')} SET updated_at = {NOW.sql}"
+            self.work.script.add(f"UPDATE {marks} WHERE {condition({'key': MARK, 'deleted': 0})}")
         if self.cinder.name:
             self.work.script.about("Drop cinder's unfinished work, and have it count each project's usage again")
             self.work.script.add(f"DELETE FROM {self.sql.table('workers')} WHERE resource_type <> 'SENTINEL'")
@@ -165,8 +171,11 @@ class Volumes:
         return any(is_root(each, self.work.evidence.vms.get(each["vm"], Fact())) for each in holders)
 
     def _is_still_held(self, row: schema.Volume) -> bool:
-        """By an earlier repair. Resetting its state leaves the mark, which then tells nothing."""
-        return row.id in self._withheld and row.status == "maintenance"
+        """By an earlier repair. A reset of its state, even to `maintenance`, leaves the mark but dates the volume."""
+        mark = self._withheld.get(row.id)
+        if mark is None or row.status != "maintenance":
+            return False
+        return row.updated_at <= (mark.updated_at or mark.created_at or row.updated_at)
 
     def _add_snapshots(self, row: schema.Volume, known: set[str]) -> None:
         """cinder refuses to delete a volume only for the snapshots that it knows."""
@@ -197,7 +206,7 @@ class Volumes:
         host = self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
         own = {f"{service}#{service.partition('@')[2]}" for service in self._services if storage_host(service) == host}
         backends = self._backends.of(fact) or own
-        default = next((row.id for row in self.cinder.current(schema.VolumeType) if row.name == "__DEFAULT__"), "")
+        default = next((row.id for row in self.cinder.current(schema.VolumeType) if row.name == DEFAULT_TYPE), "")
         return min(backends) if len(backends) == 1 else "", default
 
     def _delete(self, row: schema.Volume) -> None:
@@ -205,9 +214,12 @@ class Volumes:
         self.sql.update("volumes", {"id": row.id}, {**CINDER_GONE, "status": "deleted", "attach_status": "detached"})
 
     def _settle(self, row: schema.Volume, attachments: Attachments, is_held: bool) -> None:
-        fact, status = self._fact(row), self._withheld[row.id] if self._is_still_held(row) else row.status
+        fact, status = self._fact(row), self._withheld[row.id].value if self._is_still_held(row) else row.status
         is_attached, has_changed = row.id in attachments.attached, row.id in attachments.changed
-        if status in HALF_WRITTEN and not is_attached:
+        if status == "maintenance" and row.id in self._withheld:
+            why = "an operator may have put it there, before or after the last repair. Reset its state to free it"
+            self.work.note(Topic.LOST, f"Volume {row.id} stays in maintenance: {why}.")
+        elif status in HALF_WRITTEN and not is_attached:
             status = "error"
         elif has_changed or status in (*ABANDONED, *HALF_WRITTEN, "available", "in-use", "deleted"):
             status = attachments.status_of(row.id)
@@ -227,7 +239,8 @@ class Volumes:
                 release.update("volumes", {"id": row.id, "status": "maintenance"}, {"status": status})
                 self._lift(release, row.id)
         elif row.id in self._withheld:
-            self.work.change(Topic.LIFTED, f"volume {row.id}")
+            if status != "maintenance":
+                self.work.change(Topic.LIFTED, f"volume {row.id}")
             self._lift(self.sql, row.id)
         elif any(getattr(row, name) != value for name, value in wanted.items()):
             self.work.change(Topic.CORRECTED, f"volume {row.id} is {status}")
@@ -239,6 +252,7 @@ class Volumes:
 
     def _hold(self, volume: str, status: str) -> None:
         note = {"volume_id": volume, "key": MARK, "deleted": 0}
+        self._has_held = True
         self.sql.delete("volume_admin_metadata", note)
         self.sql.insert("volume_admin_metadata", {**NEW, **note, "value": status})
         if volume in self._snapshots:

@@ -10,6 +10,7 @@ from typing import TypeVar
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.workers import Worker
 from rollcall.backup.openstack.repair.steps import TABLES
+from rollcall.backup.openstack.verify.owners import Owners, read_owners
 from rollcall.backup.openstack.verify.scratch import Scratch, scratch_server
 
 T = TypeVar("T")
@@ -31,6 +32,10 @@ class Rehearsal:
 
         return self._in_turn.submit(once_restored)
 
+    def dumped_owners(self) -> Owners:
+        """What the dumps had, before any script."""
+        return self._restored.result()
+
     def _run(self, step: Callable[[Scratch], T]) -> T:
         self._worker.begin(step, self.scratch)
         result: T = self._worker.result()
@@ -45,8 +50,9 @@ def rehearsing(dumps: list[Path]) -> Iterator[Rehearsal]:
         yield Rehearsal(scratch, dumps, worker, in_turn)
 
 
-def _restore(dumps: list[Path], scratch: Scratch) -> None:
+def _restore(dumps: list[Path], scratch: Scratch) -> Owners:
     scratch.restore(*dumps)
+    return read_owners(scratch)
 
 
 def _apply(script: Iterable[str], what: str, scratch: Scratch) -> Databases:

@@ -33,6 +33,7 @@ from rollcall.backup.openstack.repair.work import Doubt, Topic, Work, is_provisi
 from rollcall.backup.openstack.verify import applied
 from rollcall.backup.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.backup.openstack.verify.domains import beyond_a_lock, unlike_their_domains
+from rollcall.backup.openstack.verify.owners import read_owners, unfounded
 from rollcall.backup.openstack.verify.rehearsal import Rehearsal, rehearsing
 from rollcall.backup.openstack.verify.scratch import Scratch
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
@@ -100,7 +101,8 @@ def verify_on(
     work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
     locks, locked = _lock_what_differs(work)
     scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-    unlike = chain(map(Difference, beyond_a_lock(work)), _network_differences(work, scratch, premises.behind))
+    records = chain(beyond_a_lock(work), unfounded(work, rehearsal.dumped_owners(), read_owners(scratch)))
+    unlike = chain(map(Difference, records), _network_differences(work, scratch, premises.behind))
     found = {sql.one_line(each.line).strip(): each for each in unlike}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
     if exposed := [line for line, each in found.items() if line not in agreed and each.word not in premises.isolated]:
