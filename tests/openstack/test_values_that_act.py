@@ -130,6 +130,10 @@ def test_a_vm_that_its_owner_locked_after_the_dump_is_locked(complete, repair):
     assert statements(repair(complete)[0], "`instances`", "locked_by", "'owner'")
 
 
+def test_the_report_names_that_loss_and_its_remedy(complete, repair):
+    assert "Owners' locks. `--lock-all`" in "".join(section(repair(complete)[1], "No agent reads these"))
+
+
 def test_converted_tables_are_as_old_as_their_dump(tmp_path):
     (dump := tmp_path / "dump.sql").write_text(dump_text())
     os.utime(dump, (1e9, 1e9))

@@ -29,6 +29,9 @@ MAY_RUN_ELSEWHERE = "it is stopped here, but may run on a host that has not repo
 _SHELVED_AGAIN = (
     "its disk is image {}, unless it was shelved again since. If glance has a newer one of it, set its shelved_image_id"
 )
+# During these, nova has renamed the VM's folder, and the copy that takes its place may be missing or partial.
+_COPYING_TASKS = ("resize_migrating", "resize_migrated", "resize_finish", "resize_reverting")
+_CUT_SHORT = "its resize may have been cut short. If a host has a folder {}_resize, put that back before starting it"
 _UNKNOWN_BASE = "Set image_ref to the image whose id has, as its SHA-1, the name of the file that its disk rests on"
 
 
@@ -87,7 +90,14 @@ class Servers:
                 self._reported(fact)
             elif uuid in self.rows and not is_deleted(self.rows[uuid][1]):
                 self._unreported(*self.rows[uuid], fact)
+            if uuid in self.rows and not is_deleted(self.rows[uuid][1]):
+                self._check_task(self.rows[uuid][1], fact)
         self._clear_pending_work()
+
+    def _check_task(self, row: schema.Instance, fact: Fact) -> None:
+        """The repair drops the task, by which nova would have put the disk back. A guest that runs has its disk."""
+        if row.task_state in _COPYING_TASKS and not (fact.live and fact["power"] in ("running", "paused")):
+            self.work.doubt(row.uuid, Doubt.INEXACT, _CUT_SHORT.format(row.uuid))
 
     def _reported(self, fact: Fact) -> None:
         uuid, hypervisor = fact["vm"], self.hypervisors.of(fact["host"])
@@ -300,7 +310,10 @@ class Servers:
                 sql.update("block_device_mapping", {"id": int(device.id), "deleted": 0}, GONE)
             instances.insert_root_device(sql, fact)
             self._check_root(fact)
-        if resized or row.task_state or row.vm_state == "resized":
+        if was_unconfirmed := self.locks.state_of(row) == "resized":
+            kept = f"can be reverted no more. Its former disk may be left in a folder {row.uuid}_resize"
+            self.work.note(Topic.LOST, f"{_describe(fact)} had an unconfirmed resize in the dump, which {kept}.")
+        if resized or row.task_state or was_unconfirmed:
             sql.update("instance_extra", {"instance_uuid": row.uuid}, {"migration_context": None})
         if resized:
             sql.update("instance_extra", {"instance_uuid": row.uuid}, instances.flavor_column(flavor))

@@ -1,0 +1,20 @@
+# A repair forgets a resize that was cut short
+
+**Found by** a developer (a model), from nova's source, on a lead about second repairs. Fixed where the dump shows the resize. It was not run on real services.
+
+**How it showed.** With a dump that has the task `resize_migrating` and a stopped domain, the script made the VM `stopped` and left it unlocked.
+nova has by then renamed its folder to `UUID_resize`, and the copy may be missing or partial. nova puts the folder back when it starts, but only if the task is still there.
+So the owner could start the VM on half a disk, and a later resize would erase the good one.
+
+**Cause.** The repair drops every task. It took a domain as proof that the task had ended, which only a running one is.
+
+**Fix.** Such a VM is locked until an operator unlocks it, and the report names the folder. That also holds if its host is silent, since no later dump has the task.
+A resize that only awaited its owner's word stands, as before. The report now says so, and its `migration_context` is cleared even if an earlier repair had put the VM in `ERROR`.
+
+**Dropped.** Keeping the task, so that nova reverts. With an old dump, that would put back the folder of a later resize, or restart a guest.
+
+**Cost.** A VM that was in mid-resize in an old dump, and has been stopped since, is locked needlessly.
+
+**What remains.** A resize that began after the dump, and that the loss itself cut short, is in no dump. No agent looks for the folder.
+
+**Test.** tests/openstack/test_resizes_under_way.py.
