@@ -13,8 +13,11 @@ No list is ever taken for such a group, so the second repair of `verify` reads t
 
 **Still open.** A listed port of another project keeps a rule for its address. It may only happen to have that address, and in the group its owner could widen the rule by an allowed pair.
 So does a port of which the list has only some addresses, and any member under the iptables firewall without ipsets, which shows no lists.
-A rule for a version of IP in which the group has no address passes nothing, is not reported, and is lost. Seed 216 still fails for that.
 
-**Cost.** One more group for each distinct list. A VM that is made later is not in it.
+**A rule that admits nobody.** Seed 216 then lost the default group's rule for IPv6 members, of which there were none. Agents did not report such a rule, so members that later got an IPv6 address would have been shut out, unnamed.
+Agents now report it as `memberless`, apart from `firewall`, whose readers take every rule for traffic that passes. No host tells which group it names.
+The repair takes the group that the port's rule for the same traffic names in the other version of IP, if that group has no address of this version. So it admits nobody now. Any other such rule is named as lost.
+
+**Cost.** One more group for each distinct list. A VM that is made later is not in it. Most ports of a network without IPv6 report one more short attribute.
 
 **Tests.** tests/openstack/test_lists_of_members.py, with an expected failure for another project's port, and tests/real/machines/test_verify_both_ways.py.

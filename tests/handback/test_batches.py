@@ -152,6 +152,18 @@ def test_a_firewall_may_gain_only_members_that_no_guest_has(more, stage):
     assert desk.finish().stage == stage
 
 
+def test_a_rule_that_admits_nobody_may_come_and_go():
+    def port(rules):
+        return rows(ports=[{"port": "p", "host": "hv00", "firewall": "none", "memberless": rules}])
+
+    desk = Incident(1)
+    desk.tell("hv00", port("ingress,6,,,,@"))
+    desk.hand_back()
+    desk.work(2)
+    desk.tell("hv00", port(""), port("ingress,6,,,,@"))
+    assert desk.finish().stage == "open"
+
+
 def test_a_vm_that_was_stopped_and_started_before_the_leader_looked_is_a_change():
     desk = Incident()
     host = in_second_batch(desk)[0]

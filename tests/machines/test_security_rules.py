@@ -27,7 +27,7 @@ def table(*ingress):
         ("-p icmp -m icmp --icmp-type 8 -j RETURN", "ingress,4,1,8,,"),
         ("-p icmp -m icmp --icmp-type 3/0 -j RETURN", "ingress,4,1,3,0,"),
         ("-p 112 -j RETURN", "ingress,4,112,,,"),
-        ("-m set --match-set NIPv4none src -j RETURN", "none"),
+        ("-m set --match-set NIPv4none src -j RETURN", "none ingress,4,,,,@"),
         ("-d 10.0.0.1/32 -p udp -m udp --sport 67 --dport 68 -j RETURN", "none"),
         ("-m set --match-set NIPv4unread src -j RETURN", None),
         ("! -s 10.0.0.0/8 -j RETURN", None),

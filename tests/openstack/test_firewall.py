@@ -5,7 +5,7 @@ from ipaddress import ip_network
 
 import pytest
 
-from rollcall.agent.machines.network.firewall import MAX_MEMBERS, rules_by_port
+from rollcall.agent.machines.network.firewall import MAX_MEMBERS, apart, rules_by_port
 from rollcall.model.members import pack, unpack
 
 
@@ -30,8 +30,10 @@ def test_a_group_is_told_by_all_its_members():
     flows += flow("ipv6,reg5=0x5", "conjunction(17,2/2)", priority=70)  # A group with no such address.
     sample = "+".join(f"10.0.0.{n}" for n in range(MAX_MEMBERS))
     rest = pack(ip_network(f"10.0.0.{n}") for n in range(MAX_MEMBERS, 40))
-    assert rules_by_port(flows, {5: {("mac", "10.0.0.39")}}) == {5: f"ingress,4,,,,@self+{sample}+{rest}"}
-    assert rules_by_port(flows) == {5: f"ingress,4,,,,@{sample}+{rest}"}
+    assert rules_by_port(flows, {5: {("mac", "10.0.0.39")}}) == {
+        5: f"ingress,4,,,,@self+{sample}+{rest} ingress,6,,,,@"
+    }
+    assert rules_by_port(flows) == {5: f"ingress,4,,,,@{sample}+{rest} ingress,6,,,,@"}
 
 
 @pytest.mark.parametrize("texts", [["0.0.0.0/0", "10.0.0.0/8", "10.0.0.0", "255.255.255.255"], ["::1", "fd00::/64"]])
@@ -61,4 +63,9 @@ def test_a_port_admits_only_the_members_of_its_own_vlans_list():
     flows = "".join(flow(each, "conjunction(9,1/2)", priority=70) for each in members)
     flows += "".join(flow(f"ip,reg5={port:#x}", "conjunction(9,2/2)", priority=70) for port in (5, 6, 7))
     found = rules_by_port(flows, vlans={5: 16, 6: 3})
-    assert found == {5: "ingress,4,,,,@10.0.0.16", 6: "none", 7: "ingress,4,,,,@10.0.0.2+10.0.0.16"}
+    assert found == {5: "ingress,4,,,,@10.0.0.16", 6: "none ingress,4,,,,@", 7: "ingress,4,,,,@10.0.0.2+10.0.0.16"}
+
+
+def test_a_rule_that_admits_nobody_is_no_part_of_the_firewall():
+    assert apart("none ingress,6,,,,@ stateless") == ("none stateless", "ingress,6,,,,@")
+    assert apart("ingress,4,,,,@self+10.0.0.1") == ("ingress,4,,,,@self+10.0.0.1", "")

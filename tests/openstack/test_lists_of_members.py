@@ -205,6 +205,31 @@ def test_a_group_whose_members_are_all_newer_gets_no_rule_that_would_outlast_one
     assert "/32" not in rule and group in rule and members_of(script, group) == set(ports)
 
 
+@pytest.mark.parametrize(
+    ("rule", "outcome"),
+    [
+        ("ingress,6,6,22,22,@", "restored"),
+        ("ingress,6,6,22,22,@", "a member has such an address"),
+        ("ingress,6,6,23,23,@", "it has no twin"),
+        ("ingress,6,,,,@", "its groups have it"),
+    ],
+)
+def test_a_rule_for_members_of_a_version_that_none_has_is_restored_or_named(complete, repair, rule, outcome):
+    if outcome != "a member has such an address":
+        for row in complete.rows("ips", port=port_of(complete, "diskless")):
+            if ":" in row["ip"]:
+                complete.remove("ips", ip=row["ip"])
+        complete.list_members()
+    list_newer_members(complete, "steady")
+    complete.change("ports", {"port": port_of(complete, "steady")}, memberless=rule)
+    script, report = repair(complete)
+    (group,) = (row.split("'")[1] for row in statements(script, "INTO `neutron`.`securitygroups`", "'members-"))
+    made = statements(script, "INTO `neutron`.`securitygrouprules`", "IPv6")
+    assert [group in each for each in made] == [True] * (outcome == "restored")
+    is_lost = outcome in ("a member has such an address", "it has no twin")
+    assert (f"has no such address ({rule})" in report) == is_lost
+
+
 @pytest.mark.parametrize("trait", ["an unlisted pair", "another project", "a rule of its own"])
 def test_a_listed_port_keeps_a_rule_for_its_address_if_a_group_would_admit_otherwise(complete, repair, trait):
     port, ip = complete.one("ports", vm=complete.vm("pioneer")), ipv4(complete, "pioneer")["ip"]

@@ -51,7 +51,7 @@ _MARKS = frozenset(
         "starts_at_boot",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
-    | {"fittings", "extra_specs", "image_properties", "qos", "extensions", LINK_DOWN}
+    | {"fittings", "extra_specs", "image_properties", "qos", "extensions", "memberless", LINK_DOWN}
     | made_up.MARKS
 )
 

@@ -85,7 +85,8 @@ class Watch:
         before, after = row_fields(table, old), row_fields(table, new)
         rules = _rules_changed(before.pop("firewall", ""), after.pop("firewall", ""))
         self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
-        names = (name for name in before | after if before.get(name) != after.get(name))
+        changed = (name for name in before | after if before.get(name) != after.get(name))
+        names = (name for name in changed if name != "memberless")  # Those rules pass nothing.
         return ", ".join(
             [
                 *(f"{name} {before.get(name) or '(none)'} -> {after.get(name) or '(none)'}" for name in names),

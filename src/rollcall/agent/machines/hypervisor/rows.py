@@ -267,7 +267,7 @@ class Describer:
                 learned.ranges = plug.ranges
                 learned.pairs = {"exact_pairs": flag(plug.exact_pairs), "unpaired": plug.unpaired}
             if plug.firewall == "off" or (plug.firewall and learned.allowed is plug.allowed):
-                learned.about = {"firewall": plug.firewall}
+                learned.about = {"firewall": plug.firewall, "memberless": plug.memberless}
         if binding := around.bindings.get(port):
             learned.trunked = set()  # OVN takes no heed of a port's VLANs.
             learned.is_open = binding.is_open

@@ -4,6 +4,7 @@ A rule is `DIRECTION,VERSION,PROTOCOL,FIRST,LAST,REMOTE`, as in `ingress,4,6,22,
 anything. For ICMP, FIRST and LAST are the type and the code. A REMOTE that is a security group is `@` and its members,
 joined by `+`. Among them, `self` says that the port is one. Those after the first 16 are packed into one word. If even
 that is too long, `more` stands for them. Under iptables, a last word `stateless` says that no connection is tracked.
+A bare `@` is a group with no address of that version. Such a rule passes nothing, and is reported apart.
 """
 
 import re
@@ -71,12 +72,19 @@ def rules_by_port(
 
 
 def written(rules: Iterable[str]) -> str:
-    """A port's `firewall`. Empty if it has too many rules."""
-    whole = " ".join(sorted(rules))
+    """A port's `firewall`, and then its `memberless` rules. Empty if it has too many rules."""
+    whole, memberless = apart(" ".join(sorted(rules)))
     cut = re.sub(rf"{MARK}\S+", "more", whole)
     if len(cut) > MAX_BYTES:
         return ""
-    return (whole if len(whole) <= 3 * MAX_BYTES else cut) or "none"
+    passing = (whole if len(whole) <= 3 * MAX_BYTES else cut) or "none"
+    return f"{passing} {memberless}" if 0 < len(memberless) <= MAX_BYTES else passing
+
+
+def apart(text: str) -> tuple[str, str]:
+    """The `firewall` and the `memberless` rules in what is `written`."""
+    words = text.split()
+    return " ".join(it for it in words if it[-1] != "@"), " ".join(it for it in words if it[-1] == "@")
 
 
 def _remote(flow: dict[str, str]) -> str:
@@ -104,7 +112,7 @@ def _rules(
     whole: set[tuple[_Match, str, str]] = set()
     for flow, conjunctions in flows:
         name = next((name for name in _PROTOCOLS if name in flow), "ip")
-        named = filter(None, (groups.get((flow["table"], each)) for each in conjunctions))
+        named = (groups.get((flow["table"], each), ([], set())) for each in conjunctions)
         remotes = [remote_group(words, is_member=not own.isdisjoint(every)) for words, every in named]
         for remote in remotes if conjunctions else [_remote(flow)]:
             version, protocol = "6" if name.endswith("6") else "4", flow.get("nw_proto", _PROTOCOLS[name])

@@ -70,15 +70,13 @@ def _of_groups(chain: list[str]) -> list[str]:
 
 
 def _rule(direction: str, version: str, line: str, groups: Groups, own: set[str]) -> str:
-    """Empty if it is neutron's own rule for DHCP, or admits nobody."""
+    """Empty if it is neutron's own rule for DHCP."""
     options = dict(_OPTION.findall(_NOISE.sub("", line)))
     if "--sport" in options:
         return ""
     remote = options.pop("-s" if direction == "ingress" else "-d", "")
     if name := options.pop("--match-set", ""):
         words, members = groups[name]
-        if not members:
-            return ""
         remote = firewall.remote_group(words, is_member=not own.isdisjoint(members))
     protocol = options.pop("-p", "")
     if protocol and not protocol.isdigit():

@@ -10,7 +10,7 @@ from functools import partial
 
 from rollcall.agent.machines.network import hybrid, pairs
 from rollcall.agent.machines.network.addresses import addresses_in
-from rollcall.agent.machines.network.firewall import rules_by_port
+from rollcall.agent.machines.network.firewall import apart, rules_by_port
 from rollcall.agent.machines.network.ovsdb import Ovsdb, select
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.settings import Database
@@ -57,6 +57,7 @@ class Plug:
     unpaired: str = ""  # If they are not: its further MACs, and `/0` if it may use any address.
     qos: set[str] = field(default_factory=set)  # The kinds of QoS rule that act on it.
     trunks: list[int] | None = None  # The further VLANs that it carries, if it is a trunk. Empty: all.
+    memberless: str = ""  # Its rules for groups that have no address of their version.
     is_device: bool = False  # The kernel has it too, as with a tap or one end of a pair.
 
 
@@ -136,7 +137,8 @@ class Switch:
                 number = plug.number or 0
                 plug.ranges = " ".join(sorted(ranges.get(number, ())))
                 is_open = number > 0 and number not in filtered and plug.tag not in (None, DEAD_VLAN)
-                plug.allowed, plug.firewall = allowed.get(number, set()), "off" if is_open else rules.get(number, "")
+                plug.allowed = allowed.get(number, set())
+                plug.firewall, plug.memberless = apart("off" if is_open else rules.get(number, ""))
 
     def _read_qos(self, bridge: str, plugs: list[Plug]) -> None:
         for table in _QOS_TABLES:
@@ -175,7 +177,7 @@ class Switch:
                 plug,
             ) in behind.items():  # Chains that the flows do not bear out are left from an earlier set-up.
                 is_guarded, read = plug.exact_pairs or bool(plug.unpaired), rules.get(number, "")
-                plug.firewall = read if is_guarded != (read == "off") else ""
+                plug.firewall, plug.memberless = apart(read if is_guarded != (read == "off") else "")
 
     def _rules_in_iptables(self, plugs: dict[int, Plug]) -> dict[int, str]:
         chains = {number: plug.port[pairs.CHAIN_OF_PORT] for number, plug in plugs.items()}

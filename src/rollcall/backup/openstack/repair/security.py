@@ -438,7 +438,7 @@ class Security:
         self._sure_of.clear()
         self._group_of.cache_clear()
         wider, lacking, is_unsure = cache(self._wider), cache(self._lacking), cache(self._may_lack_newer)
-        by_port = cache(self._by_port)
+        by_port, memberless = cache(self._by_port), cache(self._memberless)
         for port, fact, server in self._filtered:
             self.work.script.about(f"The firewall of port {port}")
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
@@ -463,7 +463,12 @@ class Security:
             if port in self._resting:
                 self._check_past_rules(port, fact, server, rules)
                 continue
-            for kind, part in self._apart(by_port(view, frozenset(own), tuple(rules)) if rules else []):
+            rules = by_port(view, frozenset(own), tuple(rules)) if rules else []
+            twins, lost = memberless(fact["memberless"] * view.is_current, view, frozenset(own), tuple(rules))
+            for rule in lost:
+                why = f"has lost a rule for a group that has no such address ({','.join(rule)}): nothing tells which"
+                self.work.note(Topic.LOST, f"{about} {why}.")
+            for kind, part in self._apart(sorted([*rules, *twins])):
                 recovered = self._recovered(server.project, part, is_stateless=view.is_stateless, kind=kind)
                 self._join(port, {recovered})
                 self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}{homes}")
@@ -507,6 +512,28 @@ class Security:
                 if not rule.is_within(each for own in groups for each in self._rules[own] if each.group == group):
                     needed.add(rule._replace(remote=f"@{group}"))
         return sorted(needed)
+
+    def _memberless(
+        self, text: str, view: View, groups: frozenset[str], added: tuple[Rule, ...]
+    ) -> tuple[list[Rule], list[Rule]]:
+        """The port's rules that admit nobody now, and that it would lack: those that can be restored, and the rest.
+
+        One is taken to name the group that the port's rule for the same traffic names in the other version of IP.
+        """
+        named = [rule for rule in chain(added, *(self._rules_of(group, view) for group in groups)) if rule.group]
+        twins, lost = [], []
+        for rule in _parse(text):
+            if rule.is_within(each for each in named if each.protocol == rule.protocol):
+                continue
+            alike = {each.group for each in named if each._replace(version=rule.version, remote="@") == rule}
+            if len(alike) == 1 and not self._has_version(group := alike.pop(), rule.version):
+                twins.append(rule._replace(remote=f"@{group}"))
+            else:
+                lost.append(rule)
+        return twins, lost
+
+    def _has_version(self, group: str, version: str) -> bool:
+        return any(str(each.version) == version for each in self._members(group).ranges)
 
     def _ports_in(self, rule: Rule, project: str) -> dict[str, set[Range]]:
         """The project's ports of which the list has all that a group would admit, each with that."""
