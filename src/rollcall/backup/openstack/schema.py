@@ -158,6 +158,7 @@ class Migration(SoftDeleted, frozen=True):
     instance_uuid: str
     status: str
     migration_type: str
+    source_compute: str = ""
 
 
 # nova_api.

@@ -865,10 +865,52 @@ class Security:
         Since 2025.1, neutron's agent drops a port that leaves its host from every group's list.
         """
         members = self._sure(rule.group, rule.version)
-        lists = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
-        whole = [ranges for each in lists if members <= (ranges := _admitted(each).ranges)]
-        own = (_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each]))
-        return "@self" in view.firewall and any(part < ranges for part in own for ranges in whole)
+        named = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
+        lists = [_admitted(each).ranges for each in named]
+        own = [_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each])]
+        if "@self" not in view.firewall:
+            return False
+        if whole := [ranges for ranges in lists if members <= ranges]:
+            return any(part < ranges for part in own for ranges in whole)
+        # Every host has dropped someone. A member of two groups would have two lists, so two that share one are one's.
+        shared = (each for each in lists if len(own) == 1 and each & own[0] & members)
+        is_joined = bool(members) and members <= set[Range]().union(*shared) and self._has_one_list_a_port(rule)
+        return is_joined and self._have_left(view, rule.group, members - own[0])
+
+    def _has_one_list_a_port(self, rule: Rule) -> bool:
+        facts = (self.work.evidence.ports[port] for port in self._ports[rule.group] & self._shown.keys())
+        texts = {fact["firewall"] for fact in facts if self.work.evidence.is_in_use(fact)}
+        return all(sum("self" in it.members and rule.is_within([it]) for it in _parse(text)) == 1 for text in texts)
+
+    def _have_left(self, view: View, group: str, unlisted: set[Range]) -> bool:
+        """Whether the members with these addresses are on record as having been on each host that has this view."""
+        ports = (
+            port for port in self._ports[group] if not unlisted.isdisjoint(map(_network, self._shown.get(port, ())))
+        )
+        lacking = self._running_with.get(view.firewall, {})
+        pairs = set(product(ports, set(lacking.values())))
+        if not pairs or not pairs <= self._former_hosts:
+            return False
+        self.work.forgotten |= pairs
+        return True
+
+    @cached_property
+    def _running_with(self) -> dict[str, dict[str, str]]:
+        """By firewall and port, its host."""
+        found: dict[str, dict[str, str]] = defaultdict(dict)
+        for port, fact in self.work.evidence.ports.items():
+            if fact.reported and self.work.evidence.is_in_use(fact) and (server := self.work.servers.get(fact["vm"])):
+                found[fact["firewall"]][port] = server.host
+        return found
+
+    @cached_property
+    def _former_hosts(self) -> set[tuple[str, str]]:
+        """Each a port, and a host that it was on and runs on no more."""
+        databases, ports = self.work.databases, self.work.evidence.ports_by_vm
+        bound = ((row.port_id, row.host) for row in databases.one("neutron").rows(schema.Binding))
+        moves = (row for cell in databases.all("nova") for row in cell.rows(schema.Migration))
+        left = ((fact["port"], row.source_compute) for row in moves for fact in ports.get(row.instance_uuid, ()))
+        return {*bound, *left, *self.work.forgotten}.difference(*(each.items() for each in self._running_with.values()))
 
     def _lacking(self, view: View, groups: frozenset[str]) -> tuple[list[Rule], bool]:
         """The rules that the port needs besides its groups', and whether those are all."""
