@@ -43,8 +43,21 @@ Likewise an attachment is carried over while its VM is listed but on no host, an
 
 **Cost.** An address that was really removed stays `reserved` in a rebuild. A volume that was really detached from a shelved VM needs `volume release`.
 
-**Still open,** with an expected failure: a volume that no agent reports and nothing has attached. No evidence could ever end its carrying, so every deleted volume would stay for good.
-Only its row is lost, since a volume that no agent reports is never given out.
+## A volume that nothing has attached
+
+Its row is the only record of whose data it is. We had let it go, because every deleted volume would otherwise stay for good. But keeping a few bytes too long is the smaller harm.
+
+**Fix.** It is carried over, marked `unlisted`, unless an agent has reported it or would: its host answers and lists all its volumes, or with no host every storage node does.
+That ends when such an agent answers, its host is retired, a backup lists it again, or with `--trust-backup`.
+
+Two traps came with that. A deleted volume's path can go to a newer one, which would be joined to the old id and owner, so the path is kept as `former_path`.
+And carried rows would in time outnumber the listed ones, and make a good backup look halved, so that count leaves them out.
+
+**What lost.** Refusing the backup would stop the standby on each night that an owner deletes a volume.
+
+**Cost.** Where no agent lists volumes, each deleted one stays in the standby's backup and in an export, with that mark, until a `--trust-backup`.
+
+**Tests.** tests/standby/test_backups_that_pass.py, from `test_a_volume_that_no_agent_reports_stays` on. Thirteen cases failed before.
 
 ## A stale dump with a fresh date
 

@@ -3,8 +3,8 @@
 import pytest
 
 from rollcall.model import requests
-from tests.ledger.desk import Desk, merged, rows, vm
-from tests.open_bugs import bug
+from rollcall.model.tables import row_fields
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
 
@@ -134,12 +134,73 @@ def test_an_attachment_stays_unless_a_host_shows_its_vm_without_it(runs):
     assert desk.state.backup.id != good and bool(desk.world.backup.find("attachments", ("data",))) != runs
 
 
-@pytest.mark.parametrize("is_attached", [True, bug(False, "standby-takes-backup-without-addresses")])
+@pytest.mark.parametrize("is_attached", [True, False])
 def test_a_volume_that_no_agent_reports_stays(is_attached):
     guest = vm("guest", "b", **{"volume": "data"} if is_attached else {})
     desk, _ = standing_by(guest, rows(volumes=[{"volume": "data"}]))
     desk.night(OTHERS, SEEN, DISK, SIX, BOTH, guest)
     assert desk.world.backup.find("volumes", ("data",))
+
+
+def losing_a_volume(host="", **more):
+    desk, _ = standing_by(rows(volumes=[{"volume": "data", "host": host, "project": "acme"} | more]))
+    return desk, [OTHERS, SEEN, DISK, SIX, BOTH]
+
+
+def on_record(desk):
+    return [row_fields("volumes", row) for row in desk.world.backup.find("volumes", ("data",))]
+
+
+@pytest.mark.parametrize("host", ["", "st", "b"])
+@pytest.mark.parametrize("end", ["rebuilt", "listed again", "trusted"])
+def test_such_a_volume_is_marked_and_stays_night_after_night(host, end):
+    desk, listed = losing_a_volume(host)
+    for night in range(3):
+        desk.nights(1, *listed, vm(f"new-{night}", "b"))
+        desk.restart()
+        assert desk.world.backup.find("vms", (f"new-{night}",))
+    if end == "rebuilt":
+        desk.rebuild()
+        assert desk.read("volume", "data") != "live"
+    else:
+        again = rows(volumes=[{"volume": "data", "project": "bolt"}] * (end == "listed again"))
+        desk.night(*listed, again, trust=end == "trusted")
+    expected = {"rebuilt": [("acme", "true")], "listed again": [("bolt", None)], "trusted": []}[end]
+    assert [(each["project"], each.get("unlisted")) for each in on_record(desk)] == expected
+
+
+@pytest.mark.parametrize("host", ["", "st"])
+@pytest.mark.parametrize("node", ["answers", "is silent", "is unsure", "lists none", "is retired"])
+def test_it_goes_once_whoever_would_have_it_shows_that_it_does_not(host, node):
+    desk, listed = losing_a_volume(host)
+    desk.night(*listed)
+    doubts = {"is unsure": {"unsure": "volumes"}, "lists none": {"omits": "volumes"}}.get(node, {})
+    desk.connect("st")
+    desk.report("st", rows(hosts=[host_row("st") | doubts]))
+    if node in ("is silent", "is retired"):
+        desk.cut("st")
+    if node == "is retired":
+        desk.decide(requests.Retire(hosts=["st"]))
+        desk.run(1)
+    desk.night(*listed, vm("new", "b"))
+    assert bool(on_record(desk)) != (node == "answers" or (node, host) == ("is retired", "st"))
+
+
+def test_a_newer_disk_at_its_path_is_not_taken_for_it():
+    desk, listed = losing_a_volume(path="pool/image")
+    desk.night(*listed)
+    assert not desk.world.joins.paths and on_record(desk)[0]["former_path"] == "pool/image"
+
+
+def test_deleted_volumes_never_add_up_to_a_shrunken_backup():
+    def volumes(night):
+        return rows(volumes=[{"volume": f"v{n}"} for n in range(4 * night, 4 * night + 12)])
+
+    desk = Nights(volumes(0))
+    for night in range(1, 10):
+        desk.night(volumes(night))
+    assert len(desk.world.backup.columns.keys["volumes"]) == 4 * 9 + 12
+    assert desk.night(rows(volumes=[{"volume": "v40"}])).code == "shrunken-backup"
 
 
 @pytest.mark.parametrize("then", ["stays dead", "is retired", "runs it still"])
@@ -156,8 +217,10 @@ def test_what_only_a_dead_host_needs_goes_with_each_backup(then):
         desk.report("a")
     desk.night(OTHERS, vm("new", "b"))
     assert (desk.state.backup.id == first) == (then == "runs it still")
-    for name in [("ips", ("six", "fd00::2")), ("vms", ("web",)), ("volumes", ("disk",)), ("subnets", ("six",))]:
+    for name in [("ips", ("six", "fd00::2")), ("vms", ("web",)), ("subnets", ("six",))]:
         assert bool(desk.world.backup.find(*name)) == (then != "is retired")
+    (disk,) = desk.world.backup.find("volumes", ("disk",))  # Nobody would report it.
+    assert ("unlisted" in disk.attributes) == (then == "is retired")
 
 
 GUARDS = [("vms", "project", "p"), ("volumes", "project", "p"), ("subnets", "gateway_ip", "fd00::1")]

@@ -7,6 +7,7 @@ from rollcall.model.views import Trial
 from rollcall.replica.columns.column import view
 from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts import effects
+from rollcall.replica.facts.backup import only_records
 from rollcall.replica.facts.backup.state import Next
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.rows.chains import within
@@ -105,6 +106,7 @@ def _can_be_seen(world: World, table: str) -> bool:
 def _shrinkage(world: World, table: str, count: int) -> str:
     """Only an agent that saw a row end, or a rebuild that found it nowhere and kept it no longer, excuses its loss."""
     keys, told = view(world.backup.columns.keys[table]), view(world.claims.columns.keys[table])
+    keys = keys[~only_records.are_unlisted(world.backup.columns, table)]
     listed, running = len(keys), world.claims.count(table)
     if 2 * count >= listed:
         return ""

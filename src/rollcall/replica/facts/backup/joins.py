@@ -43,7 +43,7 @@ from rollcall.replica.facts.requests.state import Given
 
 Matches = dict[str, dict[str, str]]  # By column and made-up id: the backup's id, or "" if it has none.
 _UUID_COLUMNS = re.compile(r"(vm|domain|libvirt)?[ _-]?uuid|reported_vm", re.IGNORECASE)
-_PATH_COLUMNS = re.compile(r"path|(attribute_)?source", re.IGNORECASE)  # An export has a `source` of its own.
+PATH_COLUMNS = re.compile(r"path|(attribute_)?source", re.IGNORECASE)  # An export has a `source` of its own.
 _HEX = re.compile("[0-9a-f]{32}")
 _ALL = slice(None)
 _RECENT = 4096  # Ids. A report names each several times.
@@ -203,7 +203,7 @@ class Joins:
         """By volume, for those that have any."""
         found = defaultdict(list)
         for row in (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL)):
-            for path in _cells(row, _PATH_COLUMNS):
+            for path in _cells(row, PATH_COLUMNS):
                 found[row[0]].append(path)
         return dict(found)
 

@@ -7,6 +7,7 @@ Where a loss and a deletion look alike, the backup is taken, and the row is *car
 """
 
 from collections.abc import Callable, Iterator
+from functools import cache
 from itertools import chain
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -14,12 +15,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from rollcall.model.made_up import attribute
-from rollcall.model.rows import TYPED, IpRow
-from rollcall.model.tables import COLUMNS, Key, Row, Tables, make_row, row_key
+from rollcall.model.rows import TYPED, IpRow, VolumeRow
+from rollcall.model.tables import COLUMNS, Key, Row, Tables, make_row, row_fields, row_key, unpack_attributes
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.backup.joins import PATH_COLUMNS
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.chains import Flags, within
@@ -27,6 +29,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
 
 _SHOWN = 5
+_UNLISTED = "unlisted"  # The attribute of a carried volume that nothing has attached.
 # What guards a customer's data or addresses, by table and name.
 _GUARDS: dict[tuple[str, str], Callable[[Any], object]] = {
     ("vms", "project"): attrgetter("project"),
@@ -146,12 +149,43 @@ def _is_replaced(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
 def _volumes(facts: Facts, new: Columns) -> Iterator[_Finding]:
     lost = list(_lost(facts, new, "volumes", np.ones(len(facts.backup.columns.keys["volumes"]), np.bool_)))
     attached = set(_standing(facts, new, "attachments").tolist() if lost else ())
+    nodes = [name for name, host in facts.topology.hosts.items() if host.row.kind == "storage"] if lost else []
+    lacks_it = cache(lambda host: _is_searched(facts, host, nodes))
     for row in lost:
         keys: list[Key] = [(row.volume,), (attribute(row, "backend_id") or row.volume,)]
         if not attached.isdisjoint(hash_keys(keys).tolist()):
             uses = [each for key in keys for each in facts.claims.current("attachments", key)]
             is_sure = any(new.find("attachments", key) for key in keys) or not _are_silent(uses)
             yield f"It lacks volume {row.volume}, which is attached." if is_sure else _Carried("volumes", row)
+        elif not (lacks_it(row.host) or any(facts.claims.find("volumes", key) for key in keys)):
+            yield _Carried("volumes", _as_unlisted(row))
+
+
+def _is_searched(facts: Facts, host: str, nodes: list[str]) -> bool:
+    """Whether an agent would report a volume that the backup puts on this host, or with no host on any of the nodes."""
+    topology = facts.topology
+
+    def lists_all(name: str) -> bool:
+        has_doubts = name in topology.omitting["volumes"] or "volumes" in topology.unsure.get(name, ())
+        return topology.answers(name) and not has_doubts
+
+    holders = [host] if host in topology.hosts else nodes
+    return host in topology.map.retired or (bool(holders) and all(map(lists_all, holders)))
+
+
+def _as_unlisted(volume: VolumeRow) -> Row:
+    """If it was deleted, a newer volume may get its path, and must not be joined to it."""
+    fields = row_fields("volumes", volume).items()
+    kept = {f"former_{name}" if PATH_COLUMNS.fullmatch(name) else name: value for name, value in fields}
+    return make_row("volumes", kept | {_UNLISTED: "true"})
+
+
+def are_unlisted(backup: Columns, table: str) -> Flags:
+    """The rows that the database had dropped already."""
+    if table != "volumes":
+        return np.zeros(len(backup.keys[table]), np.bool_)
+    texts, places = backup.values(table, len(COLUMNS[table]))
+    return np.array([_UNLISTED in unpack_attributes(text) for text in texts], np.bool_)[places]
 
 
 def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
