@@ -8,10 +8,14 @@ from random import Random
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.rows import SubnetRow
+from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Effects
 from rollcall.replica.formats import snapshot
+from rollcall.replica.ledger import resources
 from tests import containers
 from tests.ledger.desk import host_row, merged, rows, vm
+from tests.ledger.plain import exported
 from tests.standby.nights import SUBNET, Nights
 
 WEB = vm("web", "a", ip="10.0.0.5")
@@ -156,6 +160,25 @@ def test_a_reach_that_an_agent_stated_long_ago_yields_to_the_backup():
     desk.nights(2, rows(hosts=[host_row("far", "r2")]))
     desk.rebuild()
     assert desk.read("ip", "10.0.0.9", "s") == "unknown unconfirmed"
+
+
+@pytest.mark.parametrize("source", ["an agent", "the operator"])
+@pytest.mark.parametrize(("cidr", "pools"), [("10.5.0.0/23", "10.5.0.2-10.5.0.99"), ("10.6.0.0/24", "")])
+def test_so_does_a_range_although_its_pool_is_kept(source, cidr, pools):
+    subnet, pool = {"subnet": "t", "network": "m", "cidr": "10.5.0.0/24"}, "10.5.0.2-10.5.0.99"
+    served = rows(subnets=[subnet | {"allocation_pools": pool, "registrar": "a"}])
+    desk = cloud(on_a=served if source == "an agent" else {})
+    if source == "an agent":
+        desk.report("a", removed=served)
+    else:
+        resources.record(desk.world, effects.SubnetAdded(SubnetRow._make(served["subnets"][0])._replace(registrar="")))
+    desk.nights(3, rows(subnets=[subnet | {"cidr": cidr}]))
+    desk.rebuild()
+    for _ in range(2):
+        (row,) = (each for each in exported(desk, "subnets") if each["subnet"] == "t")
+        assert (row["cidr"], row["registrar"], row.get("allocation_pools", "")) == (cidr, "", pools)
+        assert row["state"] == "reserved"
+        desk.restart()
 
 
 def test_a_replaced_backup_is_freed_without_the_garbage_collector():

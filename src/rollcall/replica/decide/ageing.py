@@ -62,9 +62,11 @@ def the_rest(world: World) -> list[effects.Effect]:
         return []
     old = [*known.former_subnets, *known.added_subnets]
     gone = [name for name in {*old, *known.former_gateways} if _is_gone(world, name)]
-    outdated = [name for name in old if _is_settled(world, name) and _is_restated(world, name)]
+    settled = {name for name in old if _is_settled(world, name)}
+    outdated = {name for name in settled if _is_restated(world, name)}
+    restated = settled.intersection(known.backup_subnets).difference(outdated, known.reported_subnets)
     mended = [name for name, aside in state.standby.aside.items() if _is_mended(world, aside.seen)]
-    return [effects.AgedOut([], sorted({*outdated, *gone}), sorted(gone)), effects.TakenBack(mended)]
+    return [effects.AgedOut([], sorted({*outdated, *gone}), sorted(gone), sorted(restated)), effects.TakenBack(mended)]
 
 
 def _is_mended(world: World, seen: int) -> bool:

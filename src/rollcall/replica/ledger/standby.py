@@ -34,11 +34,12 @@ def record(facts: Facts, effect: effects.OfStandby) -> None:
                 standby.aside.pop(name, None)
         case effects.Tried(trial):
             standby.trial = trial
-        case effects.AgedOut(retirements, subnets, gateways):
+        case effects.AgedOut(retirements, subnets, gateways, restated):
             hosts.expect_again(facts, retirements)
             facts.topology.drop_former(subnets, gateways)
+            facts.topology.restate_former(restated)
             facts.claims.redescribed.update(subnets, gateways)
-            if subnets:
+            if subnets or restated:
                 resources.outdate_subnets(facts)
                 renaming.rejoin_subnets(facts)
 

@@ -13,7 +13,7 @@ from itertools import chain, filterfalse
 from rollcall.model.doubts import ANYTHING, HIDES
 from rollcall.model.machine import SERVER_ROLE
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
-from rollcall.model.tables import KINDS, Row, gathered, make_row, row_fields, unpack_attributes
+from rollcall.model.tables import KINDS, Row, gathered, make_row, pack_attributes, row_fields, unpack_attributes
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.fleet import ranges
@@ -51,6 +51,14 @@ def _with_pools(row: SubnetRow, earlier: SubnetRow | None) -> SubnetRow:
         return row
     pools = {"allocation_pools": " ".join(ranges.listed(earlier, "allocation_pools"))}
     return SubnetRow._make(make_row("subnets", row_fields("subnets", row) | pools))
+
+
+def _restated(row: SubnetRow, listed: SubnetRow) -> SubnetRow:
+    """A newer backup's description, with the row's attributes. Pools go if it has its own, or has left them outside."""
+    attributes = unpack_attributes(row.attributes) | {"cidrs": " ".join(ranges.listed(listed, "cidrs"))}
+    if ranges.pools(listed) is not None or not ranges.common(ranges.pools(row) or [], ranges.extent(listed)):
+        attributes.pop("allocation_pools", None)
+    return listed._replace(attributes=pack_attributes(attributes))
 
 
 def _is_cable(link: LinkRow) -> bool:
@@ -566,6 +574,13 @@ class Topology:
             self.forget_subnet(name)
         for name in gateways:
             self.map.former_gateways.pop(name, None)
+
+    def restate_former(self, subnets: list[str]) -> None:
+        for name in subnets:
+            for table in (self.map.former_subnets, self.map.added_subnets):
+                if name in table and (listed := self.map.backup_subnets.get(name)):
+                    table[name] = _restated(table[name], listed)
+            self.forget_subnet(name)
 
     def binds(self, source: int, subnet: str) -> bool:
         return source in self.registrars.get(subnet, ())
