@@ -40,9 +40,11 @@ Where the rules left room, the safe side was taken:
 
 ## What remains
 
-A host that is missing from evidence which is otherwise whole cannot be told from no host. A lost host keeps every subnet from
-completing but not every rack, so its new rack can read `complete` without it. Holding up all racks would let one scrapped
-machine in the backup keep every clean scope from completing.
+A host that is missing from evidence which is otherwise whole cannot be told from no host.
+
+At first a lost host kept every subnet from completing but not every rack, so that one scrapped machine in the backup would not hold up every scope.
+But then its new rack read `complete` without it, by the very list that the subnets did not trust. Now it holds up every rack too, until the one `retire`
+that the subnets need anyway. The drill's checker demanded the old answer, and now refuses it. The table below was measured before this change.
 
 ## What the rules cost in availability
 
@@ -116,7 +118,7 @@ depends on the evidence of where it is now:
   confirms the rack that a host has reported for itself, as long as none of its cables has been pulled.
 - **Nothing places it.** It could be in any rack whose cables are not whole, so it holds up all of those.
 - **Its own rack is listed without it,** by whole cables or a roster file. It has been moved or scrapped, so it also holds up
-  every subnet. That stays so if the switch then falls silent.
+  every rack and subnet. That stays so if the switch then falls silent.
 - **Only its name is known.** It holds up every subnet, unless a rack's own switch has a cable to it.
 
 A host that answers may have moved too, and a bundle takes its `rack` setting from a file that may be as old as the backup. So

@@ -82,4 +82,15 @@ switch is a dispute until a roster row answers it, a core switch's too. The gues
 **Cost.** A cloud whose racks share switches needs one `roster confirm FILE`. Until then those hosts take no VM in a subnet of one rack alone, and
 `attest --rack` and `retire --rack` leave them out. No cable crosses racks in the `larkspur` preset, so it pays nothing.
 
-**Still open.** A move that no cable shows has an expected failure in tests/ledger/test_moves_that_no_cable_shows.py.
+## A move that no cable shows
+
+Only the new rack's switch was heard as a witness. But the old rack's switch shows the move too: it lists all its cables, and none leads to the host.
+
+**Fix.** For a hypervisor that answers and has no cable, that is a dispute until a roster row gives its rack (`Cables._leaves_out`).
+One that is silent [holds up every rack](../moved-hosts.md#what-remains).
+
+**Cost.** A hypervisor whose cable a script with `whole_cables` misses takes no VM in a subnet of certain racks until `roster confirm FILE`.
+
+**What no rule can see.** Where no switch lists all its cables, a stale setting gives the same reports as a true one. The operator's `roster confirm` is then the only evidence.
+
+**Tests.** tests/ledger/test_moves_that_no_cable_shows.py. Both of its expected failures now pass.

@@ -159,11 +159,8 @@ RIGHT = {
         show_fresh(s),
         refuse(s, "fresh"),
     ),
-    "a host that its rack's cables leave out blocks every subnet with no registrar": lambda s: (
-        left_out(s),
-        block_local(s, rack=False),
-    ),
-    "and may be there": lambda s: (left_out(s, now_in="ra"), block_local(s, rack=False)),
+    "a host that its rack's cables leave out holds up every rack and subnet": lambda s: (left_out(s), block_local(s)),
+    "and may be there": lambda s: (left_out(s, now_in="ra"), block_local(s)),
 }
 
 SPOILED = {
@@ -258,6 +255,7 @@ SPOILED = {
         lambda s: (left_out(s), refuse(s, "wide")),
     ),
     "or lets one with no registrar complete": (Promise.COMPLETE, left_out),
+    "or another rack": (Promise.COMPLETE, lambda s: (left_out(s), block_local(s, rack=False))),
     "a dark host that is cabled at home blocks another rack": (
         Promise.GRANTED,
         lambda s: (left_out(s, now_in="rb"), cable(s, "swb,lost"), refuse(s)),

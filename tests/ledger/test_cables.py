@@ -282,7 +282,7 @@ def test_an_address_on_a_host_that_moved_unseen_is_not_given_out():
     assert "One is x: rack r1 is accounted for without it" in problem.message
     assert "rollcall retire --host x" in problem.next_step
     (item,) = queue.queue(desk.world)
-    assert "subnet:s2" in item.blocks and "rack:r2" not in item.blocks
+    assert "subnet:s2" in item.blocks and "rack:r2" in item.blocks
     assert any("moved or been scrapped" in line for line in item.evidence)
 
     desk.join("x", vm("hidden", "x", ip="10.0.0.9", subnet="s2"), rack="r2")

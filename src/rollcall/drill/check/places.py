@@ -144,7 +144,7 @@ class Places:
         confirmed = not suspended and self._confirmed(view, surely=True)
         return confirmed or all(rack.surely_cabled(view) or attested(rack) for rack in self._among(racks))
 
-    def outsiders(self, racks: Racks, view: View, of_subnet: bool = False) -> list[Host]:
+    def outsiders(self, racks: Racks, view: View) -> list[Host]:
         """Hosts that the store may count in these racks while they are silent, wherever they really are."""
         found = []
         for suspect in self._suspects if racks else ():
@@ -152,7 +152,7 @@ class Places:
                 found.append(suspect.host)
             elif not self._surely_placed(suspect, view):
                 homes = (self._racks[name] for name in self._homes(suspect.host) if name in self._racks)
-                adrift = of_subnet and any(rack.switches and rack.may_be_cabled(view, suspect.host) for rack in homes)
+                adrift = any(rack.switches and rack.may_be_cabled(view, suspect.host) for rack in homes)
                 if adrift or not all(rack.surely_cabled(view) for rack in self._among(racks)):
                     found.append(suspect.host)
         return found
@@ -164,7 +164,7 @@ class Places:
         return rostered or (view.fresh(suspect.host) > -NEVER and not any(c.may_be_seen(view) for c in suspect.cables))
 
     def adrift(self, view: View) -> Host | None:
-        """A silent host whose rack is surely accounted for without it. It counts in every subnet with no registrar."""
+        """A silent host whose rack is surely accounted for without it. It may be in any rack."""
         for suspect in self._suspects:
             host, rack = suspect.host, self._racks.get(suspect.home)
             unplaced = host.name not in self._rostered and not any(cable.may_be_seen(view) for cable in suspect.cables)

@@ -57,6 +57,8 @@ class Scopes:
         for host in self._members(scope):
             if view.surely_misses(host, anywhere=not racks) or (host.unsure and kind in ("rack", "cloud")):
                 return f"{host.name}, or a host like it, has not answered"
+        if kind == "rack" and (lost := self.rules.places.adrift(view)):
+            return f"{lost.name} has left its rack, could be in this one and has not answered"
         return None if kind in ("storage", "subnet") else self.rules.places.unaccounted(racks, view)
 
     def _surely_answered(self, scope: str, view: View) -> bool:

@@ -100,7 +100,7 @@ class Subnet:
 
     def may_await(self, view: View) -> list[Host]:
         racks = self.believed_racks(view, surely=False)
-        outsiders = self.subnets.places.outsiders(racks, view, of_subnet=True)
+        outsiders = self.subnets.places.outsiders(racks, view)
         return (self.reach if racks else self.subnets.everyone) + view.unplaced(surely=False) + outsiders
 
     def _surely_called(self, view: View, or_attested: bool) -> bool:

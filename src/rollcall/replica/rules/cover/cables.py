@@ -6,7 +6,7 @@ from it. A rack is *accounted for* if its cables are whole or a roster is confir
 
 A silent host counts in its rack on record, in the rack that a roster gives it, and in those served by a switch that
 leads to it. With neither cable nor roster it is *unplaced*, and counts in every rack whose cables are not whole. If
-its own rack is accounted for without it, it is *lost* too, and counts in every subnet.
+its own rack is accounted for without it, it is *lost* too, and counts in every rack and subnet.
 
 A host that answers may have moved as well, since its `rack` setting can be as old as the backup. It counts in the same
 racks, but is never lost, and only a pulled cable or the lack of that setting leaves it unplaced.
@@ -29,6 +29,7 @@ STORM = "thousands of hosts that are about to report"
 MOST_NAMED = 100  # Of the hosts that count outside their own rack. One is enough to block, and the rest only inform.
 
 SILENT, OFF = "silent", "attested"
+_ELSEWHERE = "another rack"
 
 
 def roster_counts(state: State) -> bool:
@@ -133,6 +134,8 @@ class Cables:
         if rostered and rostered != host.rack:
             return {rostered: "the roster"}
         racks = {self._rack_of(switch): switch for switch in topology.cables(name)}
+        if not racks and not rostered and (switch := self._leaves_out(name)):
+            return {_ELSEWHERE: f"the list of {switch}'s cables"}
         if not racks or host.rack in racks:
             return {}
         if rostered and not any(self._serving[host.rack][switch] > 1 for switch in self._own_switches(host.rack)):
@@ -140,6 +143,15 @@ class Cables:
         if host.kind == "switch":  # Its uplink to a core switch places it nowhere.
             racks = {rack: switch for rack, switch in racks.items() if self._serving[rack or ""].get(switch, 0) > 1}
         return {rack: f"its cable to {switch}" for rack, switch in racks.items() if rack}
+
+    def _leaves_out(self, name: str) -> str:
+        """For a hypervisor that answers with no cable: its rack's own switch, if that lists all and leads to others."""
+        hosts, rack = self._topology.hosts, self._topology.hosts[name].rack
+        if not (rack and hosts[name].answers and name in self._uncabled[rack]) or self._forgetful(rack):
+            return ""
+        own = self._own_switches(rack)
+        is_known = all(hosts[switch].reported for switch in own)
+        return min((switch for switch in own if is_known and self._serving[rack][switch] > 1), default="")
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
         """The silent hosts that are on record in the rack but seem to have left, each with where to, if known."""
@@ -155,7 +167,7 @@ class Cables:
             for rack, names in self._rostered.by_owner.items():
                 found |= names.keys() - self._topology.racks.get(rack, ())
             for rack in self._serving.by_owner:
-                found |= self._cabled_away(rack)
+                found.update(self._cabled_away(rack), self._uncabled[rack])
             heard = (hosts[name] for name in found if hosts[name].answers and hosts[name].kind == "hypervisor")
             self._few["disputed"] = sorted(h.name for h in heard if h.rack and self.rival_racks(h.name))
         return self._few["disputed"]
@@ -180,9 +192,9 @@ class Cables:
     def lost(self) -> list[str]:
         return self._some("lost", self._lost.values())
 
-    def rackless(self) -> list[str]:
-        """Hosts of which nothing but the name is known."""
-        return self._some("rackless", [self._missed[""]])
+    def unbounded(self) -> list[str]:
+        """Hosts that may be in any rack: the lost, and those of which nothing but the name is known."""
+        return self._some("unbounded", [self._missed[""], *self._lost.values()])
 
     def describe(self, name: str) -> str:
         """Why a silent host counts outside its rack, if it does."""

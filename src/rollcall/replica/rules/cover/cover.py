@@ -193,7 +193,7 @@ class Cover:
         return self._windows(Cover._whole_rack, rack)
 
     def _whole_rack(self, rack: str) -> _Group:
-        return self._within((rack,), self._cables.rackless, "")
+        return self._within((rack,), self._cables.unbounded, "")
 
     def _within(self, racks: tuple[str, ...], adrift: Callable[[], list[str]], table: str) -> _Group:
         """These racks with the proof that they hold nobody else, and hosts that count in all alike."""
