@@ -1,11 +1,27 @@
 # A deleted VM stays `moving` although no event was lost
 
-**Found by** a developer (a model), with 686 fresh seeds of the simulator. Five failed its check of progress in this way, and none in another. Open.
+**Found by** a developer (a model), with 686 fresh seeds of the simulator. Five failed its check of progress in this way, and none in another. Fixed for retired hosts, and open for aborts.
 
 **How it shows.** A VM is deleted, and its host says so. It reads `unknown`, `moving`, until `abandon`. Before that, a migration of it was aborted (`aborts` 71000054 and 71000572),
 or a host on its way was retired (`corners` 71000211, `losses` 71000027 and 71000238).
 
-**Cause.** Not traced. We suspect the rule that [a migration does not run out of time](flight-outlasts-its-hold.md), which waits for word of its end.
-The simulator was given no excuse for it.
+## A retired host
 
-**Test.** An expected failure in tests/ledger/test_aborted_then_deleted.py.
+**Cause.** [A migration does not run out of time](flight-outlasts-its-hold.md), but waits for word of its arrival. In all three seeds the only host that could give that word was retired.
+
+**Fix.** The row that left keeps its destination. Once that host is retired, no word is awaited: the operator has written off whatever went there, and the store waits out its `gap_s`.
+A later copy then counts as the VM, as it does after a migration with no id. A VM that was never seen again still needs `abandon`.
+
+**Tests.** `test_no_word_is_awaited_from_a_destination_that_is_retired` in tests/ledger/test_long_flights.py. The three seeds pass.
+
+## An abort
+
+**Cause.** A stopped VM goes to `migrating-out`, and back to `stopped` when the migration is aborted. A migration that succeeds and leaves the definition behind looks just so.
+The destination's copy, which came and vanished, does not tell them apart: a first try may have failed, and a second be on its way to a third host.
+
+**Why no rule mends it.** The two stories give the store the same log, and in the second the VM lives. To answer `absent` would bring back
+[the wrong answer](flight-outlasts-its-hold.md) for a deleted definition, so the doubt stays. It costs one `abandon`, and only with a source whose `gap_s` is not 0.
+In seed 71000054 the VM then migrates and returns between two reports, which [leaves no trace](round-trip-of-a-duplicate.md) in its rows.
+The simulator has been given no excuse, so both seeds still fail.
+
+**Tests.** tests/ledger/test_aborted_then_deleted.py plays the second story, and has the first as an expected failure.

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING
-from tests.ledger.test_moves import after
+from tests.ledger.test_moves import after, retire
 
 DEPARTURES = ["a>#m1", "a>b#m1", "a=migrating-out a?#m1", "a=migrating-out a=stopped#m1 a!", "kill:a a>#m1 start:a"]
 COPIES = ["+b#m0 b!", "+b call b!", "call +b=stopped b!", "+b=migrating-in#m1 call b!", "+b wait trim b!"]
@@ -40,6 +40,39 @@ def test_only_its_own_arrival_ends_a_migration_that_has_an_id(departure, copy, p
 )
 def test_one_that_arrived_and_was_deleted_needs_no_operator(story):
     assert after(f"{story} wait call").readings() == GONE
+
+
+@pytest.mark.parametrize("pause", ["", "wait", "wait trim", "kill:a wait start:a"])
+@pytest.mark.parametrize("copy", COPIES)
+@pytest.mark.parametrize("departure", ["a>c", "a>c.example", "kill:a a>c start:a", "+c c! call a>c"])
+def test_only_its_destination_ends_one_that_has_no_id(departure, copy, pause):
+    racks = after(f"{departure} {pause} {copy} wait call trim")
+    assert racks.readings() == MOVING
+    assert racks.play("+c call").readings() == LIVE
+    assert racks.play("c! wait").readings() == GONE
+
+
+@pytest.mark.parametrize("trim", ["", "call trim", "wait trim call trim"])
+@pytest.mark.parametrize(
+    "story",
+    [
+        "a>b +b {} b>c +c {} c!",
+        "slow:a a>b +b b>c +c {} tell:a {} c!",
+        "slow:b a>b +b b>c +c {} tell:b {} c!",
+        "+b call a>b {} b? +c {} c!",
+        "a>b +b slow:b b>a +a a>b +b tell:b {} b>c +c {} c!",
+    ],
+)
+def test_one_that_went_on_from_its_destination_and_was_deleted_needs_no_operator(story, trim):
+    assert after(f"{story.format(trim, trim)} wait {trim} call").readings() == GONE
+
+
+@pytest.mark.parametrize("id", ["", "#m1"])
+@pytest.mark.parametrize("late", ["", "slow:a"])
+@pytest.mark.parametrize(("sequel", "expected"), [("b>c +c call c!", GONE), ("b>c", MOVING), ("", MOVING)])
+def test_no_word_is_awaited_from_a_destination_that_is_retired(id, late, sequel, expected):
+    retire(racks := after(f"{late} slow:b a>b{id} +b{id} {sequel}"), "b")
+    assert racks.play("tell:a wait wait trim").readings() == expected
 
 
 @pytest.mark.xfail(strict=True, raises=ReadsGone, reason="journal/bugs/flight-outlasts-its-hold.md")

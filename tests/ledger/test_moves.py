@@ -51,6 +51,7 @@ UNLANDED = {  # The same, but only its hold told of that migration.
     "the definition that it left behind is deleted": ("a", "a=migrating-out a=stopped call a!"),
     "another migration arrived": ("a", "a>#m1 +b#m0 b!"),
     "something came with no id": ("a", "a>#m1 +b b!"),
+    "something came to another host": ("a", "a>c +b b!"),
     "its own migration outlasts a roll call, and never lands": ("a", "+b=migrating-in#m1 a>#m1 call b!"),
 }
 HELD = {  # Only its hold tells each from a VM that is gone.
@@ -69,7 +70,6 @@ HELD = {  # Only its hold tells each from a VM that is gone.
     "its arrival is told twice": ("a", "slow:a a> +b b! +a a> reconnect:b kill:b start:b tell:a"),
     "only its own host saw a stay begin": ("a", "a> +a a!"),
     "and told of both at once": ("a", "slow:a a> +a a! tell:a"),
-    "something came to another host": ("a", "a>c +b b!"),
     "its own migration left a definition": ("a", "+b=migrating-in#m1 a>#m1 b=stopped b!"),
     "its former host tells late": ("b", f"b? +a call slow:a a? +b {MIDWAY} call tell:a"),
     "an aborted copy is removed late": ("b", f"b=migrating-out +a=migrating-in b=running {MIDWAY} call a!"),
@@ -220,8 +220,8 @@ def test_a_vm_that_arrived_and_was_deleted_is_absent_with_no_human(name, journal
 
 
 def test_an_arrival_that_only_a_retired_host_saw_needs_abandon():
-    """What came to c could be a twin."""
-    retire(racks := after("a>b#m1 slow:b +b#m1 b>c#m2 +c#m2"), "b")
+    """Nothing says that it was bound for b, so what came to c could be a twin."""
+    retire(racks := after("a>#m1 slow:b +b#m1 b>c#m2 +c#m2"), "b")
     assert racks.play("c! wait").readings() == MOVING
     racks.desk.decide(requests.Abandon(vm="v"))
     assert racks.readings() == GONE

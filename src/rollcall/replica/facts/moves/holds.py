@@ -80,6 +80,26 @@ def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
             _match_departures(facts, hold[:3])
 
 
+def note_destinations(facts: Facts, source: Source, report: Report) -> None:
+    """Call once the report's rows are in. Where a destination has the VM first, none need be awaited."""
+    if facts.entry_format != entries.FORMAT or not report.holding.gap_s:
+        return
+    for departure in report.departures:
+        if departure.why == "migrated" and (host := _hypervisor_named(facts, departure.destination)):
+            for table, name in travellers(blocks.decode(departure.blocks, ("vms", "ports"))):
+                for claim in [each for each in facts.claims.find(table, (name,)) if each.source is source][-1:]:
+                    if (ending := claim.ending) and (ending.log_index, ending.why) == (facts.state.index, "migrated"):
+                        facts.claims.notes.endings[table][claim.number] = replace(ending, destination=host)
+
+
+def _hypervisor_named(facts: Facts, name: str) -> str:
+    """Empty unless exactly one is known by that name."""
+    if not name or name in facts.state.map.retired:
+        return name
+    found = facts.topology.hosts_named(name)
+    return found[0] if len(found) == 1 and facts.topology.hosts[found[0]].kind == "hypervisor" else ""
+
+
 def _match_departures(facts: Facts, flight: tuple[Travels, str, str]) -> None:
     """With this migration's arrival, if a host tells of that. It may come long after the hold, or where it began."""
     table, name, migration = flight

@@ -35,6 +35,7 @@ def change_rows(facts: Facts, saved: SavedReport) -> None:
     known = facts.claims.length("ips")
     with second_hand.following(facts, source):
         _change_rows(facts, saved)
+    holds.note_destinations(facts, source, report)
     if facts.topology.registrars and not saved.origin.first:
         ports = blocks.decode([*report.removed, *report.added], ("ports",)).get("ports", ())
         cards.changed(facts.claims, source, {row[0] for row in ports}, known)

@@ -28,3 +28,4 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held: int = 0  # When its last hold ended, if no host claimed it then.
     landed: int = 0  # The source that told of the arrival of the very migration by which it left.
     migration: str | None = None  # That migration's id, or empty, if its agent held it.
+    destination: str = ""  # The hypervisor that it was bound for, if its source has a `gap_s`.

@@ -43,9 +43,17 @@ class _Visit(NamedTuple):
         return was_leaving or self.why in ("migrated", "changed")
 
     @property
+    def has_id(self) -> bool:
+        return bool(self.last.ending and self.last.ending.migration)
+
+    @property
     def awaits_landing(self) -> bool:
         """Its migration has an id, which no arrival has had."""
         return bool(self.last.ending and self.last.ending.migration and not self.last.ending.landed)
+
+    @property
+    def destination(self) -> str:
+        return self.last.ending.destination if self.last.ending else ""
 
     @property
     def leaving(self) -> Leaving:
@@ -121,10 +129,18 @@ class Travels:
         return any(each.why != "retired" or self._last_heard(each) > left.leaving.after for each in later)
 
     def _is_awaited(self, left: _Visit) -> bool:
-        """Nothing has come that may be its arrival, with the id untold."""
+        """Nothing has come that may be its arrival, with the id untold. A retired destination will never tell."""
+        if left.destination in self._state.map.retired:
+            return False
+        if left.destination and not left.has_id:
+            return not self._at_destination(left)
         others = (each for each in self._visits if each is not left and not each.is_left_behind)
         later = (each for each in others if not (each.is_surely_before(left) or self._is_copy(each, left)))
         return left.awaits_landing and not any(map(self._came_unwatched, later))
+
+    def _at_destination(self, left: _Visit) -> list[_Visit]:
+        there = (each for each in self._visits if each is not left and each.last.source.host == left.destination)
+        return [each for each in there if not each.is_surely_before(left)]
 
     def _came_unwatched(self, visit: _Visit) -> bool:
         """A session began with it there, or as it came. So its agent may not know by which migration that was."""
@@ -174,6 +190,11 @@ class Travels:
 
     def needed(self) -> list[Claim]:
         """Of its rows, those that must stay for as long as any other does: a few for each host."""
+        last = {visit.last.source.id: visit for visit in self._migrations()}.values()
+        arrivals = [each.last for left in last if not left.has_id for each in self._at_destination(left)[-1:]]
+        return arrivals + self._needed_sightings()
+
+    def _needed_sightings(self) -> list[Claim]:
         sightings = self._sightings()
         if any(visit.why is None and not self._is_as_found(visit) for visit in sightings):
             return []
