@@ -6,7 +6,7 @@
 
 **Cause.** A pair was judged by what its sides share. The one difference that counted was [a column such as `uuid`](other-uuid-ends-a-likeness.md).
 
-**Fix.** rules/verdicts/heirs.py lists the differences. A pair with any is left to a person, and the queue shows both values.
+**Fix.** facts/backup/heirs.py lists the differences. A pair with any is left to a person, and the queue shows both values.
 
 | Difference | Counts |
 | --- | --- |

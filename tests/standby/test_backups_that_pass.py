@@ -5,6 +5,9 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.tables import row_fields
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
+from tests.ledger.plain import PLACES, guest, listed, uuid
+from tests.ledger.plain import SUBNET as PLAIN_SUBNET
+from tests.ledger.test_made_up_ids import match
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
 
@@ -264,3 +267,43 @@ def test_nor_does_an_older_dump_than_the_last(is_older):
     assert bool(desk.world.claims.find("ips", ("s", "10.0.0.2"))) == is_older
     desk.nights(2, OTHERS, newer)
     assert not desk.world.claims.find("ips", ("s", "10.0.0.2"))
+
+
+UNMATCHED = {
+    "its MAC": listed(2, "102"),
+    "its name": listed(2, "102", {"mac": ""}, name="i-2"),
+    "nothing to go by": listed(2, "102", {"mac": ""}),
+    "its VM, but not its card": listed(2, "102", {"mac": ""}, uuid=uuid(2)),
+}
+
+
+@pytest.mark.parametrize("case", UNMATCHED)
+@pytest.mark.parametrize("then", ["runs", "is on a silent host", "is deleted"])
+def test_so_does_what_may_run_under_an_id_that_is_not_matched_yet(case, then):
+    stays, own = merged(PLACES, listed(1)), UNMATCHED[case]
+    if case.startswith("its VM"):
+        stays = merged(stays, {"vms": own["vms"]}, rows(ports=[{"port": "back", "vm": "102", "network": "back"}]))
+    desk = Nights(stays, own, hosts=())
+    desk.join("a", guest(1, "a"), guest(2, "a"), made_up=True)
+    desk.join("b")
+    if then == "is deleted":
+        desk.report("a", removed=guest(2, "a"), why="deleted", made_up=True)
+    elif then != "runs":
+        desk.cut("a")
+    for night in range(2):
+        desk.nights(1, stays, listed(10 + night))
+        desk.restart()
+        assert desk.world.backup.find("vms", (uuid(10 + night),))
+    kept = [row.port for row in desk.world.backup.find("ips", (PLAIN_SUBNET, "10.0.0.2"))]
+    assert kept == ["port-2"] * (then != "is deleted")
+    desk.rebuild()
+    assert desk.read("port", "port-2").startswith("absent" if then == "is deleted" else "unknown")
+
+
+def test_that_ends_once_the_operator_says_that_the_guest_is_another():
+    desk = Nights(PLACES, listed(1), listed(2, "102"), hosts=())
+    desk.join("a", guest(1, "a"), guest(2, "a"), made_up=True)
+    desk.nights(1, PLACES, listed(1))
+    match(desk, reported=uuid(2), new=True)
+    desk.nights(1, PLACES, listed(1), listed(3))
+    assert not desk.world.backup.find("vms", ("102",))

@@ -66,7 +66,10 @@ def the_rest(world: World) -> list[effects.Effect]:
     outdated = {name for name in settled if _is_restated(world, name)}
     restated = settled.intersection(known.backup_subnets).difference(outdated, known.reported_subnets)
     mended = [name for name, aside in state.standby.aside.items() if _is_mended(world, aside.seen)]
-    return [effects.AgedOut([], sorted({*outdated, *gone}), sorted(gone), sorted(restated)), effects.TakenBack(mended)]
+    return [
+        effects.AgedOut([], sorted({*outdated, *gone}), sorted(gone), tuple(sorted(restated))),
+        effects.TakenBack(mended),
+    ]
 
 
 def _is_mended(world: World, seen: int) -> bool:

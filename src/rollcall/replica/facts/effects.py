@@ -155,7 +155,7 @@ class AgedOut(Message, frozen=True):
     retirements: list[str]  # Hosts that are expected again.
     subnets: list[str]  # Their former and added rows go,
     gateways: list[str]  # and these ones' former gateways.
-    restated: list[str] = []  # These ones' rows take the backup's columns, and keep their own limits.
+    restated: tuple[str, ...] = ()  # These ones' rows take the backup's columns, and keep their own limits.
 
 
 OfStandby = StoodBy | StandbyResumed | PutAside | TakenBack | Tried | AgedOut

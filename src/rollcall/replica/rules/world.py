@@ -5,6 +5,7 @@ from math import inf
 
 from rollcall.model.errors import Unavailable
 from rollcall.model.tables import Key
+from rollcall.replica.facts.backup.lookalikes import Lookalikes
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.missing import Missing
 from rollcall.replica.facts.proofs import Proofs
@@ -16,7 +17,6 @@ from rollcall.replica.rules.conflicts.judging import Judging
 from rollcall.replica.rules.conflicts.troubles import Troubles
 from rollcall.replica.rules.cover.claimants import Claimants
 from rollcall.replica.rules.cover.cover import Cover
-from rollcall.replica.rules.verdicts.lookalikes import Lookalikes
 
 JUDGED_KEYS = 300  # In one step: about 8 ms.
 

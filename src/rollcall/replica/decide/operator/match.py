@@ -5,11 +5,11 @@ from rollcall.model.errors import Refused
 from rollcall.model.made_up import CARD, attribute, made_up_columns, reported_id
 from rollcall.replica.decide.operator.common import Result, name_some
 from rollcall.replica.facts import effects
+from rollcall.replica.facts.backup.lookalikes import TABLES
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.verdicts import identity, lookalikes
-from rollcall.replica.rules.verdicts.lookalikes import TABLES
 from rollcall.replica.rules.world import World
 
 _Word = tuple[str, str, str]  # A table, the id that the store has for a reported thing, and the backup's id or "".

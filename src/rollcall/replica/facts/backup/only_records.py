@@ -22,6 +22,7 @@ from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.joins import PATH_COLUMNS
+from rollcall.replica.facts.backup.lookalikes import Lookalikes
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.chains import Flags, within
@@ -51,7 +52,8 @@ _Finding = str | _Carried  # Why the backup cannot be taken, or a row that goes 
 def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
     """The first few things that it lacks, in words. If there are none, the rows to carry over."""
     lacks, carried = list[str](), dict[str, set[Row]]()
-    for found in chain(*(each(facts, new) for each in (_addresses, _volumes, _subnets, _columns, _held, _attachments))):
+    checks = _addresses, _volumes, _subnets, _columns, _held, _attachments, _unmatched
+    for found in chain(*(each(facts, new) for each in checks)):
         if not isinstance(found, str):
             carried.setdefault(found.table, set()).add(tuple(found.row))
         elif len(lacks := [*lacks, found]) == _SHOWN:
@@ -136,6 +138,35 @@ def _attachments(facts: Facts, new: Columns) -> Iterator[_Carried]:
         is_taken = new.find("attachments", (row.volume,)) or any(attribute(each, "held_for") for each in volumes)
         if volumes and not (is_taken or facts.claims.current("vms", (row.vm,))):
             yield _Carried("attachments", row)
+
+
+def _unmatched(facts: Facts, new: Columns) -> Iterator[_Carried]:
+    """VMs and ports that may be reported under made-up ids, with what they have."""
+    if not facts.state.backup.meets_made_up_ids:
+        return
+    old, lookalikes = facts.backup, cache(lambda: Lookalikes(facts).follow(facts.joins))
+    for table in ("vms", "ports"):
+        for row in _lost(facts, new, table, np.ones(len(old.columns.keys[table]), np.bool_)):
+            if not facts.state.backup.is_in or lookalikes().of(table, row[:1], [row]):
+                yield from _with_its_parts(facts, new, table, row)
+
+
+def _with_its_parts(facts: Facts, new: Columns, table: str, row: Row) -> Iterator[_Carried]:
+    """Those of which the next backup says nothing else."""
+    old = facts.backup
+    if not new.find(table, row[:1]):
+        yield _Carried(table, row)
+    if table == "vms":
+        for port in old.children("ports", row[0]):
+            yield from _with_its_parts(facts, new, "ports", port)
+        uses = old.children("attachments", row[0])
+        yield from (_Carried("attachments", use) for use in uses if not new.find("attachments", (use.volume,)))
+    elif table == "ports":
+        for address in old.children("ips", row[0]):
+            if not (new.find("ips", address[:2]) or _of_its_family(new, address)):
+                yield _Carried("ips", address)
+                for subnet in old.find("subnets", address[:1]):
+                    yield from _with_its_parts(facts, new, "subnets", subnet)
 
 
 def _is_replaced(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:

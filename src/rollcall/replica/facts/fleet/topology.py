@@ -575,7 +575,7 @@ class Topology:
         for name in gateways:
             self.map.former_gateways.pop(name, None)
 
-    def restate_former(self, subnets: list[str]) -> None:
+    def restate_former(self, subnets: tuple[str, ...]) -> None:
         for name in subnets:
             for table in (self.map.former_subnets, self.map.added_subnets):
                 if name in table and (listed := self.map.backup_subnets.get(name)):

@@ -3,11 +3,11 @@
 from itertools import chain
 
 from rollcall.model.tables import Key, row_key
+from rollcall.replica.facts.backup.lookalikes import Pair
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts import verdicts
-from rollcall.replica.rules.verdicts.lookalikes import Pair
 from rollcall.replica.rules.world import World
 
 
