@@ -17,4 +17,16 @@ carried over, with its ports, addresses, attachments and subnets. That ends when
 **Cost.** A VM with neither UUID nor MAC on record may be any unmatched guest. So each one that is deleted stays until a night on which every guest is matched.
 On a night that drops a VM which no agent has reported, the replicas index the backup's traits once more.
 
-**Tests.** The last two in tests/standby/test_backups_that_pass.py. Eight cases failed before.
+**Tests.** `test_so_does_what_may_run_under_an_id_that_is_not_matched_yet` in tests/standby/test_backups_that_pass.py. Eight cases failed before.
+
+## An address that loses its port
+
+The same tester found a second way. The backup kept every address's row, but ips.csv had lost its `port` column, or ports.csv the row of a running card.
+Only keys were compared, so it was taken, and `release --all` then freed the addresses of four running guests of four.
+
+**Fix.** An address counts as kept only if its port still leads to a card: by a row with a VM or a MAC, or by an id that a host reports as its own.
+A VM's last address of a family that is not kept so keeps the backup out, as if its row were gone. Any lesser loss, such as a port's MAC or a VM's UUID, leaves a lookalike, which holds the address.
+
+**Cost.** If a running card's only address is really detached, that night needs `--trust-backup`. A port's further address that the database lists with no port is believed.
+
+**Tests.** The last two in the same file. One takes away each tie between a guest and its address in turn, and then rebuilds and releases.

@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.tables import row_fields
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
-from tests.ledger.plain import PLACES, guest, listed, uuid
+from tests.ledger.plain import PLACES, guest, listed, refusal, uuid
 from tests.ledger.plain import SUBNET as PLAIN_SUBNET
 from tests.ledger.test_made_up_ids import match
 from tests.standby.nights import Nights
@@ -307,3 +307,55 @@ def test_that_ends_once_the_operator_says_that_the_guest_is_another():
     match(desk, reported=uuid(2), new=True)
     desk.nights(1, PLACES, listed(1), listed(3))
     assert not desk.world.backup.find("vms", ("102",))
+
+
+def plain(port=None, address=None, **more):
+    """The second guest's rows, with other cells for its port or its address. False leaves the row out."""
+    own = listed(2, "102", port or None, **more)
+    if address is not None:
+        own |= rows(ips=[{"subnet": PLAIN_SUBNET, "ip": "10.0.0.2"} | address])
+    return merged(PLACES, listed(1), own | ({"ports": []} if port is False else {}))
+
+
+TIES = {
+    "the address names no port": {"address": {}},
+    "it names one that has no row": {"address": {"port": "other"}},
+    "the port has no row": {"port": False},
+    "the port has no VM": {"port": {"vm": ""}},
+    "it has no MAC": {"port": {"mac": ""}},
+    "it has neither": {"port": {"vm": "", "mac": ""}},
+    "the VM has no UUID": {"uuid": ""},
+}
+
+
+@pytest.mark.parametrize("lost", TIES)
+@pytest.mark.parametrize("is_joined", [True, False])
+def test_whichever_tie_of_a_guest_to_its_address_is_lost_no_release_frees_that(lost, is_joined):
+    known = {"uuid": uuid(2) * is_joined}
+    desk = Nights(plain(**known), hosts=())
+    desk.join("a", guest(1, "a"), guest(2, "a"), made_up=True)
+    desk.join("b")
+    desk.nights(2, plain(**known | TIES[lost]))
+    desk.rebuild()
+    for what in (requests.Seal(), requests.Release()):
+        Desk.decide(desk, what)
+        desk.run(2)
+    assert (refusal(desk, ip="10.0.0.2"), refusal(desk, "control", ip="10.0.0.3")) == ("ip-taken", "")
+
+
+@pytest.mark.parametrize("change", ["deleted", "unplugged", "renumbered", "given to another"])
+def test_an_address_that_the_database_keeps_for_its_project_passes(change):
+    desk = Nights(plain(uuid=uuid(2)), hosts=())
+    desk.join("a", guest(1, "a"), own := guest(2, "a"), made_up=True)
+    good, listed_now = desk.state.backup.id, plain(change != "unplugged" and None, {}, uuid=uuid(2))
+    if change == "deleted":
+        desk.report("a", removed=own, why="deleted", made_up=True)
+        listed_now = merged(PLACES, listed(1), {"ips": listed_now["ips"][-1:]})
+    elif change == "unplugged":
+        desk.report("a", removed={"ports": own["ports"]}, why="deleted", made_up=True)
+    elif change == "given to another":
+        listed_now = plain(address={"port": "port-1"}, uuid=uuid(2))
+    if change in ("renumbered", "given to another"):
+        listed_now = merged(listed_now, rows(ips=[{"subnet": PLAIN_SUBNET, "ip": "10.0.0.9", "port": "port-2"}]))
+    desk.night(listed_now)
+    assert desk.state.backup.id != good and len(desk.world.backup.find("ips", (PLAIN_SUBNET, "10.0.0.2"))) == 1

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from rollcall.model.made_up import attribute
+from rollcall.model.made_up import attribute, made_up_columns
 from rollcall.model.rows import TYPED, IpRow, VolumeRow
 from rollcall.model.tables import COLUMNS, Key, Row, Tables, make_row, row_fields, row_key, unpack_attributes
 from rollcall.replica.columns.column import Hashes, view
@@ -29,7 +29,7 @@ from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
 
-_SHOWN = 5
+_SHOWN, _ALL = 5, slice(None)
 _UNLISTED = "unlisted"  # The attribute of a carried volume that nothing has attached.
 # What guards a customer's data or addresses, by table and name.
 _GUARDS: dict[tuple[str, str], Callable[[Any], object]] = {
@@ -77,10 +77,11 @@ def _outdates(facts: Facts, claim: Claim) -> bool:
     return not end or bool(end.why) or end.log_index > (arrivals[-1] if arrivals else facts.state.backup).index
 
 
-def _lost(facts: Facts, new: Columns, table: str, among: Flags) -> Iterator[Any]:
+def _lost(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
+    """Of the present backup's rows `among`, those that the next one lacks among its rows `counting`."""
     old, claims = facts.backup.columns, facts.claims
     keys, reported = view(old.keys[table]), view(claims.columns.keys[table])[view(claims.status[table]) == CURRENT]
-    numbers = np.flatnonzero(among & ~within(keys, view(new.keys[table])) & ~within(keys, reported))
+    numbers = np.flatnonzero(among & ~within(keys, view(new.keys[table])[counting]) & ~within(keys, reported))
     for row in sorted(old.rows(table, numbers)):  # Replicas may number the rows differently.
         if not any(_outdates(facts, each) for each in claims.find(table, row_key(table, row))):
             yield TYPED[table](row)
@@ -89,9 +90,13 @@ def _lost(facts: Facts, new: Columns, table: str, among: Flags) -> Iterator[Any]
 def _addresses(facts: Facts, new: Columns) -> Iterator[_Finding]:
     old = facts.backup.columns
     ports = _hashes(old, "ports", "port")[within(_hashes(old, "ports", "vm"), _standing(facts, new, "vms"))]
-    for address in _lost(facts, new, "ips", within(_hashes(old, "ips", "port"), ports)):
+    is_tied = within(_hashes(new, "ips", "port"), _findable_ports(facts, new))
+    for address in _lost(facts, new, "ips", within(_hashes(old, "ips", "port"), ports), is_tied):
         for port in facts.backup.find("ports", (address.port,))[:1]:
-            if _is_replaced(facts, new, address, port.vm):
+            if new.find("ips", address[:2]):
+                if not _has_let_go(facts, new, address, port.vm):
+                    yield f"It no longer says that VM {port.vm} has address {address.ip}."
+            elif _is_replaced(facts, new, address, port.vm):
                 if len(_of_its_family(new, address)) < len(_of_its_family(old, address)):
                     yield from _hold(facts, new, address, address.port)
             elif new.find("vms", (port.vm,)) or not _are_silent(facts.claims.current("vms", (port.vm,))):
@@ -101,6 +106,28 @@ def _addresses(facts: Facts, new: Columns) -> Iterator[_Finding]:
                 for table, id in (("ports", port.port), ("vms", port.vm), ("subnets", address.subnet)):
                     rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
                     yield from (_Carried(table, row) for row in rows)
+
+
+def _findable_ports(facts: Facts, new: Columns) -> Hashes:
+    """Those that lead to a card, by the next backup or by their very ids. No release frees their addresses."""
+    is_bare = blanks.are_empty(new, "ports", "vm", _ALL) & blanks.are_empty(new, "ports", "mac", _ALL)
+    told = facts.claims.columns
+    current = np.flatnonzero(view(facts.claims.status["ports"]) == CURRENT)
+    texts, places = told.values("ports", len(COLUMNS["ports"]), current)
+    is_own = np.array(["port" not in made_up_columns((text,)) for text in texts], np.bool_)[places]
+    return np.concatenate([new.hashes("ports", 0)[~is_bare], told.hashes("ports", 0, current[is_own])])
+
+
+def _has_let_go(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
+    """For an address that is still listed, but for no port that leads to a card."""
+    if any(attribute(row, "held_for") for row in new.find("ips", address[:2])):
+        return True
+    if not new.find("vms", (vm,)) and _are_silent(facts.claims.current("vms", (vm,))):
+        return True
+    if address.ip not in _of_its_family(new, address):
+        return _is_replaced(facts, new, address, vm)
+    told = facts.claims.find("ports", (address.port,))  # It is the port's row that has gone, or is bare.
+    return bool(told) and all(claim.ending for claim in told)
 
 
 def _are_silent(claims: list[Claim]) -> bool:
