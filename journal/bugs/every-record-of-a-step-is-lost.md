@@ -1,6 +1,6 @@
 # An uncertain step is forgotten if every record of it is lost
 
-**Found by** reading. Fixed for steps on VMs, and open for creates, bindings and exports.
+**Found by** reading. Fixed for steps on VMs, for volumes, and for creates whose address has a binding. Open for other addresses.
 
 **How it shows.** A start ends uncertain. The store is restored from before it, and the host loses both its `state` and its `credentials` before its agent has told that store.
 A rival is started, and the first start then takes effect.
@@ -21,9 +21,24 @@ That store knows that this host has obeyed it, and sees it come back from a cold
 or removes the other side of a conflict, until `rollcall abandon HOST`. The agent's hello would not do: one that lost its disk may have met the lost history again, and so have a memory.
 Its reports say since when that memory is whole.
 
-**Cost.** A power cut in which a host loses its agent's state looks the same, so such plans need that word then too. Provisioning does not wait.
+**Cost.** A power cut in which a host loses its agent's state looks the same, so such plans need that word then too.
 
-**Still open,** with expected failures: a forgotten `create`, `bind`, `export` or `unexport`. Any address or volume may be its subject, so the same doubt would close provisioning
-for the host's whole reach after such a power cut, until a person spoke. That has not been tried. A new store, or a copy from before the host first obeyed, cannot tell at all.
+**Creates and exports.** A forgetful storage node's volumes are not given out. A create follows its binding and its export, which hold what it needs, so no leftover is removed
+while a hypervisor is forgetful. Nor is a volume given out whose node need not show an export. A hypervisor under libvirt does not count, since its create ends with its program.
+These too wait for `rollcall abandon HOST`, also after a mere power cut with such a loss.
+
+**Still open,** with expected failures: a forgotten `bind`, and a forgotten `create` in a subnet with no registrar. Any address may be its subject.
+The same doubt was built for whole subnets, and the test of a `bind` then passed. But it refused more than tests/sim/test_needless.py allows, over its 24 seeds of restores and power cuts:
+
+| What is held back | Plain requests not granted | With no host silent |
+| --- | --- | --- |
+| The ceiling | 25% | 22% |
+| Nothing | 23.0% | 20.0% |
+| **Volumes** | 23.0% | 20.0% |
+| Volumes, and a forgetful registrar's subnets | 25.7% | 22.9% |
+| Those, and subnets with no registrar that reach a forgetful hypervisor | 27.2% | 23.8% |
+
+Marking a host only if a cold start lies between its last report and the beginning of its memory changed none of the last row's figures.
+A new store, or a copy from before the host first obeyed, cannot tell at all.
 
 **Tests.** tests/sim/test_pending_steps.py, and tests/sim/test_no_action_is_forgotten.py for each action. It was not run on real processes.

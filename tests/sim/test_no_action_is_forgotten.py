@@ -40,7 +40,7 @@ class Case(NamedTuple):
     kept: tuple = ()  # The subnet in which its address must go into the export.
 
 
-STILL_LOST = ("create", "bind", "export", "unexport")
+STILL_LOST = ("bind",)
 MAY_GO = "may yet remove the side that was to stay"
 CASES = {
     "create": Case(
@@ -164,14 +164,41 @@ def test_nothing_rests_on_its_not_happening(action, agent, store):
     "action", [bug(each, "every-record-of-a-step-is-lost") if each in STILL_LOST else each for each in CASES]
 )
 def test_nor_when_every_record_of_it_is_lost(action):
+    sim = wholly_forgotten(action)
+    for rival, _ in CASES[action].rivals:
+        assert told(sim, rival) != "done"
+
+
+def wholly_forgotten(action):
     case, (sim, copy, _) = CASES[action], begun(action, has_ended=True)
     sim.agents[case.host].swap_disk(None)
     restart(sim, case.host)
     restore(sim, copy)
     sim.agents[case.host].actuator = ""
     sim.decide(sim.operator.release("wide"))
-    for rival, _ in case.rivals:
-        assert told(sim, rival) != "done"
+    return sim
+
+
+@pytest.mark.parametrize("action", ["create", "export", "unexport"])
+def test_that_doubt_names_its_remedy_and_spares_other_requests(action):
+    host, rival, sim = CASES[action].host, CASES[action].rivals[-1][0], wholly_forgotten(action)
+    answer = ending(sim, rival) if rival is LEFTOVERS else sim.provision(**rival).problem.next_step
+    assert f"rollcall abandon {host}" in answer and told(sim, {"subnet": "flat"}) == "done"
+    sim.decide(requests.Abandon(vm=host))
+    assert told(sim, rival) == "done"
+
+
+@pytest.mark.parametrize("rival", ["volume", bug("address", "every-record-of-a-step-is-lost")])
+def test_nor_a_create_that_has_left_no_binding_or_export(monkeypatch, rival):
+    open_only = rows(volumes=[{"volume": "image", "host": "st1", "multiattach": False, "exports": "open-only"}])
+    terms = {"subnet": "flat"} | ({"volume": "image"} if rival == "volume" else {"ip": IP})
+    monkeypatch.setitem(CASES, "create", Case("hv1", [open_only], terms | {"host": "hv1"}, []))
+    sim = wholly_forgotten("create")
+    box = sim.truth.boxes["st1"]
+    if granted := [row for table, row in box.rows() if table == "exports"]:  # As in Ceph, it lapses.
+        sim.truth.change(box, change_of("unexport", {"exports": granted}), "")
+    sim.clock.run(20)
+    assert told(sim, terms | {"host": "hv2"}) != "done"
 
 
 @pytest.mark.parametrize("end", ["shows", "is abandoned"])

@@ -20,7 +20,7 @@ from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
-from rollcall.replica.rules.grants import starts
+from rollcall.replica.rules.grants import forgotten, starts
 from rollcall.replica.rules.grants.holders import blind_to_guests
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.verdicts import unsure
@@ -182,6 +182,8 @@ class Grounds:
             return self._to_duplicate(step, repeated)
         if self._tidies and (hosts := witnesses.windows.unfenced):
             return f"an old management daemon on {hosts[0]} may be about to use what it would {step.action}"
+        if self._tidies and (host := forgotten.creator(self._world)):
+            return forgotten.objection(host, f"create a VM that needs what it would {step.action}")
         table, check = ("ips", self._to_unbind) if step.action == "unbind" else ("exports", self._to_unexport)
         for row in _rows(step.rows, table):
             if user := check(step, row):
@@ -203,7 +205,7 @@ class Grounds:
             if self._may_yet_go(step, table, row):
                 return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
             if (host := _host(table, row)) in world.state.gaps.forgetful:
-                return starts.forgotten(host, "remove the side that was to stay")
+                return forgotten.objection(host, "remove the side that was to stay")
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:
             return "the conflict is over"

@@ -7,7 +7,6 @@ nothing, but whatever it last reported still counts.
 from collections.abc import Iterator
 
 from rollcall.model.actions import subject
-from rollcall.model.commands import command
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import AttachmentRow, IpRow, PortRow, VmRow
 from rollcall.model.tables import Row, Tables
@@ -17,7 +16,7 @@ from rollcall.replica.rules.addresses import unbinding
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows, join
-from rollcall.replica.rules.grants import holders, records
+from rollcall.replica.rules.grants import forgotten, holders, records
 from rollcall.replica.rules.world import World
 
 
@@ -124,14 +123,7 @@ def _forgotten_steps(world: World, rows: Tables) -> Iterator[str]:
         for source in world.topology.sources.get(host, ()):
             for vm in sorted(world.claims.rows_of(source).get("vms", ())):
                 if vm[:2] not in own and (shared := names & at_stake(world, _as_it_is_now(world, source, vm))):
-                    yield forgotten(host, f"put {min(shared)} into use there")
-
-
-def forgotten(host: str, deed: str) -> str:
-    return (
-        f"{host} lost its agent's memory around a restart of every replica, so a forgotten step may yet {deed}. "
-        f"Once you know that nothing is queued there, run `{command('abandon', host)}`"
-    )
+                    yield forgotten.objection(host, f"put {min(shared)} into use there")
 
 
 def _as_it_is_now(world: World, source: Source, vm: Row) -> Tables:
