@@ -260,19 +260,20 @@ def test_a_chosen_ids_refusal_is_told_only_once_a_witness_has_synced_it(is_a_riv
     assert not desk.state.gaps.untold and told(desk, request).startswith("refused")
 
 
-@pytest.mark.parametrize("remedy", ["return", "retire"])
-def test_a_host_that_comes_back_with_no_witness_gets_no_vm_that_a_restore_could_hide(remedy):
-    """A copy from before has only b, c and d to ask."""
+@pytest.mark.parametrize("word", [None, requests.Attest, requests.Retire])
+def test_a_host_that_comes_back_with_no_witness_gets_no_vm_that_a_restore_could_hide(word):
+    """A copy from before has only b, c and d to ask, and lacks the operator's word on them."""
     desk = serving(dark="a")
     for host in "bcd":
         desk.cut(host)
     greet(desk, "a", obeyed(desk, 100))
     assert desk.state.gaps.sync_from == desk.source("a").baseline
     assert (ask(desk, "era", "uuid"), ask(desk, "era", "derived")) == (NO, YES)
-    if remedy == "return":
-        greet(desk, "c", obeyed(desk, 100))
-    else:
-        desk.decide(requests.Retire(hosts=[*"bcd"]))
+    if word:
+        desk.decide(word(hosts=[*"bcd"]))
+        desk.run(2)
+        assert ask(desk, "era", "uuid") == NO
+    greet(desk, "c", obeyed(desk, 100))
     assert ask(desk, "era", "uuid") == YES
 
 

@@ -12,7 +12,7 @@ from rollcall.replica.facts.state import State
 OWNERS = {
     "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply", "ledger/rehearsal"),
     "standby": ("ledger/standby", "ledger/backup"),
-    "gaps": ("facts/suspension", "facts/witnesses", "facts/fleet/sessions", "ledger"),
+    "gaps": ("facts/majority", "facts/suspension", "facts/witnesses", "facts/fleet/sessions", "ledger"),
     "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),
     "fleet": ("facts/suspension", "facts/fleet", "facts/moves", "facts/rows/changes", "facts/rows/renaming", "ledger"),
     "map": ("facts/fleet", "ledger/hosts", "ledger/resources", "ledger/reports"),

@@ -1,8 +1,7 @@
-"""Host a is attested as off in the copies. It comes back while every witness is off, and gets a VM."""
+"""Host a is attested as off in the copies. It comes back while every witness is off, and is asked for a VM."""
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import SUBNET, decide, provision, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
@@ -10,7 +9,7 @@ from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_th
 IP = "10.1.0.9"
 
 
-@pytest.mark.parametrize("witnesses", ["up", bug("retired", "retired-witnesses-vouch")])
+@pytest.mark.parametrize("witnesses", ["up", "retired"])
 def test_no_address_is_given_twice(tmp_path, witnesses):
     with Cloud(tmp_path) as cloud:
         off = "bc" if witnesses == "retired" else ""
@@ -35,9 +34,9 @@ def test_no_address_is_given_twice(tmp_path, witnesses):
                 assert (said := decide(cloud, "retire", hosts=list(off))).get("count") == 2, said
             cloud.cli("roster", "confirm")
             settle(cloud, 3 - len(off))
-            assert (said := provision(cloud, vm="", host="a", ip=IP))["outcome"] == "created", said
+            first = provision(cloud, vm="", host="a", ip=IP)
 
-            cloud.kill("a")  # Its VM runs on.
+            cloud.kill("a")  # Any VM runs on.
             restart_the_store(cloud, restore)
             for host in off:
                 cloud.start_agent(host)
@@ -47,4 +46,6 @@ def test_no_address_is_given_twice(tmp_path, witnesses):
             cloud.advance()
             settle(cloud, 2)
             answer = provision(cloud, vm="", host="b", ip=IP)
-        assert answer["outcome"] == "refused", [cloud.tables(host)["ips"] for host in "ab"]
+        holders = [host for host in "ab" if cloud.tables(host).get("ips")]
+        assert holders == ["b" if off else "a"], (first, answer)
+        assert [first["outcome"], answer["outcome"]] == (["refused", "created"] if off else ["created", "refused"])

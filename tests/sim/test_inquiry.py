@@ -2,8 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
-from tests.sim.owed import Violation
 from tests.sim.restores import copy_of_store, roll_back
 from tests.sim.stage import cloud, refusal
 
@@ -17,7 +15,7 @@ def serve(sim, host, subnet, cidr):
     return refusal(sim, VM, host=host, subnet=subnet)
 
 
-@pytest.mark.parametrize("were_off", [False, bug(True, "silent-hosts-answer-an-inquiry", Violation)])
+@pytest.mark.parametrize("were_off", [False, True])
 def test_a_vm_is_made_once(were_off):
     sim = cloud()
     others = [host for host in sim.agents if host != "hv1"]
@@ -25,9 +23,10 @@ def test_a_vm_is_made_once(were_off):
         sim.cut(*others)
     sim.clock.run(12)
     copy = copy_of_store(sim)
-    assert serve(sim, "hv1", "one", "10.8.0.0/24") == "created"
+    first = serve(sim, "hv1", "one", "10.8.0.0/24")
     sim.agents["hv1"].kill()
     roll_back(sim, *copy)
     sim.network.heal()
     sim.clock.run(12)
-    assert serve(sim, "hv2", "two", "10.9.0.0/24") == "vm-id-unproven"
+    second = serve(sim, "hv2", "two", "10.9.0.0/24")
+    assert (first, second) == (("vm-id-unproven", "created") if were_off else ("created", "vm-id-unproven"))

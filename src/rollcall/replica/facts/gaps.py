@@ -47,6 +47,7 @@ class Gaps(msgspec.Struct):
     forgetful: set[str] = set()  # Hosts that may have a lost history's step under way, and keep no record of it.
     # The rest is of `witnesses`.
     witnesses: set[str] = set()
+    obeyed: set[str] | None = None  # The hosts that have in this incident, until they are a `majority`.
     untold: dict[str, int] = {}  # Chosen ids that ended with no VM, and where, until a witness has synced since.
     to_vouch: dict[str, int] = {}  # By host: the position that it remembers must be before this.
     may_have_lost: bool = False  # Nothing can show any more that no other history has served a request.

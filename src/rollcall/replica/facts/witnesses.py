@@ -8,12 +8,16 @@ synced a position that shows it:
 
 So nothing of the kind is lost if each of them, and each host that was connected, *vouches*: it remembers a position
 from before the cold start, and accepts the store.
+
+A copy asks only the witnesses that it has. So one joins only through another, and the last never leaves, whatever the
+operator says: that word can be lost too. A copy from before the rebuild has none, and asks a `majority`.
 """
 
 from collections.abc import Iterator
 
 from rollcall.model.protocol.agent import Hello, Position
 from rollcall.model.request_ids import era_of
+from rollcall.replica.facts import majority
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
@@ -50,17 +54,20 @@ def appoint(facts: Facts) -> None:
         state.gaps.witnesses = {
             host for host, last in reports if last and last.generation > state.epoch.last_generation
         }
-        drop_the_silent(state, connected_hosts(state))
+        drop_the_absent(facts, connected_hosts(state))
 
 
-def drop_the_silent(state: State, connected: set[str]) -> None:
-    """Only while most remain, since the last few might never come back."""
-    if 2 * len(present := state.gaps.witnesses & connected) > len(state.gaps.witnesses):
-        state.gaps.witnesses = present
+def drop_the_absent(facts: Facts, connected: set[str]) -> None:
+    """The only way out. Silent ones leave only while most remain, since the last few might never come back."""
+    gaps = facts.state.gaps
+    if present := gaps.witnesses & connected:
+        silent = {host for host in gaps.witnesses - present if facts.topology.sources.get(host)}
+        gaps.witnesses = present if len(present) > len(silent) else present | silent
 
 
 def tick(facts: Facts) -> None:
     gaps, sources = facts.state.gaps, facts.topology.sources
+    majority.tick(facts.state)
     if facts.state.epoch.has_settled:
         appoint(facts)
     if not (gaps.witnesses or gaps.untold):
@@ -72,9 +79,7 @@ def tick(facts: Facts) -> None:
     gaps.untold = {id: index for id, index in gaps.untold.items() if index >= synced}
     if gaps.witnesses:
         gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
-        gaps.witnesses -= {host for host in gaps.witnesses - connected if not sources.get(host)}
-        drop_the_silent(facts.state, connected)
-        appoint(facts)
+        drop_the_absent(facts, connected)
 
 
 def note_return(state: State, source: Source) -> None:

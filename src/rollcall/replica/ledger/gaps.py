@@ -5,7 +5,7 @@ Each agent that such a history reached remembers a generation which this one nev
 """
 
 from rollcall.model.protocol.agent import Hello, Position, Report
-from rollcall.replica.facts import suspension, witnesses
+from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
@@ -15,6 +15,8 @@ def note_advance(facts: Facts, generation: int) -> None:
     """In a new generation no agent can object to the last cold start, so any doubt of it becomes final."""
     suspension.note_advance(facts)
     gaps = facts.state.gaps
+    if not facts.state.epoch.signed:
+        majority.begin(facts.state)
     if gaps.rolled_back:
         gaps.assume_a_loss()
         facts.state.evidence.proved, facts.state.evidence.lost = 0, facts.state.index
@@ -52,7 +54,7 @@ def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report) ->
 def end_incident(facts: Facts) -> None:
     """No agent syncs a position until the next."""
     gaps, evidence = facts.state.gaps, facts.state.evidence
-    gaps.witnesses, gaps.untold, gaps.forgetful = set(), {}, set()
+    gaps.witnesses, gaps.obeyed, gaps.untold, gaps.forgetful = set(), None, {}, set()
     if evidence.proved > gaps.unsearched:
         gaps.unsearched = 0
     elif evidence.lost > evidence.given_up:  # Only this shows a loss under 0.5.0.

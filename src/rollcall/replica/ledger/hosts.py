@@ -26,7 +26,7 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 state.operator.once_attested.add(host)
                 topology.touch(host)
             _write_off(facts)
-            witnesses.drop_the_silent(state, witnesses.connected_hosts(state))  # A power cut may precede the next tick.
+            witnesses.drop_the_absent(facts, witnesses.connected_hosts(state))  # A power cut may precede the next tick.
         case effects.Readmitted(hosts):
             for host in hosts:
                 state.operator.barred.discard(host)

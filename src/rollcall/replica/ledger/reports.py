@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import entries, suspension, witnesses
+from rollcall.replica.facts import entries, majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import allowance, displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
@@ -60,6 +60,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing
+    majority.note_report(state, source)
     if report.sequence == 1:
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)

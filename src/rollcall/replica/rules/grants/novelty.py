@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from rollcall.model.request_ids import era_of, has_derived_vm
 from rollcall.model.requests import Provision
-from rollcall.replica.facts import witnesses
+from rollcall.replica.facts import majority, witnesses
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.world import World
 
@@ -30,8 +30,10 @@ class Doubt(NamedTuple):
 
 def _unvouched(world: World, hosts: tuple[str, ...]) -> Doubt | None:
     if (inquiry := world.state.gaps.inquiry) and len(inquiry.unheard) > inquiry.spared:
-        hosts += tuple(sorted(inquiry.unheard.difference(hosts)))
-    return Doubt(hosts) if hosts else None
+        hosts += tuple(sorted(inquiry.unheard))
+    if not (found := majority.count(world.state)).is_asked:
+        hosts += found.lacking
+    return Doubt(tuple(dict.fromkeys(hosts))) if hosts else None
 
 
 def searched(world: World) -> int:

@@ -13,6 +13,7 @@ from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
+from rollcall.replica.facts import majority
 from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
@@ -125,7 +126,7 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     message = f"{host} has come back, and no agent that was in service before it has been told"
     if called := novelty.to_call(world):
         return Obstacle("host-slow", message, "Try again.", passing=True, call=called, after=since)
-    next_step = "Restore one of those, or `rollcall retire` them if they are gone for good."
+    next_step = "Restore one of those. If all are gone for good, retire them and start an agent under one's name."
     silent = tuple(sorted(world.state.gaps.witnesses))
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
@@ -396,11 +397,16 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     """Nothing names the id, but one that a caller thought of may be that of a VM which nobody has reported.
     So may a random one, if the caller gave it to a history that is lost."""
     vm = job.request.vm
-    doubt = novelty.of_random_uuids(world) if _RANDOM_UUID.fullmatch(vm) else novelty.Doubt()
-    if doubt is None or has_derived_vm(job.request):
+    if has_derived_vm(job.request):
+        return None
+    next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
+    is_random = _RANDOM_UUID.fullmatch(vm)
+    if is_random and not (found := majority.count(world.state)).is_told:
+        message = f"The rebuild has reached under half of the listed hypervisors, so a restore could hide VM {vm}"
+        return Obstacle("vm-id-unproven", message, next_step, found.lacking, passing=not world.state.epoch.has_settled)
+    if not (doubt := novelty.of_random_uuids(world) if is_random else novelty.Doubt()):
         return None
     verdict, windows = verdicts.judge(world, "vms", (vm,)), world.cover.anywhere("hypervisor", table="vms")
-    next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
     if silent := _silent_hypervisors(world, "vms") or verdict.waiting_for:
         message = f"A VM with id {vm} may be on a host that has not answered"
         if doubt.hosts:

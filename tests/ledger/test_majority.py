@@ -1,0 +1,59 @@
+"""A copy from before the rebuild, and a history that went on from it, reach any hosts. See journal/witnesses.md."""
+
+from functools import cache
+from itertools import combinations
+
+import pytest
+
+from rollcall.model import requests
+from tests.ledger.desk import Desk, host_row, rows
+from tests.ledger.test_grants import new_term
+from tests.ledger.test_lost_history_and_chosen_ids import NO, YES, ask
+from tests.standby.nights import SUBNET
+
+
+def rebuilt(listed, reached, *, is_a_copy=False, word=None):
+    """No host was heard before. The subnet has a registrar, so only the id can stand in a request's way."""
+    desk = Desk(order=False)
+    if is_a_copy:
+        new_term(desk, "cold")
+    subnet = SUBNET | {"registrar": "sw"}
+    desk.order(rows(hosts=map(host_row, [*listed, "sw"]), subnets=[subnet]))
+    desk.join("sw", rows(subnets=[subnet]))
+    for host in reached:
+        desk.join(host)
+    desk.settle()
+    if word and (dark := sorted({*listed} - {*reached})):
+        desk.decide(word(hosts=dark))
+    desk.run(2)
+    return desk
+
+
+@cache
+def grants_a_uuid(listed, reached, **story):
+    return ask(rebuilt(listed, reached, **story), "era", "uuid", host=reached[0]) == YES
+
+
+@pytest.mark.parametrize("word", [None, requests.Attest, requests.Retire])
+@pytest.mark.parametrize("listed", ["ab", "abc", "abcd"])
+def test_two_histories_that_both_grant_a_uuid_have_a_host_in_common(listed, word):
+    parts = [part for size in range(1, len(listed)) for part in combinations(listed, size)]
+    lost = [part for part in parts if grants_a_uuid(listed, part, word=word)]
+    restored = [part for part in parts if grants_a_uuid(listed, part, is_a_copy=True)]
+    assert all({*one} & {*other} for one in lost for other in restored)
+    assert lost == [part for part in parts if 2 * len(part) >= len(listed)]
+    assert restored == [part for part in parts if 2 * len(part) > len(listed)]
+
+
+def test_too_few_hosts_hold_up_only_a_uuid_and_only_until_another_has_obeyed():
+    desk = rebuilt("abc", "a")
+    desk.join("b", obeys=False)
+    desk.restart()
+    assert (ask(desk, "era", "uuid"), ask(desk, "era", "derived")) == (NO, YES)
+    desk.report("b")
+    desk.cut("b")
+    assert ask(desk, "era", "uuid") == YES
+
+
+def test_a_copy_that_has_heard_half_may_retire_the_others():
+    assert grants_a_uuid("ab", "a", is_a_copy=True, word=requests.Retire)
