@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import SUBNET, decide, provision, setting_up
@@ -42,7 +41,7 @@ def test_a_host_is_late_after_a_power_cut(tmp_path, cuts):
         assert answer["outcome"] == "created", str(answer)
 
 
-@pytest.mark.parametrize("hosts", ["abc", bug("ab", "attested-host-must-vouch-for-itself")])
+@pytest.mark.parametrize("hosts", ["abc", "ab"])
 def test_no_host_is_late(tmp_path, hosts):
     with Cloud(tmp_path) as cloud:
         with setting_up():

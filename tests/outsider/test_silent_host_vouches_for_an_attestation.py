@@ -1,4 +1,7 @@
-"""Host a is attested as off when the store is copied. It comes back and gets a VM, and is cut off at the restore."""
+"""Host a is attested as off when the store is copied. It comes back, is asked for a VM, and is cut off at the restore.
+
+If b outlasted the attestation, its word alone must do after a power cut. So then a must wait for b.
+"""
 
 import pytest
 
@@ -9,16 +12,18 @@ from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_th
 IP = "10.1.0.9"
 
 
-@pytest.mark.parametrize("b_was_off", [False, True])
-def test_no_address_is_given_twice(tmp_path, b_was_off):
+@pytest.mark.parametrize(("b_was_off", "holder"), [("", "a"), ("before", "a"), ("after", "b")])
+def test_no_address_is_given_twice(tmp_path, b_was_off, holder):
     with Cloud(tmp_path) as cloud:
         with setting_up():
             cloud.start(*cloud.replicas)
             cloud.add_agents({"a": ("hypervisor", {}), "b": ("hypervisor", {})})
             cloud.rebuild({"subnets": [SUBNET]})
             cloud.silence("a")
+            if b_was_off == "before":
+                cloud.silence("b")
             assert decide(cloud, "attest", hosts=["a"]).get("count") == 1
-            if b_was_off:
+            if b_was_off == "after":
                 cloud.silence("b")
             restart_the_store(cloud, copy)
 
@@ -28,9 +33,9 @@ def test_no_address_is_given_twice(tmp_path, b_was_off):
                 assert decide(cloud, "attest", hosts=["b"]).get("count") == 1
             cloud.cli("roster", "confirm")
             settle(cloud, 1 if b_was_off else 2)
-            assert provision(cloud, vm="", host="a", ip=IP)["outcome"] == "created"
+            first = provision(cloud, vm="", host="a", ip=IP)
 
-            cloud.kill("a")  # Its VM runs on.
+            cloud.kill("a")  # Any VM runs on.
             restart_the_store(cloud, restore)
             if b_was_off:
                 cloud.start_agent("b")
@@ -39,4 +44,5 @@ def test_no_address_is_given_twice(tmp_path, b_was_off):
             settle(cloud, 1)
             roll_call(cloud)
             answer = provision(cloud, vm="", host="b", ip=IP)
-        assert answer["outcome"] == "refused", [cloud.tables(host)["ips"] for host in "ab"]
+        assert [host for host in "ab" if cloud.tables(host).get("ips")] == [holder], (first, answer)
+        assert [first["outcome"], answer["outcome"]] == ["created" if host == holder else "refused" for host in "ab"]

@@ -7,15 +7,10 @@ from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade, vm_on  # 
 from tests.outsider.test_upgrade_during_an_action import wait
 
 pytestmark = slow
-HALF_ARE_OFF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/attested-host-must-vouch-for-itself.md"
-)
 
 
 @latest
-@pytest.mark.parametrize(
-    ("upgraded", "hosts"), [(True, "ab"), (False, "abc"), pytest.param(False, "ab", marks=HALF_ARE_OFF)]
-)
+@pytest.mark.parametrize(("upgraded", "hosts"), [(True, "ab"), (False, "abc"), (False, "ab")])
 def test_a_release_from_before_an_attestation_stands(tmp_path, old, upgraded, hosts):  # noqa: F811
     source = old if upgraded else None
     with Cloud(tmp_path, source=source) as cloud:

@@ -54,15 +54,21 @@ def appoint(facts: Facts) -> None:
         state.gaps.witnesses = {
             host for host, last in reports if last and last.generation > state.epoch.last_generation
         }
-        drop_the_absent(facts, connected_hosts(state))
+        _drop_the_absent(facts, connected_hosts(state))
 
 
-def drop_the_absent(facts: Facts, connected: set[str]) -> None:
+def _drop_the_absent(facts: Facts, connected: set[str]) -> None:
     """The only way out. Silent ones leave only while most remain, since the last few might never come back."""
-    gaps = facts.state.gaps
+    gaps, attested = facts.state.gaps, facts.state.operator.attested
     if present := gaps.witnesses & connected:
-        silent = {host for host in gaps.witnesses - present if facts.topology.sources.get(host)}
+        silent = {h for h in gaps.witnesses - present if facts.topology.sources.get(h) and not attested.get(h)}
         gaps.witnesses = present if len(present) > len(silent) else present | silent
+
+
+def note_write_off(facts: Facts) -> None:
+    """A host cannot vouch for the word that it is off or gone. A power cut may precede the next tick."""
+    appoint(facts)
+    _drop_the_absent(facts, connected_hosts(facts.state))
 
 
 def tick(facts: Facts) -> None:
@@ -79,7 +85,7 @@ def tick(facts: Facts) -> None:
     gaps.untold = {id: index for id, index in gaps.untold.items() if index >= synced}
     if gaps.witnesses:
         gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
-        drop_the_absent(facts, connected)
+        _drop_the_absent(facts, connected)
 
 
 def note_return(state: State, source: Source) -> None:

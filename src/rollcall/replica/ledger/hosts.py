@@ -26,7 +26,6 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 state.operator.once_attested.add(host)
                 topology.touch(host)
             _write_off(facts)
-            witnesses.drop_the_absent(facts, witnesses.connected_hosts(state))  # A power cut may precede the next tick.
         case effects.Readmitted(hosts):
             for host in hosts:
                 state.operator.barred.discard(host)
@@ -108,6 +107,7 @@ def _enrol(facts: Facts, row: HostRow) -> None:
 def _write_off(facts: Facts) -> None:
     """Something may have just moved from these hosts to one that has not said so yet, so all must answer again."""
     facts.state.operator.written_off = facts.state.fleet.round_wanted = facts.state.index
+    witnesses.note_write_off(facts)
 
 
 def _retire(facts: Facts, effect: effects.Retired) -> None:
