@@ -32,6 +32,17 @@ def test_its_parts_stay_held_while_any_keeper_has_its_copy(fate, keeper):
     assert [each.host for each in reservations.listing(desk.world)] == ["a"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reservation-lost-with-its-host.md")
+def test_its_parts_stay_held_once_every_copy_is_lost():
+    request = reserve(lost := cloud())
+    if not told(lost, request).startswith("reserved"):
+        raise RuntimeError("the lost history was to confirm it")
+    new_term(desk := cloud(), "cold")
+    come_back(desk, *sorted(HOSTS))
+    desk.run(1)
+    assert not [part for part, terms in RIVALS.items() if desk.provision(part, **terms).outcome == "created"]
+
+
 def test_a_copy_of_the_first_format_counts():
     request = reserve(lost := cloud())
     _, fields = json.loads(lost.notes[request.request])

@@ -235,7 +235,18 @@ def test_to_retire_the_host_that_did_not_vouch_frees_random_uuids():
     assert ask(desk, "era", "uuid") == YES
 
 
-def test_but_it_ends_the_hope_for_chosen_ids():
+@pytest.mark.parametrize("remedy", ["return", "retire"])
+def test_but_not_beside_a_host_of_whose_return_only_that_one_may_have_known(remedy):
+    (desk := cold_start(serving(dark="e", hosts="abcde"))).decide(requests.Retire(hosts=["d"]))
+    assert ask(desk, "era", "uuid") == NO
+    if remedy == "return":
+        greet(desk, "e", obeyed(desk, 100))
+    else:
+        desk.decide(requests.Retire(hosts=["e"]))
+    assert ask(desk, "era", "uuid") == YES
+
+
+def test_and_it_ends_the_hope_for_chosen_ids():
     (desk := unnoticed_restore()).decide(requests.Retire(hosts=["d"]))
     assert ask(desk, "chosen", "derived") == NEVER
 
@@ -275,6 +286,14 @@ def test_a_host_that_comes_back_with_no_witness_gets_no_vm_that_a_restore_could_
         assert ask(desk, "era", "uuid") == NO
     greet(desk, "c", obeyed(desk, 100))
     assert ask(desk, "era", "uuid") == YES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/chosen-id-stays-uncertain.md")
+@pytest.mark.parametrize("history", [snapshot_restore, new_store])
+def test_a_chosen_id_that_nothing_has_used_ends_once_every_host_has_answered(history):
+    greet(desk := history(), "d", None)
+    desk.decide(requests.Roster())
+    assert ask(desk, "chosen", "derived") != NEVER
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/no-record-of-an-id-is-left.md")

@@ -9,6 +9,8 @@ from rollcall.model import requests
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grants import new_term
 from tests.ledger.test_lost_history_and_chosen_ids import NO, YES, ask
+from tests.ledger.test_restored_from_observing import greet, observing, rebuild
+from tests.open_bugs import bug
 from tests.standby.nights import SUBNET
 
 
@@ -57,3 +59,41 @@ def test_too_few_hosts_hold_up_only_a_uuid_and_only_until_another_has_obeyed():
 
 def test_a_copy_that_has_heard_half_may_retire_the_others():
     assert grants_a_uuid("ab", "a", is_a_copy=True, word=requests.Retire)
+
+
+def takes_the_address(desk, host):
+    return ask(desk, "era", "derived", host=host, ip="10.0.0.9") == YES
+
+
+@pytest.mark.parametrize("word", [requests.Attest, bug(requests.Retire, "retirement-before-the-rebuild")])
+def test_a_word_from_before_the_rebuild_hides_no_address(word):
+    """The lost history took a back, and reached no other host."""
+    lost, restored = observing("abc"), observing("abc")
+    for desk in (lost, restored):
+        desk.cut("a")
+        desk.decide(word(hosts=["a"]))
+    for host in "bc":
+        lost.cut(host)
+    lost.join("a")
+    lost.decide(requests.Readmit(hosts=["a"]))
+    rebuild(lost, 100)
+    lost.decide(requests.Attest(hosts=["b", "c"]))
+    if not takes_the_address(lost, "a"):
+        raise RuntimeError("the lost history was to grant it")
+    new_term(restored, "cold")
+    for host in "bc":
+        greet(restored, host, None)
+    rebuild(restored, 200)
+    assert not takes_the_address(restored, "b")
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_an_attestation_of_this_era_outlasts_the_order(has_restarted):
+    (desk := observing("abc")).cut("a")
+    if has_restarted:
+        new_term(desk, "cold")
+        for host in "bc":
+            greet(desk, host, None)
+    desk.decide(requests.Attest(hosts=["a"]))
+    rebuild(desk, 100)
+    assert takes_the_address(desk, "b")

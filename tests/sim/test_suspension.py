@@ -98,7 +98,8 @@ def test_hosts_that_were_off_throughout_vouch_for_nothing(word):
 
 
 @each_word
-def test_a_host_that_is_taken_back_waits_for_a_witness(word):
+@pytest.mark.parametrize("word_on_them", [None, requests.Attest, requests.Retire])
+def test_a_host_that_is_taken_back_waits_for_a_witness(word, word_on_them):
     sim = without_hv1(word)
     witnesses = [agent for agent in sim.agents.values() if agent.life]
     for agent in witnesses:
@@ -107,6 +108,9 @@ def test_a_host_that_is_taken_back_waits_for_a_witness(word):
     sim.agents["hv1"].start()
     sim.clock.run(6)
     sim.decide(requests.Readmit(hosts=["hv1"]))
+    if word_on_them:
+        assert sim.decide(word_on_them(hosts=[agent.host for agent in witnesses])).count == len(witnesses)
+        sim.clock.run(12)
     sim.operator.add_subnet(subnet="new", network="m", cidr="10.9.0.0/24")
     sim.clock.run(2)
     assert refusal(sim, "", host="hv1", subnet="new") == "host-slow"

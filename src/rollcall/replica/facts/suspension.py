@@ -62,9 +62,14 @@ def _suspend(facts: Facts) -> set[str]:
     state = facts.state
     state.gaps.retired_in_doubt |= bool(state.map.retired or state.map.retired_racks)
     state.gaps.list_in_doubt |= state.operator.roster or state.gaps.retired_in_doubt
-    hosts = [host for host, is_off in state.operator.attested.items() if is_off]
+    return _undo_attestations(facts, _ANY_POSITION)
+
+
+def _undo_attestations(facts: Facts, before: int) -> set[str]:
+    attested, said_at = facts.state.operator.attested, facts.state.map.excused
+    hosts = [host for host, is_off in attested.items() if is_off and said_at.get(host, 0) < before]
     for host in hosts:
-        state.operator.attested[host] = False
+        attested[host] = False
         facts.topology.touch(host)
     return set(hosts)
 
@@ -80,8 +85,12 @@ def make_final(facts: Facts) -> None:
 
 
 def note_advance(facts: Facts) -> None:
-    """Agents accept a new generation whatever they remember, so none can vouch any more."""
+    """Agents accept a new generation whatever they remember, so none can vouch any more.
+
+    Nor can any vouch for a cold start that came before the rebuild, since none had a position."""
     state = facts.state
+    if not state.epoch.signed and facts.entry_format == entries.FORMAT:
+        _undo_attestations(facts, state.gaps.cold)
     if state.gaps.rolled_back or any(
         each.lapse and not each.blind for each in state.fleet.sources.values() if _may_witness(state, each)
     ):

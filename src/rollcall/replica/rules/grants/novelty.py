@@ -56,7 +56,22 @@ def of_random_uuids(world: World) -> Doubt | None:
     if (evidence.lost > evidence.given_up or gaps.unsearched) and searched(world) <= gaps.unsearched:
         return Doubt()
     doubt = _unvouched(world, tuple(filter(world.topology.sources.get, gaps.to_vouch)))
-    return doubt if doubt and searched(world) <= gaps.cold else None
+    return doubt if doubt and searched(world) <= gaps.cold else _unknown_to_the_rest(world)
+
+
+def _unknown_to_the_rest(world: World) -> Doubt | None:
+    """A witness that was retired before it vouched may have been the only one to hear that a host was back."""
+    gaps, sources = world.state.gaps, world.topology.sources
+    since = max((min(cold, gaps.cold) for host, cold in gaps.to_vouch.items() if host not in sources), default=0)
+    if not since or searched(world) > since:
+        return None
+    windows = absences.anywhere(world, "vms")
+    unheard = tuple(
+        host
+        for host in windows.missing + windows.attested
+        if not any(each.last_report and each.last_report.log_index > since for each in sources.get(host, ()))
+    )
+    return Doubt(unheard) if unheard else None
 
 
 def unwitnessed(world: World, request: Provision, host: str) -> int:
