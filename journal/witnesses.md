@@ -22,7 +22,7 @@ Only the last was built. The others lost on paper.
 
 The rule is in `rules/grants/novelty.py`, and its facts in `facts/witnesses.py`.
 
-The *witnesses* are the hosts that have lately been in service. One that falls silent leaves the set, if more than half remain. One that comes back joins once a witness
+The *witnesses* are the hosts that have lately been in service. One that falls silent leaves the set, if more than half remain. One that is attested or retired leaves if any other is connected, so [the last never does](bugs/retired-witnesses-vouch.md). One that comes back joins once a witness
 has synced a later position. Until then it gets no VM whose request has a caller's id. A chosen id's refusal is told only once a witness has synced a position after it.
 
 Take any copy of the state, and let M be its witnesses and its connected hosts. A history that goes on from it can create on a host of M, which syncs first. To create elsewhere,
@@ -32,8 +32,11 @@ After a cold start each host of M must therefore *vouch*: its position is of thi
 | The store knows | A random UUID as `vm` | A request id with no era |
 | --- | --- | --- |
 | Of no cold start, or all of M have vouched | Is new | Is served once every hypervisor has answered in this era |
-| That a host of M has yet to vouch | Waits for that, or its retirement, or every hypervisor | Waits for that |
+| That a host of M has yet to vouch | Waits for that, or every hypervisor. If it is retired, for a report of every other | Waits for that |
 | Of a loss or an earlier store, or that a host of M has lost its disk | Waits for every hypervisor, once | Is never served: `uncertain`, with `request-id-unproven`. A saved outcome is still told, and so is a VM that is found |
+
+A copy from before the rebuild has no witnesses. There [the two sets are halves of the backup's hypervisors](bugs/silent-hosts-answer-an-inquiry.md), in `facts/majority.py`.
+In both cases the operator's word cannot stand in for a host that must be told, since that word is lost with the history.
 
 An override needs no rule of its own. If it lost something of this kind, a witness objects.
 An id with an era, and a derived VM id, wait for none of this.
@@ -45,7 +48,7 @@ An id with an era, and a derived VM id, wait for none of this.
   In the simulator's `restores` seeds 100 to 123, 27 of 28 plain requests with chosen ids were granted before, and 9 are now. Of those with an era, 29 of 104 were not granted, and now 31 of 105.
   With the chosen ids that stay uncertain, about 38% of all plain requests are not granted there, against 23% before.
 - A random UUID is refused beside a host that fell silent in a cold start, or in the seconds before. So it is beside any dark hypervisor, in a store that replaces one which agents remember.
-- If every witness is silent, a host that comes back gets no VM with a caller's id, until one of them is back or all are retired.
+- If every witness is silent, a host that comes back gets no VM with a caller's id, until one of them is back, or an agent under its name.
 - A host that comes back costs each agent one sync. A chosen id costs one at each agent that is next called, and its refusal a call of three hosts.
 - A chosen id that was granted but open at a cold start now lapses. It used to start afresh.
 - An agent can end the service of chosen ids by saying after a cold start that it has no memory.

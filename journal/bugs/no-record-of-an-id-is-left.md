@@ -7,6 +7,7 @@ That takes one of these:
 
 - The agents' disks go back together with the store's, within one generation.
 - The store is new, or a copy from before its rebuild had settled, and no agent that answers remembers the history that is lost.
+  With the same list of hosts, [a copy from before the rebuild is safe](silent-hosts-answer-an-inquiry.md) while the agents keep their disks.
 
 **Why no fix is possible.** In the first, every disk and message is that of a power cut. In the second, they are those of a first rebuild, which must grant a random UUID
 beside a dark rack. [Witnesses](../witnesses.md) cover every loss of which one that answers has a record. The rest ends only if such ids are never served.

@@ -34,3 +34,4 @@ If both fall silent before that, others are chosen. See `facts/requests/notes.py
 **Cost.** Two more agents sync and report, when a reservation is made and when it ends. That was not timed. A keeper that lies can take room on another host.
 
 **Bound.** No rule can recall it once the store and all three hosts have lost it. A keeper that is retired later is not replaced.
+The store then has the evidence of a power cut with no reservation. tests/ledger/test_forgotten_reservations.py has that as an expected failure.
