@@ -1,15 +1,18 @@
 """What a restored store learns again of a reservation, although its host has no copy."""
 
 import json
+from itertools import combinations
 
 import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import reservations
 from tests.ledger import test_reserved_on_plain_libvirt as plain
+from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grants import come_back, new_term
-from tests.ledger.test_reservations import RIVALS, cancel, cloud, cold_start, is_held, notes_due, reserve, told
+from tests.ledger.test_reservations import FRONT, RIVALS, cancel, cloud, cold_start, is_held, notes_due, reserve, told
 from tests.ledger.test_several_parts import HOSTS
 
 
@@ -30,6 +33,52 @@ def test_its_parts_stay_held_while_any_keeper_has_its_copy(fate, keeper):
     desk.run(1)
     assert all(is_held(desk, part) for part in RIVALS)
     assert [each.host for each in reservations.listing(desk.world)] == ["a"]
+
+
+RACKS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3", "e": "r4"}
+REACHES = {"near": "r1", "two": "r1 r2", "wide": ""}
+
+
+def four_racks():
+    subnets = [{"subnet": s, "network": s, "cidr": "10.0.0.0/24", "racks": racks} for s, racks in REACHES.items()]
+    desk = Desk(rows(hosts=[host_row(*each) for each in RACKS.items()], subnets=subnets))
+    for host, rack in RACKS.items():
+        desk.join(host, rows(subnets=subnets * (host == "b")), rack=rack)
+    desk.settle()
+    return desk
+
+
+def reserve_in(desk, first, *further):
+    return reserve(desk, subnet=first, volume="", ports=tuple(requests.Port(subnet=s, ip=FRONT) for s in further))
+
+
+@pytest.mark.parametrize("fate", ["emptied", requests.Attest, requests.Retire])
+@pytest.mark.parametrize("subnets", [["near"], ["two"], ["wide"], ["wide", "near"]])
+def test_no_silent_keepers_cost_it_its_addresses(subnets, fate):
+    reserve_in(lost := four_racks(), *subnets)
+    for silent in (part for size in range(4) for part in combinations("cde", size)):
+        new_term(desk := four_racks(), "cold")
+        for host in sorted(RACKS.keys() - {"a", *silent}):
+            desk.connect(host)
+            desk.report(host, notes=lost.copies.get(host, {}))
+        come_back(desk, "a") if fate == "emptied" else desk.decide(fate(hosts=["a"]))
+        desk.decide(requests.Roster())
+        desk.commit(entries.Waited(desk.state.gaps.cold))
+        for subnet in subnets:
+            answer = desk.provision(subnet, vm="", subnet=subnet, ip=FRONT, host="b")
+            assert answer.outcome == "refused", silent
+
+
+def test_the_caller_waits_for_a_copy_in_the_subnets_reach_and_other_racks_get_theirs_too():
+    desk = four_racks()
+    desk.keep_copies = lambda: None
+    request = reserve_in(desk, "near")
+    near, *far = desk.state.requests.reservations[request.request].keepers
+    for host in far:
+        desk.report(host, notes=notes_due(desk, host))
+    assert (near, len(far), told(desk, request)) == ("b", 2, "uncertain unanswered")
+    desk.report("b", notes=notes_due(desk, "b"))
+    assert told(desk, request) == "reserved"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reservation-lost-with-its-host.md")

@@ -4,7 +4,7 @@ A reservation lies on its own host, and with further *keepers*, since that host 
 What it said of its VM lies on whichever host has the VM, if that host cannot know it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import Literal
 
@@ -19,7 +19,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests.state import Given, Reservation
 
-KEEPERS = 2  # One must have its copy before the caller is told, so a silent one holds up nothing.
+KEEPERS = 2  # In its subnets' reach, and as many anywhere. One will do, so a silent one holds up nothing.
 OF_A_VM = "\x1f"  # Before its id, in the name of its note. No request's id has that character.
 # The format comes first.
 _RESERVATION = msgspec.json.Decoder(tuple[Literal[1, 2], Reservation])  # Format 1 has no keepers.
@@ -30,22 +30,46 @@ def _can_keep(facts: Facts, source: Source) -> bool:
     return source.reachable and source.obeys and len(facts.reserved.copies_on(source.host)) < MAX_NOTES
 
 
-def choose_keepers(facts: Facts, host: str) -> list[str]:
-    """In turn, and in other racks if there are any."""
-    fleet, rows = facts.state.fleet, facts.topology.hosts
-    turns = (fleet.sources.get((facts.state.index + n) % fleet.last_source + 1) for n in range(fleet.last_source))
-    racks, far, near = {rows[host].row.rack if host in rows else ""}, list[str](), list[str]()
-    for other in (each.host for each in turns if each and each.host != host and _can_keep(facts, each)):
-        rack = rows[other].row.rack if other in rows else ""
-        (near if rack in racks else far).append(other)
+def _rack(facts: Facts, host: str) -> str:
+    return known.row.rack if (known := facts.topology.hosts.get(host)) else ""
+
+
+def _reach(facts: Facts, held: Reservation) -> set[str]:
+    """The racks that all its subnets reach. Empty: any."""
+    subnets = (facts.topology.subnet(port.subnet) for port in held.request.all_ports)
+    reaches = [set(each.racks) for each in subnets if each and each.racks]
+    return set.intersection(*reaches) if reaches else set()
+
+
+def _spread(facts: Facts, host: str, sources: Iterable[Source | None]) -> list[str]:
+    """The first that can keep a copy, in other racks if there are any."""
+    racks, far, near = {_rack(facts, host)}, list[str](), list[str]()
+    for other in (each.host for each in sources if each and each.host != host and _can_keep(facts, each)):
+        (near if (rack := _rack(facts, other)) in racks else far).append(other)
         racks.add(rack)
         if len(far) == KEEPERS:
             break
     return list(dict.fromkeys(far + near))[:KEEPERS]
 
 
+def choose_keepers(facts: Facts, held: Reservation) -> list[str]:
+    """In turn. Some must be in its reach, since a store that has lost it awaits no other host."""
+    fleet, topology, turn = facts.state.fleet, facts.topology, facts.state.index
+    everyone = (fleet.sources.get((turn + n) % fleet.last_source + 1) for n in range(fleet.last_source))
+    hosts = sorted(host for rack in _reach(facts, held) for host in topology.racks.get(rack, ()))
+    first = turn % (len(hosts) or 1)
+    reached = (each for host in hosts[first:] + hosts[:first] for each in topology.sources.get(host, ()))
+    return list(dict.fromkeys(_spread(facts, held.host, reached) + _spread(facts, held.host, everyone)))
+
+
+def _needed_keepers(facts: Facts, held: Reservation) -> list[str]:
+    """One of these must have its copy before the caller is told."""
+    reach = _reach(facts, held)
+    return [host for host in held.keepers if _rack(facts, host) in reach] or held.keepers
+
+
 def has_lost_its_keepers(facts: Facts, held: Reservation) -> bool:
-    sources = (each for host in held.keepers for each in facts.topology.sources.get(host, ()))
+    sources = (each for host in _needed_keepers(facts, held) for each in facts.topology.sources.get(host, ()))
     return bool(held.keepers) and not any(_can_keep(facts, each) for each in sources)
 
 
@@ -54,7 +78,7 @@ def is_saved(facts: Facts, held: Reservation) -> bool:
         sources = facts.topology.sources.get(host, ())
         return any(held.request.request in facts.state.requests.noted.get(each.id, ()) for each in sources)
 
-    return is_on(held.host) and (not held.keepers or any(map(is_on, held.keepers)))
+    return is_on(held.host) and (not held.keepers or any(map(is_on, _needed_keepers(facts, held))))
 
 
 def _is_only_record(facts: Facts, vm: VmRow) -> bool:
@@ -96,7 +120,7 @@ def read_reservation(id: str, note: str) -> Reservation | None:
     except (msgspec.DecodeError, BadInput):
         return None
     is_whole = 0 < len(held.request.all_ports) == len(held.ips) == len(held.proofs) and addresses == held.addresses
-    is_whole &= len({*held.keepers} - {held.host}) == len(held.keepers) <= KEEPERS
+    is_whole &= len({*held.keepers} - {held.host}) == len(held.keepers) <= 2 * KEEPERS
     return held if is_whole and held.request.request == id and held.request.vm else None
 
 

@@ -21,7 +21,7 @@ def make(facts: Facts, job: Job, project: str) -> None:
     del state.requests.jobs[job.request.vm]
     parts = job.ips, job.proofs, job.addresses, job.volume_ids
     made = Reservation(job.request, job.host, *parts, job.who, job.left, state.at, state.index, state.gaps.era)
-    _begin(facts, replace(made, project=project, keepers=notes.choose_keepers(facts, job.host)), "Reserved")
+    _begin(facts, replace(made, project=project, keepers=notes.choose_keepers(facts, made)), "Reserved")
 
 
 def _begin(facts: Facts, held: Reservation, verb: str) -> None:
@@ -69,7 +69,7 @@ def tick(facts: Facts) -> None:
     for held in map(facts.state.requests.reservations.__getitem__, sorted(facts.reserved.unsaved)):
         if notes.has_lost_its_keepers(facts, held):
             facts.reserved.remove(held)
-            former, held.keepers = held.keepers, notes.choose_keepers(facts, held.host)
+            former, held.keepers = held.keepers, notes.choose_keepers(facts, held)
             facts.reserved.add(held)
             notes.send(facts, *former, *held.keepers)
             _confirm_if_saved(facts, held)
