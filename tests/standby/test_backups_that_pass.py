@@ -324,6 +324,8 @@ TIES = {
     "the port has no VM": {"port": {"vm": ""}},
     "it has no MAC": {"port": {"mac": ""}},
     "it has neither": {"port": {"vm": "", "mac": ""}},
+    "it has no MAC, and its VM no row": {"port": {"vm": "other", "mac": ""}},
+    "it has a MAC, and its VM no row": {"port": {"vm": "other"}},
     "the VM has no UUID": {"uuid": ""},
 }
 

@@ -33,13 +33,18 @@ def _begin(world: World, words: list[_Word], chore: Chore, ruling: Ruling) -> Ch
         said.sort(key=lambda word: word[2] is not None)  # No word of this decision is taken back.
         ruling.effects.append(effects.Matched(said, sources))
     chore.items = list(map(str, sources))
-    chore.done = [*chore.done, *(f"{id} is {listed or 'new'}" for _, id, listed in words)]
+    chore.done = [*chore.done, *map(_in_words, words)]
     return chore
 
 
+def _in_words(word: _Word) -> str:
+    return f"{word[1]} is {word[2] or 'new'}"
+
+
 def matched_all(world: World, chore: Chore, ruling: Ruling) -> Result | Chore:
-    """Once its VM is known, a card may be like one of that VM's ports."""
-    if chore.items and world.state.backup.is_in and (words := _all_that_are_clear(world)):
+    """Once its VM is known, a card may be like one of that VM's ports. Nothing is said twice, so that this ends."""
+    clear, said = _all_that_are_clear(world) if chore.items and world.state.backup.is_in else [], set(chore.done)
+    if words := [word for word in clear if _in_words(word) not in said]:
         return _begin(world, words, Chore("match-all", [], done=chore.done), ruling)
     return matched(world, chore, ruling)
 

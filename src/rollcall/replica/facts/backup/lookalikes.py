@@ -171,7 +171,7 @@ class Lookalikes:
         """A port of a VM that is joined to nothing. Its own id may well be true."""
         alike = {"MAC": self._known().ports_with(card.mac), "port": self._backup.find("ports", (card.port,))}
         for shared, ports in alike.items():
-            for listed in (port.vm for port in ports if port.vm):
+            for listed in (port.vm for port in ports if self._joins.has("vm", port.vm)):
                 self._signs["vms"][listed].append(_Sign(card.vm, shared, "ports", number))
 
     def _take_port(self, number: int, row: Row) -> None:
@@ -202,13 +202,22 @@ class Lookalikes:
         there = [reported for reported in there if not self._were_both_reported(table, listed, reported)]
         for reported in there:
             claims = self._claims.current(table, (reported,)) or self._claims.find(table, (reported,))
-            sides = self._backup.find(table, (listed,)), [claim.row for claim in claims]
+            sides = self._listed_rows(table, listed), [claim.row for claim in claims]
             is_derived = table == "vms" and "MAC" in shared[reported] and self._has_derived_mac(listed)
             pair = Pair(table, listed, reported, frozenset(shared[reported]), has_derived_mac=is_derived)
             former = [claim.row for claim in self._claims.find(table, (listed,))]
             yield pair._replace(differences=differences(table, *sides, pair.telling, former))
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
+
+    def _listed_rows(self, table: str, id: str) -> Sequence[Row]:
+        """A port's VM that nothing else knows of may be any guest."""
+
+        def is_known(vm: str) -> bool:
+            return self._joins.has("vm", vm) or bool(self._claims.find("vms", (vm,)))
+
+        rows = self._backup.find(table, (id,))
+        return [row if table == "vms" or is_known(row.vm) else row._replace(vm="") for row in rows]
 
     def _has_derived_mac(self, vm: str) -> bool:
         children = self._backup.children

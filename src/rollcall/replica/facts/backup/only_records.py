@@ -110,7 +110,7 @@ def _addresses(facts: Facts, new: Columns) -> Iterator[_Finding]:
 
 def _findable_ports(facts: Facts, new: Columns) -> Hashes:
     """Those that lead to a card, by the next backup or by their very ids. No release frees their addresses."""
-    is_bare = blanks.are_empty(new, "ports", "vm", _ALL) & blanks.are_empty(new, "ports", "mac", _ALL)
+    is_bare = ~within(_hashes(new, "ports", "vm"), new.hashes("vms", 0)) & blanks.are_empty(new, "ports", "mac", _ALL)
     told = facts.claims.columns
     current = np.flatnonzero(view(facts.claims.status["ports"]) == CURRENT)
     texts, places = told.values("ports", len(COLUMNS["ports"]), current)
