@@ -28,9 +28,10 @@ class OvnNetworks(Networks):
                 self._held[wired.network, range_of(address)][port] = address.partition("/")[0]
             if running.about[port].owner == wiring.METADATA:
                 self._owners[wired.network] = running.about[port].project
-        # The IP versions for which neutron seems to name DNS servers of its own, where a subnet has none.
-        unset = (running.dhcp.get(subnet) for subnet, dumped in recorded.dhcp.items() if not dumped.dns)
-        self._has_default_dns = {":" in each.cidr for each in unset if each and each.dns}
+        # Of the subnets that have no DNS servers in the dump, by IP version, how many are given some and how many none.
+        unset = (running.dhcp.get(subnet) for subnet in recorded.dhcp if not self.settings[subnet].dns)
+        self._given_dns = Counter((6 if ":" in each.cidr else 4, bool(each.dns)) for each in unset if each)
+        self._taken_for_no_default: set[int] = set()  # IP versions.
 
     def repair(self) -> None:
         # Those of the dump come first, since a newer one may have a segment that they gave up.
@@ -41,6 +42,9 @@ class OvnNetworks(Networks):
             self._place_subnet(network, cidr, ids.get((network, cidr), ""))
         for subnet in [subnet for subnets in self.subnets.values() for subnet in subnets]:
             self._follow_dhcp(subnet)
+        for version in sorted(self._taken_for_no_default):
+            remedy = f"If it has, give DNS server {NO_SERVER[version]} to the subnets whose guests are to get none"
+            self.work.note(Topic.UNCONFIRMED, f"that neutron has no default DNS servers for IPv{version}. {remedy}")
         for adrift in sorted(self.running.adrift - self.recorded.subnets.keys()):
             self.lost.append(ipaddress.ip_network(cidr := self.running.dhcp[adrift].cidr))
             why = "no port uses it, and OVN does not name its network. Create it again"
@@ -157,6 +161,17 @@ class OvnNetworks(Networks):
         follows_macs = all(subnet.derives(ip, ports[port].mac or "") for port, ip in held.items())
         return "slaac" * (is_advertised or follows_macs)
 
+    def _must_refuse_dns(self, subnet: Subnet, *, has_changed: bool) -> bool:
+        """For one that is given no server. Else neutron would give it the default, which only other subnets hint at."""
+        if not has_changed and self.settings[subnet.id].dns:  # It refuses in the dump.
+            return False
+        some, none = (self._given_dns[subnet.range.version, is_given] for is_given in (True, False))
+        # A few may have got servers of their own since. That is no reason to change all the others.
+        if some and (has_changed or some >= none):
+            return True
+        self._taken_for_no_default.add(subnet.range.version)
+        return False
+
     def _follow_dhcp(self, subnet: Subnet) -> None:
         served, dumped = self.running.dhcp.get(subnet.id), self.recorded.dhcp.get(subnet.id)
         about, key = f"subnet {subnet.id} ({subnet.range})", {"subnet_id": subnet.id}
@@ -167,19 +182,24 @@ class OvnNetworks(Networks):
             self.work.change(Topic.CORRECTED, f"{about}, from ovn: it has DHCP no more, or was deleted")
             self.sql.update("subnets", {"id": subnet.id}, {"enable_dhcp": 0})
             self.settings[subnet.id].has_dhcp = False
-        if not served or not (changes := served.unlike(dumped)):
+        if not served:
+            return
+        changes = served.unlike(dumped)
+        if served.dns == () and self._must_refuse_dns(subnet, has_changed="dns" in changes):
+            changes["dns"] = (NO_SERVER[subnet.range.version],)
+        if not changes:
             return
         self._switch_on(subnet)
         self.work.change(Topic.CORRECTED, f"{about}, from ovn: its DNS servers and routes")
         if "dns" in changes:
-            version = subnet.range.version
             self.sql.delete("dnsnameservers", key)
-            if served.dns:
-                why = "which may be neutron's default and not its own"
-                self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(served.dns)}, {why}.")
-            none = [NO_SERVER[version]] * ((version == 6) in self._has_default_dns)
-            self.settings[subnet.id].dns = list(served.dns or none)
-            for order, address in enumerate(served.dns or none):
+            if servers := list(changes["dns"]):
+                why = (
+                    "which may be neutron's default and not its own" if served.dns else "so that DHCP still names none"
+                )
+                self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(servers)}, {why}.")
+            self.settings[subnet.id].dns = servers
+            for order, address in enumerate(servers):
                 self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})
         if "routes" in changes:
             self.sql.delete("subnetroutes", key)
