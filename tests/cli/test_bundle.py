@@ -230,6 +230,36 @@ def test_a_host_whose_bundle_was_revoked_comes_back_with_a_new_one(tmp_path):
         eventually(lambda: status() == "covered", 60)
 
 
+def test_a_new_bundle_replaces_a_certificate_whose_revocation_only_the_store_knows(tmp_path):
+    """While the store is down it upgrades the agent all the same, and says what it could not do."""
+
+    def succeeds(line):
+        ran = cloud.rollcall(line)
+        assert ran.returncode == 0, ran.stderr
+
+    def install(bundle, options=""):
+        ran = cloud.install(f"--dir d --host h1 {options}", bundle)
+        assert ran.returncode == 0, ran.stderr
+        return ran.stdout
+
+    with with_bundle(tmp_path) as cloud:
+        with running(cloud):
+            succeeds("rebuild")
+            install("agent.run")
+            cloud.sees("vm", "on-h1")
+            install("agent.run", "--stop")
+            succeeds("enroll client elsewhere --role operate --signing-key --out elsewhere")
+            succeeds("revoke --token agent.run --config elsewhere/client.toml")
+        succeeds("enroll bundle --roster hosts.csv --template sources.toml --out new.run")
+        first, second = install("new.run"), install("new.run")
+        assert "Started: h1" in first and "Already running: h1" in second
+        install("new.run", "--stop")  # Or a gateway would tell it of the revocation.
+        with running(cloud):
+            install("new.run")
+            eventually(lambda: '"covered"' in cloud.rollcall("hosts --json").stdout, 60)
+        assert "keeps its certificate" in first and "keeps its certificate" not in install("new.run")
+
+
 def test_a_leaked_signing_key_is_replaced_by_the_steps_that_the_command_prints(tmp_path):
     def succeeds(line):
         ran = cloud.rollcall(line)

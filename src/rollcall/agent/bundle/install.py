@@ -23,8 +23,8 @@ from rollcall.common.config import AgentConfig
 from rollcall.common.display import plain
 from rollcall.common.net import pki, tls
 from rollcall.model import commands
-from rollcall.model.errors import BadInput, Refused, RollcallError
-from rollcall.model.signed import is_agent_revoked
+from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
+from rollcall.model.signed import family_of_token, is_agent_revoked
 
 STATE = Path("/var/lib/rollcall-agent")
 UNIT = Path("/etc/systemd/system/rollcall-agent.service")
@@ -48,8 +48,10 @@ def main(packed: bytes, code: Path, hosts: list[str], *, background: bool, stop:
                 print(plain(f"Stopped: {host}"))
             return
         # All enrol before any starts, since agents that are starting would take the processor.
+        is_store_up = True
         for host, file in files.items():
             _configure(manifest, host, file)
+            is_store_up = is_store_up and _enrol_anew(manifest, host, file)
         _run("sync", "-f", str(files[hosts[0]]))
         for host, file in files.items():
             command = [sys.executable, "-IS", str(code), str(file)]
@@ -101,6 +103,26 @@ def _configure(manifest: Manifest, host: str, file: Path) -> None:
     if file.exists():
         file.with_suffix(".old").write_bytes(file.read_bytes())
     fresh.replace(file)
+
+
+def _enrol_anew(manifest: Manifest, host: str, file: Path) -> bool:
+    """Only the store knows whether another token's certificate is revoked, so this token replaces it if it can.
+    Returns whether it is worth trying for the next host."""
+    credentials, mark = file.with_name("credentials"), _stale_mark(file)
+    serial = pki.identity(pki.load_certificate(credentials / "cert.pem")).serial
+    if serial.startswith(family_of_token(enrolment.read_token(manifest.token, None).serial)):
+        return True
+    was_stale = mark.exists()
+    mark.touch()
+    try:
+        enrolment.get_credentials(manifest.token, host, credentials)
+    except RollcallError as error:
+        if not was_stale:
+            mark.unlink()
+        advice = "run this bundle again" if isinstance(error, Unavailable) else "run a new bundle"
+        print(plain(f"Each host keeps its certificate, since {error.message}. If that is revoked, {advice} later."))
+        return False
+    return True
 
 
 def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool:
