@@ -2,8 +2,10 @@
 
 import pytest
 
+from rollcall.agent.core.pending import for_report
 from rollcall.model import requests
 from rollcall.model.machine import UNSTARTED
+from rollcall.model.pending import of_create
 from rollcall.model.request_ids import MADE_WITH, made_with, port_for
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_eras import HOSTS, SUBNETS, answer, cloud, ending, made, ordered, returns, through, wish
@@ -37,6 +39,18 @@ def test_a_lost_request_is_told_of_its_vm_although_that_has_changed(id, terms, n
     returns(through(desk, RESTORE), marked(request, **now))
     told = answer(desk, request)
     assert (told.outcome, told.host, told.port, told.ip) == ("created", "a", port_for(request), IP)
+
+
+@each_id
+@each_change
+@pytest.mark.parametrize(("whose", "outcome"), [("its own", "uncertain"), ("an earlier request's", "created")])
+def test_a_create_that_is_still_pending_under_its_vms_id_counts_only_if_it_is_its_own(id, terms, now, whose, outcome):
+    request = wish(desk := starts_vms_last(cloud()), id, **terms)
+    returns(through(desk, RESTORE), marked(request, **now))
+    tables = ("vms", "ports", "ips", *["attachments"] * bool(terms))
+    begun = made(request, tables, port="" if whose == "its own" else "of-the-other")
+    desk.report("a", pending=for_report([each for each in of_create(begun) if each.table != "vms"]))
+    assert ending(desk, request) == outcome
 
 
 @each_id

@@ -206,7 +206,8 @@ def _maker_has_told(world: World, job: Job) -> bool:
 
 
 def _lacks_a_part(world: World, job: Job) -> bool:
-    parts = pending.unshown(world, job.request.vm)
+    """An earlier request's create under the same VM id says nothing of this one."""
+    parts = (each for each in pending.unshown(world, job.request.vm) if each.owner in ("", *job.ports))
     return job.port in world.state.requests.broken or not all(unreported.is_named(world, each) for each in parts)
 
 
