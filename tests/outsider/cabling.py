@@ -39,7 +39,7 @@ def scrapped_beside_a_rack_without_cables(e):
     e.provision(7, "refused", "n4", "s2")
     e.operator(8, "roster confirm")
     e.provision(12, "created", "n3", "s2")
-    e.scopes = {"subnet:s2": "open", "rack:r3": "complete"}
+    e.scopes = {"subnet:s2": "open", "rack:r3": "open"}  # It is only off, and nothing says where.
 
 
 def scrapped_where_every_rack_has_cables(e):
