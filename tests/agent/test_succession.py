@@ -1,12 +1,27 @@
 """An agent takes a new signing key on the root's word alone, and never goes back."""
 
+from types import SimpleNamespace
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from rollcall.agent.core.fence import Decline, Fence
+from rollcall.agent.memory import GenerationFile
 from rollcall.agent.trust import Trusted
 from rollcall.common.net import pki, succession
-from rollcall.model.signed import Revocation, Succession, contents, sign
+from rollcall.gateway.core.receipts import shows_later_generation
+from rollcall.model.protocol.agent import Declined
+from rollcall.model.signed import (
+    MAX_GENERATION,
+    MAX_HEARD_GENERATION,
+    Generation,
+    Revocation,
+    Succession,
+    contents,
+    sign,
+)
+from tests.agent.fakes import OPERATOR
 from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
 
 
@@ -49,8 +64,42 @@ def test_a_thief_cannot_name_a_key(site, tmp_path, forger):
 
 def test_a_running_agent_takes_no_approval_of_the_old_key():
     world, agent = started()
-    agent.core.key_replaced(STRANGER.public_key(), world.now)
+    agent.core.key_replaced(STRANGER.public_key(), [OPERATOR.public_key()], world.now)
     old = world.store.generation
     world.store.generation = replace(old, signature=STRANGER.sign(old.payload))
     world.run(5)
     assert (ask(world, agent, approved(agent)), ask(world, agent, CREATE)) == ("bad-signature", "")
+
+
+@pytest.mark.parametrize("hears_late", [False, True])
+@pytest.mark.parametrize(
+    ("is_ours", "obeyed", "offered", "counts"),
+    [
+        (True, 7, 6, True),
+        (True, 7, 7, False),
+        (False, 7, 6, False),
+        (True, MAX_GENERATION, MAX_HEARD_GENERATION - 1, True),
+        (True, MAX_GENERATION, MAX_HEARD_GENERATION + 1, False),
+    ],
+    ids=["older", "the same", "another site's", "a thief's", "a thief's, after an advance"],
+)
+def test_what_an_ended_key_signed_still_bars_older_generations(
+    site, tmp_path, is_ours, obeyed, offered, counts, hears_late
+):
+    old = sign(Generation(obeyed, "store", 0), site.operator_key if is_ours else STRANGER)
+    (file := GenerationFile(tmp_path / "agent")).write(old)
+    replaced(tmp_path / "authority")
+    word, key = replaced(tmp_path / "authority")
+    (trusted := Trusted(tmp_path / "agent")).follow(word)
+    new, fence = sign(Generation(offered, "store", 0), key), Fence(None, trusted.key)
+    if hears_late:
+        fence.recall(old)
+    fence.trust(trusted.key, trusted.ended)
+    if not hears_late:
+        fence.recall(old)
+    assert isinstance(fence.judge(SimpleNamespace(attempt=1, generation=new), None, 0), Decline) == counts
+    assert fence.judge(SimpleNamespace(attempt=1, generation=old), None, 0) == Decline("bad-signature")
+    declined = Declined(1, "continuity", obeyed, signed=old)
+    assert shows_later_generation(declined, offered, trusted.key, trusted.ended) == counts
+    file.write(new)
+    assert file.read() == (old if counts else new)

@@ -130,6 +130,7 @@ class Agent:
         witnessed_from, lasts_from = (self._witness.begun_at, self._witness.lasts_from) if self._witness else (0.0, 0.0)
         since = max(tls.enrolled_at(config.credentials), lasts_from)
         self._core.fence.freshness = Freshness(place.kernel(), since, witnessed_from)
+        self._core.fence.trust(self._trusted.key, self._trusted.ended)
         self._core.fence.recall(self._generation.read())
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
         self._core.fence.recall_witnessed(self._of_namesakes)
@@ -149,14 +150,16 @@ class Agent:
         return self._directory.former(self._config.gateways, "agents")
 
     def learn(self, documents: list[Signed]) -> None:
-        if self._trusted.follow(documents):
+        ended = self._trusted.ended
+        self._trusted.follow(documents)
+        self.revocations.learn(documents)
+        if self._trusted.ended != ended:
             log.warning("the signing key was replaced", host=self._config.host)
             self._change_key()
-        self.revocations.learn(documents)
 
     def _change_key(self) -> None:
         if not self._defers(self._change_key):
-            self._core.key_replaced(self._trusted.key, _now())
+            self._core.key_replaced(self._trusted.key, self._trusted.ended, _now())
             self._perform()
 
     def on_documents(self, connection: Connection, documents: list[Signed]) -> None:

@@ -16,7 +16,7 @@ from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_wh
 from rollcall.common import disk
 from rollcall.model.errors import Forbidden
 from rollcall.model.pending import Pending
-from rollcall.model.signed import Generation, Signed, contents, verify
+from rollcall.model.signed import Generation, Signed, contents
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
 NOTES_FILE, PENDING_FILE = "reservations-1.json", "pending-1.json"
@@ -91,16 +91,13 @@ class GenerationFile:
             self._saved = msgspec.json.decode(self._path.read_bytes(), type=Signed)
         return self._saved
 
-    def _of_this_key(self) -> Generation | None:
-        """The number of another site, or of a key that was replaced, counts for nothing."""
-        with suppress(Forbidden):
-            return verify(self._saved, Generation, trust.key_of(self._credentials)) if self._saved else None
-        return None
+    def _of_this_site(self) -> Generation | None:
+        return trust.obeyed(self._credentials, self._saved) if self._saved else None
 
     def _is_above(self, signed: Signed) -> bool:
         with suppress(Forbidden):
             if self._saved and contents(self._saved, Generation).number > contents(signed, Generation).number:
-                return self._of_this_key() is not None
+                return bool((own := self._of_this_site()) and own.number > contents(signed, Generation).number)
         return False
 
     def write(self, signed: Signed | None) -> None:

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from rollcall.common.net import tls
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
-from rollcall.model.signed import Signed, Succession, contents, lasting_kind
+from rollcall.model.signed import Generation, Signed, Succession, contents, ended_keys, lasting_kind, past_generation
 
 
 class Trusted:
@@ -19,6 +19,10 @@ class Trusted:
         self.key = tls.operator_public_key(credentials)
         self.revocations, self.directory = Revocations(credentials), Directory(credentials)
         self.follow(self.revocations.documents)
+
+    @property
+    def ended(self) -> list[Ed25519PublicKey]:
+        return ended_keys(self.revocations.documents, self.key)
 
     def follow(self, documents: Iterable[Signed]) -> bool:
         """Returns whether they replace the key."""
@@ -34,5 +38,6 @@ class Trusted:
         return bool(found)
 
 
-def key_of(credentials: Path) -> Ed25519PublicKey:
-    return Trusted(credentials).key
+def obeyed(credentials: Path, signed: Signed) -> Generation | None:
+    trusted = Trusted(credentials)
+    return past_generation(signed, trusted.key, trusted.ended)

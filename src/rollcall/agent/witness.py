@@ -36,7 +36,7 @@ class _Latest(GenerationFile):
         with suppress(Forbidden):
             offered = contents(signed, Generation)
             if self._saved and contents(self._saved, Generation).signed_at > offered.signed_at:
-                return not (own := self._of_this_key()) or own.number >= offered.number
+                return not (own := self._of_this_site()) or own.number >= offered.number
         return False
 
 

@@ -17,7 +17,7 @@ from rollcall.gateway.core.effects import Submit
 from rollcall.gateway.stores import Events, Stores
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol.gateway import Expiring
-from rollcall.model.signed import Signed
+from rollcall.model.signed import Signed, ended_keys
 
 LOG_EVERY_S = 1.0
 EXPIRIES_EVERY_S = 5.0
@@ -56,6 +56,7 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self.core = GatewayCore(self._store_addresses(), self._operator, Random(), now())
         self.core.uplink.former = self._former_addresses()
+        self.core.ended_keys = ended_keys(self._revocations.documents, self._operator)
         try:
             self._agents = Agents(
                 self._config.listen_agents, self._server_context, self._documents, self.core, self._input
@@ -87,7 +88,9 @@ class Gateway:
 
     def _learn(self, documents: list[Signed]) -> None:
         """A revocation counts before the next message. Work on files goes to a thread, in case their folder hangs."""
-        self._pass_on(self._revocations.learn(documents, saver=self._keeper))
+        is_new = self._revocations.learn(documents, saver=self._keeper)
+        self.core.ended_keys = ended_keys(self._revocations.documents, self._operator)
+        self._pass_on(is_new)
         learning = asyncio.wrap_future(self._keeper.submit(self._learn_members, documents))
         learning.add_done_callback(lambda done: self._pass_on(done.result()))
 

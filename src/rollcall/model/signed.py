@@ -1,7 +1,7 @@
 """Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
 
@@ -179,3 +179,28 @@ def verify(signed: Signed, kind: type[Document], key: Ed25519PublicKey) -> Docum
     except InvalidSignature:
         raise Forbidden(f"the operator did not sign this {kind.__name__.lower()}", code="bad-signature") from None
     return contents(signed, kind)
+
+
+def ended_keys(documents: Iterable[Signed], key: Ed25519PublicKey) -> list[Ed25519PublicKey]:
+    """Those that this key says it has replaced."""
+    names: set[str] = set()
+    for each in documents:
+        with suppress(Forbidden):
+            if contents(each, Succession).key == key.public_bytes_raw().hex():
+                names.update(verify(each, Succession, key).ends)
+    return [Ed25519PublicKey.from_public_bytes(bytes.fromhex(name)) for name in sorted(names)]
+
+
+def past_generation(
+    signed: Signed | None, key: Ed25519PublicKey, ended: Iterable[Ed25519PublicKey] = ()
+) -> Generation | None:
+    """One that an agent has obeyed, unless it is another site's. It is a reason to refuse, never to obey.
+
+    An ended key may have been stolen, so its number counts only as far as `epoch advance` can pass it."""
+    for signer in (key, *ended):
+        with suppress(Forbidden):
+            if signed:
+                said = verify(signed, Generation, signer)
+                most = MAX_GENERATION if signer is key else MAX_HEARD_GENERATION
+                return msgspec.structs.replace(said, number=min(said.number, most))
+    return None

@@ -170,8 +170,10 @@ class AgentCore:
             self._judge_anew(now)
         return is_later
 
-    def key_replaced(self, operator: Ed25519PublicKey, now: Now) -> None:
-        self.fence.operator, self._commands.approvals = operator, Approvals(self.host, self.boot, operator)
+    def key_replaced(self, operator: Ed25519PublicKey, ended: list[Ed25519PublicKey], now: Now) -> None:
+        if operator != self.fence.operator:
+            self._commands.approvals = Approvals(self.host, self.boot, operator)
+        self.fence.trust(operator, ended)
         self._judge_anew(now)
 
     def _judge_anew(self, now: Now) -> None:

@@ -1,5 +1,6 @@
 """The first two guards, epoch and continuity: whom the agent may obey, given what it remembers."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -12,7 +13,7 @@ from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import MAX_PERMITS, Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import MAX_NOTES, Declined, Position, Welcome
-from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, sign, verify
+from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, past_generation, sign, verify
 
 
 class Trust(Enum):
@@ -48,15 +49,25 @@ class Fence:
         self._generation_revision = 0
         self._latest_session = 0  # Of the remembered generation.
         self.operator = operator
+        self._ended: Sequence[Ed25519PublicKey] = ()
+        self._recalled: list[Signed] = []
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
         self.freshness = Freshness()
 
     def recall(self, signed: Signed | None) -> None:
         """A generation that this agent has obeyed, though its memory may be lost or older."""
-        with suppress(Forbidden):  # It was enrolled with another site since.
-            if signed and (floor := verify(signed, Generation, self.operator)).number > self.generation:
-                self._floor, self._signed_floor = floor, signed
+        if signed and signed not in self._recalled:
+            self._recalled.append(signed)
+        if (floor := past_generation(signed, self.operator, self._ended)) and floor.number > self.generation:
+            self._floor, self._signed_floor = floor, signed
+
+    def trust(self, operator: Ed25519PublicKey, ended: Sequence[Ed25519PublicKey]) -> None:
+        """The keys say which of the generations that it has recalled count, and how far."""
+        self.operator, self._ended = operator, ended
+        self._floor, self._signed_floor = Generation(0, "", 0), None
+        for signed in self._recalled:
+            self.recall(signed)
 
     def recall_witnessed(self, signed: Signed | None) -> bool:
         """The last that this host obeyed in this boot. Returns whether that is later than all it knew of.

@@ -47,6 +47,7 @@ class GatewayCore:
         # It takes agents at once, so that after a restart their handshakes overlap with the election.
         self._effects: list[Effect] = [Accept(True)]
         self.accepting, self._operator = True, operator
+        self.ended_keys: list[Ed25519PublicKey] = []
         self.uplink = Uplink(stores, random, self._effects, now)
         self.uplink.dates = self._dates
         self.peers: dict[int, Peer] = {}
@@ -255,7 +256,7 @@ class GatewayCore:
         believed = (
             not visit.generation
             or receipts.shows_lost_position(declined, visit.index, visit.proof, secret)
-            or receipts.shows_later_generation(declined, visit.generation, self._operator)
+            or receipts.shows_later_generation(declined, visit.generation, self._operator, self.ended_keys)
         )
         return wire.Declined(declined.session, declined.code, declined.generation, unproven=not believed)
 

@@ -6,14 +6,12 @@ generation, so it is of no use once the operator has advanced the epoch.
 """
 
 import hmac
-from contextlib import suppress
 from functools import lru_cache
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import Declined, Position
-from rollcall.model.signed import Generation, verify
+from rollcall.model.signed import past_generation
 
 RECEIPT_BYTES = 16
 
@@ -34,7 +32,8 @@ def shows_lost_position(declined: Declined, index: int, nonce: bytes, secret: by
     return hmac.compare_digest(shown.receipt, with_receipt(shown, declined.generation, secret).receipt)
 
 
-def shows_later_generation(declined: Declined, current: int, operator: Ed25519PublicKey) -> bool:
-    with suppress(Forbidden):
-        return bool(declined.signed and verify(declined.signed, Generation, operator).number > current)
-    return False
+def shows_later_generation(
+    declined: Declined, current: int, operator: Ed25519PublicKey, ended: list[Ed25519PublicKey]
+) -> bool:
+    shown = past_generation(declined.signed, operator, ended)
+    return bool(shown and shown.number > current)

@@ -63,9 +63,10 @@ class Site:
 
     @cached_property
     def revocations(self) -> list[Signed]:
-        """Those that the site's own clients have heard of."""
+        """Those that the site's own clients have heard of, and the word on which signing keys have ended."""
         folders = sorted(self.directory.glob("clients/*/credentials"))
-        return list(dict.fromkeys(each for folder in folders for each in Revocations(folder).documents))
+        heard = [each for folder in folders for each in Revocations(folder).documents]
+        return list(dict.fromkeys(heard + succession.latest(self.directory / "authority")))
 
     def _issue(self, folder: Path, role: str, name: str) -> None:
         self.authority.issue(folder / "credentials", role, name)
@@ -157,7 +158,6 @@ class Site:
         if signs:
             client.operator_key = Path("operator.key")
             pki.write_private(folder / client.operator_key, pki.key_pem(self.authority.operator_key))
-            Revocations(folder / "credentials").learn(succession.latest(self.directory / "authority"))
         return _save(client, folder / "client.toml")
 
 
