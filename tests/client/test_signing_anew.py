@@ -37,6 +37,7 @@ def test_what_is_signed(lists, signed):
     assert signed_anew(client(*lists), OPERATOR) == signed
 
 
-def test_it_is_refused_while_too_few_answer():
+@pytest.mark.parametrize("lists", [[[OLD], None, None], [[OLD], [], None], [[OLD], [OLD], [], None, None]])
+def test_it_is_refused_while_too_few_answer(lists):
     with pytest.raises(Unavailable):
-        signed_anew(client([OLD], None, None), OPERATOR)
+        signed_anew(client(*lists), OPERATOR)

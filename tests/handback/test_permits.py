@@ -49,6 +49,18 @@ def test_it_releases_once_and_holds_as_often_as_needed():
     assert [action for action, _ in agent.machine.acts] == ["restart", "hold", "hold"]
 
 
+def test_once_the_key_is_replaced_only_the_very_permit_that_released_a_host_holds_it_again():
+    world, agent = started()
+    assert ask(world, agent, order(world)) == ""
+    agent.core.key_replaced(STRANGER.public_key(), [OPERATOR.public_key()], world.now)
+    old = world.store.generation
+    world.store.generation = replace(old, signature=STRANGER.sign(old.payload))
+    world.run(5)
+    assert ask(world, agent, order(world, "forged", "hold", expires_at=TODAY + DAY)) == "bad-signature"
+    assert ask(world, agent, order(world, "replay")) == "bad-signature"
+    assert ask(world, agent, order(world, "hold", "hold")) == ""
+
+
 def test_it_is_worth_nothing_in_a_later_incident_even_to_a_new_agent_process():
     world, agent = started()
     earlier = order(world)

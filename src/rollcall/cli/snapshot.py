@@ -120,8 +120,9 @@ def _restore(server: ServerConfig, saved: bytes, is_ours: bool) -> going_back.Re
         storage = Storage(folder, server.replica, len(server.peers), Tuning(), outside)
         cluster = cluster_of(server.credentials)
         check = None if is_ours else functools.partial(_check_signer, server.credentials)
-        done = going_back.restore(storage, cluster, saved, known, time.time(), random.SystemRandom(), kept.write, check)
-        if not members_file.read(outside) and (members := site_members.read(server.credentials, len(server.peers))):
+        members, chance = site_members.read(server.credentials, len(server.peers)), random.SystemRandom()
+        done = going_back.restore(storage, cluster, saved, known, time.time(), chance, kept.write, check, members)
+        if members and (not (recorded := members_file.read(outside)) or members.knows_more_than(recorded)):
             members_file.write(outside, members)
         return done
 

@@ -27,7 +27,8 @@ def signed_anew(client: Client, key: Ed25519PrivateKey, own: Iterable[Signed] = 
         if lasting_kind(each) is Succession and each.signature == key.sign(each.payload):
             votes[each.payload] = len(servers)
     due = [new for payload in sorted(votes) if (new := Signed(payload, key.sign(payload))) not in set().union(*lists)]
-    if due and 2 * len(lists) <= len(servers):
-        message = "most replicas must answer, so that what an earlier key signed can be signed anew"
+    silent, half = len(servers) - len(lists), len(servers) // 2
+    if any(len(lists) <= half or votes[each.payload] <= half < votes[each.payload] + silent for each in due):
+        message = "more replicas must answer, so that what an earlier key signed can be signed anew"
         raise Unavailable(message, code="no-quorum", next_step="See `rollcall doctor`, and run it again.")
-    return [each for each in due if 2 * votes[each.payload] > len(servers)]
+    return [each for each in due if votes[each.payload] > half]

@@ -16,6 +16,7 @@ class Permits:
         self._host, self._fence = host, fence
         self._used: set[str] = set()
         self._inherited = frozenset(fence.permits)  # An earlier process may have used these.
+        self._spent: dict[Signed, Permit] = {}  # A batch can be held again although the key was replaced meanwhile.
         self._in_hand: dict[str, str] = {}  # By order.
         self.legacy: list[str] = []  # By the last scan.
 
@@ -35,7 +36,8 @@ class Permits:
     def spend(self, signed: Signed, action: str, store: str, generation: int, rows: Rows, unix: float) -> bool:
         """Returns whether anything is left to do, or raises the reason why it may not be done. A permit releases once,
         so daemons that were held again need a new one."""
-        permit = verify(signed, Permit, self._fence.operator)
+        spent = self._spent.get(signed) if action == "hold" else None
+        permit = spent or verify(signed, Permit, self._fence.operator)
         if (permit.generation, permit.store) != (generation, store):
             message = f"the hand-back is of generation {permit.generation} of store {permit.store[:40]}"
             raise Refused(message, code="wrong-generation")
@@ -47,6 +49,7 @@ class Permits:
             raise Refused("the hand-back's signature has expired", code="approval-expired")
         if action == "hold":
             return True
+        self._spent[signed] = permit
         if (mark := _mark(permit)) in self._inherited and self.legacy and not rows.says("held"):
             return False
         if mark in self._used or mark in self._inherited:

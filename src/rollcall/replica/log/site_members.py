@@ -1,6 +1,7 @@
 """The members as the operator's site knew them when this replica was enrolled.
 
-Only a restore goes by them, and only for want of a `members_file`. Any configuration that a leader made outranks them.
+Only a restore goes by them. A configuration that a leader made outranks them, unless it has missed one of their changes
+and is itself on a restored replica.
 """
 
 from pathlib import Path
@@ -25,7 +26,8 @@ def write(credentials: Path, documents: list[Signed]) -> None:
 def read(credentials: Path, size: int) -> Configuration | None:
     """None if the members had never changed."""
     documents = sorted(Directory(credentials / _FOLDER).documents, key=lambda each: each.signature)
-    everyone, spares = {number: Replica(number) for number in range(size)}, set()
+    everyone = {number: Replica(number) for number in range(size)}
+    admissions: dict[int, Admission] = {}
     for signed in documents:
         said = msgspec.json.decode(signed.payload, type=Admission | Removal)
         replica = everyone.get(said.replica) or Replica(said.replica, said.addresses)
@@ -33,8 +35,11 @@ def read(credentials: Path, size: int) -> Configuration | None:
             everyone[said.replica] = replace(replica, removal=signed)
         else:
             everyone[said.replica] = replace(replica, zone=said.zone, admission=signed)
-            if said.spare:
-                spares.add(said.replica)
+            admissions[said.replica] = said
+    spares: set[int] = set()
+    for number, admission in sorted(admissions.items()):  # A successor has the higher number.
+        if admission.spare if admission.replaces is None else admission.replaces in spares:
+            spares.add(number)
     replicas = tuple(everyone[number] for number in sorted(everyone) if not everyone[number].removal)
     former = tuple(everyone[number] for number in sorted(everyone) if everyone[number].removal)
     ranked = sorted((each.number for each in replicas), key=spares.__contains__)

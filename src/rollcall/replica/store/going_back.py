@@ -24,6 +24,7 @@ from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
 from rollcall.replica.log import revoked
 from rollcall.replica.log.begin_at import begin_at
+from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import Read, ReadChunk, Stored
 from rollcall.replica.log.core.messages import term_of
 from rollcall.replica.log.folder import RealFolder
@@ -60,10 +61,11 @@ def restore(
     random: Random,
     keep: Callable[[bytes], None],
     check: Callable[[State], None] | None = None,
+    members: Configuration | None = None,
 ) -> Restore:
     """`known` has what the replica knows outside its log. `keep` gets the entry before the log is touched.
 
-    `check` may refuse the snapshot, if there is no log to compare it with."""
+    `check` may refuse the snapshot, if there is no log to compare it with. `members` are the site's."""
     state, stored, present, unread = state_of(saved), storage.open(), State(), ""
     try:
         for world in _replay(storage, stored):
@@ -76,6 +78,8 @@ def restore(
         check(state)
     keep(entries.encode(known := _with(known, present.epoch), at))
     entry = entries.encode(replace(known, snapshot=state.index), at)
+    if members and members.knows_more_than(stored.state.configuration):
+        stored.state = replace(stored.state, changed=members)
     begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random, at)
     return Restore(state, present.index, unread)
 

@@ -95,6 +95,19 @@ class Configuration(msgspec.Struct, frozen=True):
     def is_changing(self) -> bool:
         return bool(self.outgoing) or self.voters != self.wanted or any(each.removal for each in self.replicas)
 
+    @property
+    def is_the_sites(self) -> bool:
+        """A restore made it of the operator's documents. No leader has stamped it, so its version says nothing."""
+        return not self.stamp and self.number > 0
+
+    def knows_more_than(self, other: "Configuration") -> bool:
+        """Of admissions and removals, which cannot be taken back."""
+        return self._events() > other._events()
+
+    def _events(self) -> set[tuple[int, str]]:
+        everyone = *self.replicas, *self.former
+        return {(each.number, "in") for each in everyone} | {(each.number, "out") for each in everyone if each.removal}
+
     def is_majority(self, numbers: Collection[int]) -> bool:
         return all(len(half.intersection(numbers)) >= quorum.majority(len(half)) for half in self.halves)
 

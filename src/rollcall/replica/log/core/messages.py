@@ -112,6 +112,7 @@ class Configure(_Body, frozen=True):
 
     configuration: Configuration
     overrides: tuple[Override, ...]
+    is_restored: bool = False  # The sender is back at a snapshot, and has met no leader since it started.
 
 
 class AskChange(_Body, frozen=True):

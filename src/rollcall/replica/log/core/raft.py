@@ -110,7 +110,7 @@ class Raft:
     def receive(self, envelope: Envelope) -> None:
         member, sender, body = self.member, envelope.sender, envelope.body
         if isinstance(body, Configure) and not self._estrangement(envelope):
-            self._on_configure(body, envelope.standing)
+            self._on_configure(sender, body, envelope.standing)
         if sender not in member.peers:
             if isinstance(body, Hello) and sender in member.configuration.removed:
                 self._configure_if_behind(sender, body)
@@ -187,9 +187,15 @@ class Raft:
             else:
                 self._resign()
 
-    def _on_configure(self, told: Configure, standing: Standing) -> None:
-        """A quorum that runs goes on, so its replicas take none from a rival history."""
-        member, configuration = self.member, told.configuration
+    def _on_configure(self, sender: int, told: Configure, standing: Standing) -> None:
+        """A quorum that runs goes on, so its replicas take none from a rival history.
+
+        Among restored replicas, the site's members outrank any that have missed a change, whatever their version."""
+        member, configuration, own = self.member, told.configuration, self.member.configuration
+        if told.is_restored and own.is_the_sites and own.knows_more_than(configuration):
+            return self._tell_members(sender, own)
+        if told.is_restored and self._is_restored and configuration.is_the_sites and configuration.knows_more_than(own):
+            return self._configure(configuration)
         if configuration.version <= member.configuration.version:
             return
         if (term := term_of(configuration.stamp)) > member.term:
@@ -216,7 +222,7 @@ class Raft:
         member, self.campaign = self.member, None  # Its votes were asked for under another.
         staying = configuration.numbers if member.id in configuration.numbers else []
         for number in [number for number in member.peers if number not in staying]:
-            member.send(number, Configure(configuration, member.state.overrides))
+            self._tell_members(number, configuration)
             self.lose(number)
             if self.leading:
                 self.leading.part_with(number)
@@ -233,7 +239,14 @@ class Raft:
     def _configure_if_behind(self, number: int, hello: Hello | None) -> None:
         member = self.member
         if hello is None or hello.configured < member.configuration.version:
-            member.send(number, Configure(member.configuration, member.state.overrides))
+            self._tell_members(number, member.configuration)
+
+    def _tell_members(self, number: int, configuration: Configuration) -> None:
+        self.member.send(number, Configure(configuration, self.member.state.overrides, self._is_restored))
+
+    @property
+    def _is_restored(self) -> bool:
+        return self.member.state.is_restored and not (self.leading or self.following)
 
     def _resign(self) -> None:
         self._stop_leading()
