@@ -53,6 +53,33 @@ def test_a_snapshot_and_the_authority_are_enough_after_replacements(tmp_path):
         assert until(lambda: cloud.get(2, "members")[1])["removed"] == [0, 1]
 
 
+def test_a_copy_of_data_and_the_authority_are_enough_after_replacements(tmp_path):
+    with Cloud(tmp_path) as cloud, Cloud(_made(tmp_path / "ports")) as unused:
+        cloud.start(*cloud.replicas)
+        cloud.ready()
+        cloud.write(0, "decide", id="noted", what={"act": "revoke", "serials": ["abc"]}, why="before the copy")
+        until(lambda: "before the copy" in str(cloud.get(0, "audit")[1]))
+        cloud.kill(0)
+        shutil.copytree(cloud.site / "replica-0/data/log", tmp_path / "copy/log")
+        cloud.start(0)
+        cloud.ready()
+        for old in (0, 1):
+            cloud.cli("replicas", "replace", old, "--host", "127.0.0.1", "--port", unused.port + 10 * old)
+            cloud.start(3 + old)
+            cloud.cli("replicas", "wait")
+        for number in range(5):
+            cloud.kill(number)
+            shutil.rmtree(cloud.site / f"replica-{number}")
+        cloud.cli("snapshot", "save", "saved", "--from-data", tmp_path / "copy")
+        for number in (2, 3, 4):
+            cloud.cli("enroll", "replica", number, "--out", home := cloud.site / f"replica-{number}")
+            cloud.cli("snapshot", "restore", "saved", "--config", home / "server.toml", "--accept-data-loss")
+        cloud.start(2, 3, 4)
+        cloud.ready(2)
+        assert until(lambda: cloud.get(2, "members")[1])["removed"] == [0, 1]
+        until(lambda: "before the copy" in str(cloud.get(2, "audit")[1]))
+
+
 def _made(folder):
     folder.mkdir()
     return folder

@@ -3,6 +3,7 @@
 import functools
 import os
 import random
+import shutil
 import tempfile
 import time
 from pathlib import Path
@@ -43,16 +44,21 @@ def _facts(state: State) -> dict[str, object]:
 
 @app.command()
 def save(
-    file: Annotated[Path, typer.Argument(help="A new file.")], config: ConfigOption = None, json: JsonOption = False
+    file: Annotated[Path, typer.Argument(help="A new file.")],
+    copy: Annotated[
+        Path | None, typer.Option("--from-data", help="A copy of a `data` folder, to read instead.")
+    ] = None,
+    config: ConfigOption = None,
+    json: JsonOption = False,
 ) -> None:
     """Save all that the store has acknowledged, with the audit log. The file appears only once it has been loaded."""
     if os.path.lexists(file):
         raise BadInput(f"{file} exists. Nothing was changed.", next_step="Name a new file.")
     try:
         with tempfile.NamedTemporaryFile(prefix=".rollcall-partial-", dir=file.parent) as partial:
-            saved = b"".join((client := connect(config)).snapshot())
+            cluster, saved = _of_a_copy(copy, file.parent) if copy else _of_the_store(config)
             state = going_back.state_of(saved)
-            partial.writelines([_HEAD, _label(client.config.credentials), saved])
+            partial.writelines([_HEAD, _label(cluster), saved])
             partial.flush()
             os.fsync(partial.fileno())
             os.link(partial.name, file)
@@ -64,8 +70,21 @@ def save(
     say(f"Saved the store at log position {state.index:,} to {file} ({len(saved):,} bytes). Keep it private.")
 
 
-def _label(credentials: Path) -> bytes:
-    return f"cluster {cluster_of(credentials)}\n".encode()
+def _of_the_store(config: Path | None) -> tuple[str, bytes]:
+    client = connect(config)
+    return cluster_of(client.config.credentials), b"".join(client.snapshot())
+
+
+def _of_a_copy(data: Path, beside: Path) -> tuple[str, bytes]:
+    """Opening a log tidies it, and this copy may be the last."""
+    if not (data / "log").is_dir():
+        raise BadInput(f"{data} has no `log`. Nothing was changed.", next_step="Name a copy of a replica's `data`.")
+    with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=beside) as scratch:
+        return going_back.snapshot_of(RealFolder(shutil.copytree(data / "log", Path(scratch, "log"))))
+
+
+def _label(cluster: str) -> bytes:
+    return f"cluster {cluster}\n".encode()
 
 
 def _read(file: Path, label: bytes) -> tuple[bytes, bool]:
@@ -140,7 +159,7 @@ def restore(
     The members, the revocations and the highest generation stay as they are now.
     """
     server = load(config, ServerConfig)
-    saved, is_named = _read(file, _label(server.credentials))
+    saved, is_named = _read(file, _label(cluster_of(server.credentials)))
     _check_machine(server)
     if not accept_data_loss:
         raise Refused(

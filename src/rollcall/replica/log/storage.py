@@ -82,6 +82,10 @@ class Storage:
         self._blocked = False  # The first job in line has just failed.
         self._forget(self._blank)
 
+    def open_a_copy(self) -> Stored:
+        """Whichever replica's it is. Raises `Damaged`."""
+        return self._load(is_own=False)
+
     def open(self) -> Stored:
         try:
             stored = self._load()
@@ -232,7 +236,7 @@ class Storage:
         stems = (name.removesuffix(SUFFIX) for name in self._folder.names() if name.endswith(SUFFIX))
         return [int(stem) for stem in stems if stem.isdecimal()]
 
-    def _load(self) -> Stored:
+    def _load(self, *, is_own: bool = True) -> Stored:
         segments = self._segments()
         # A crash can undo some deletions and not others. If a needed segment is missing, the check below says so.
         gaps = [at for at in range(1, len(segments)) if segments[at] != segments[at - 1] + 1]
@@ -244,7 +248,7 @@ class Storage:
             self._settle_newest()
         self._folder.sync_names()
         state, snapshot, places = self._header.state, self._header.snapshot, self._places
-        if (state.replica, state.size) != (self._blank.replica, self._blank.size):
+        if is_own and (state.replica, state.size) != (self._blank.replica, self._blank.size):
             raise BadInput(
                 f"{self._folder.path('')} belongs to replica {state.replica} of {state.size},"
                 f" but the configuration says replica {self._blank.replica} of {self._blank.size}"

@@ -27,7 +27,9 @@ from rollcall.replica.log.begin_at import begin_at
 from rollcall.replica.log.core.configuration import Configuration
 from rollcall.replica.log.core.disk import Read, ReadChunk, Stored
 from rollcall.replica.log.core.messages import term_of
-from rollcall.replica.log.folder import RealFolder
+from rollcall.replica.log.core.tuning import Tuning
+from rollcall.replica.log.folder import Folder, RealFolder
+from rollcall.replica.log.frames import Damaged
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.rules.world import World
 
@@ -82,6 +84,20 @@ def restore(
         stored.state = replace(stored.state, changed=members)
     begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random, at)
     return Restore(state, present.index, unread)
+
+
+def snapshot_of(folder: Folder) -> tuple[str, bytes]:
+    """The cluster and the ledger of a copy of a log, with every entry that an override would keep."""
+    storage = Storage(folder, 0, 1, Tuning())
+    try:
+        stored = storage.open_a_copy()
+        *_, world = _replay(storage, stored)
+    except (Damaged, ValueError) as error:
+        raise BadInput(f"that log cannot be read: {error}. Nothing was changed.", code="bad-snapshot") from error
+    if stored.state.empty or not world.state.store:
+        raise BadInput("that log is empty, or was still catching up. Nothing was changed.", code="bad-snapshot")
+    snapshot.write(world, file := io.BytesIO())
+    return stored.state.cluster, file.getvalue()
 
 
 def _replay(storage: Storage, stored: Stored) -> Iterator[World]:
