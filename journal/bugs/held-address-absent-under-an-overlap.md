@@ -8,6 +8,9 @@
 
 **Fix.** They also take each overlapping subnet that has a record of the address. `compare` accepts that row in a database, and does not demand it.
 
+The same load once saw an export say `reserved` where `get` said `unknown`. A read takes its doubt from an overlapping subnet, and an export now does too.
+Our first two tests of that passed without the fix: it needs a rival that has just left, before any roll call.
+
 **Test.** tests/ledger/test_reservations.py, for a reservation and an open provision. Both failed without the fix.
 
 **Cost.** One lookup for each held address and overlapping subnet. Not measured.

@@ -122,6 +122,18 @@ def test_every_reader_shows_it_held_under_a_subnet_that_overlaps_its_own(reserve
         assert f"ip {BACK.ip}" not in findings(desk, older, database)
 
 
+def test_an_export_doubts_a_held_address_if_a_read_does():
+    desk = cloud()
+    desk.report("b", rows(subnets=[{"subnet": "older", "network": "back", "cidr": "10.1.0.0/24"}]))
+    reserve(desk)
+    desk.decide(requests.Seal())
+    desk.roll_call()
+    desk.report("b", rival := vm("rival", "b", ip=BACK.ip, subnet="older"))
+    desk.report("b", removed=rival)
+    shown = {row["subnet"]: row["state"] for row in exported(desk, "ips") if row["ip"] == BACK.ip}
+    assert shown["t"] == desk.read("ip", BACK.ip, "t").split()[0] == "unknown"
+
+
 def test_nobody_may_build_on_it_until_its_host_has_saved_a_copy():
     desk = cloud()
     request = reserve(desk, noted=False)

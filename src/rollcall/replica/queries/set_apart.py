@@ -11,7 +11,7 @@ from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import census, reservations
 from rollcall.replica.rules.grants.reservations import mates, port_with
-from rollcall.replica.rules.verdicts import verdicts
+from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
 
 
@@ -53,11 +53,18 @@ def unshown(world: World, table: str, further: Set[Key] = frozenset()) -> dict[K
         verdict = verdicts.judge(world, table, key)
         port = _unseen_port(world, key, verdict) if table == "ips" and key not in further else ""
         if port or verdict.state == "absent" or not verdict.row:
+            verdict = _doubt_nearby(world, table, key) or verdict
             state = "reserved" if verdict.state == "absent" else verdict.state
             found[key] = dict(zip(COLUMNS[table], key, strict=False)) | ({"port": port} if port else {})
             found[key] |= {"state": state, "reason": verdict.reason}
             found[key]["source"] = holder(world, table, key) if port or state == "reserved" else ""
     return found
+
+
+def _doubt_nearby(world: World, table: str, key: Key) -> verdicts.Verdict | None:
+    """A read may answer for the same address in an overlapping subnet."""
+    other = identity.locate(world, table, key)
+    return found if other != key and (found := verdicts.judge(world, table, other)).state == "unknown" else None
 
 
 def _unseen_port(world: World, key: Key, verdict: verdicts.Verdict) -> str:
