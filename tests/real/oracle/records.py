@@ -26,6 +26,7 @@ _HARMLESS = {field for fields in HARMLESS.values() for field in fields.split()}
 _RULE = ("direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix")
 _DOOMED = "delete_on_termination"  # Also harmless once it is cleared.
 _MAC, _TYPE = "OS-EXT-IPS-MAC:mac_addr", "OS-EXT-IPS:type"
+_HOST = "OS-EXT-SRV-ATTR:host"
 _OWNER = ("project_id", "tenant_id")
 _GROUPS = "Security groups as such"
 _PROTOCOLS = {"6": "tcp", "17": "udp"}
@@ -209,8 +210,10 @@ def differences(lost, now, dumped, reports):
             ]:
                 names |= set(old[field]) - set(new[field])  # Each is also lost by itself, and must be named so.
                 fields.add("lost-subnet")
+            elif field == "OS-EXT-STS:power_state" and new[field] == 0 and new[_HOST] != old[_HOST]:
+                fields.add("no-state")
             elif (kind, field) == ("server", "host_status"):
-                names = {f"  {new['OS-EXT-SRV-ATTR:host']}"}
+                names = {f"  {new[_HOST]}"}
             elif field == "attachments" and new[field] == backed_up.get(field, []):
                 names |= {vm for vm, _ in old[field] + new[field]}
             elif kind == "server" and old["locked"] and not backed_up.get("locked"):

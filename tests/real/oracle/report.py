@@ -6,13 +6,14 @@ LASTING = ("Not recovered", "Given a safe value", "Seemingly gone", "Ports whose
 _STATE = "status OS-EXT-STS:vm_state locked locked_reason"
 # A heading, a pattern for its lines, and by kind the fields that may differ in a resource which the line names.
 # `lost` and `extra` are for the whole resource, and `dumped` is any field that has the dump's value.
-# `former-port` is a VM's field that differs only by the ports that the line names.
+# `former-port` is a VM's field that differs only by the ports that the line names. `no-state` is the power state
+# that says `unknown`, which nova gives a VM whose record is on a host that lacks it.
 _COVERED = (
     ("VMs locked", "", {"server": f"{_STATE} dumped"}),
     ("VMs locked", "not restored: devices/watchdog", {"server": "flavor"}),
     ("VMs locked", "would admit what security group", {"port": "security_groups", "security-group": "dumped"}),
     ("VMs locked", "seems to have left it", {"server": "former-port"}),
-    ("VMs locked", "unconfirmed", {"server": "extra"}),
+    ("VMs locked", "unconfirmed", {"server": "extra no-state"}),
     ("VMs locked", "", {"volume": "attachments"}),
     ("Hosts disabled", "", {"server": "host_status"}),
     ("Seemingly gone", "", {"server": "extra", "volume": "extra dumped", "port": "extra"}),
