@@ -69,6 +69,20 @@ def test_no_silent_keepers_cost_it_its_addresses(subnets, fate):
             assert answer.outcome == "refused", silent
 
 
+@pytest.mark.parametrize("subnet", REACHES)
+@pytest.mark.parametrize("first", ["its host", "a keeper"])
+def test_a_store_that_learns_it_again_has_no_late_keeper_erase_its_copy(subnet, first):
+    id = reserve_in(lost := four_racks(), subnet).request
+    holders = ["a", *lost.state.requests.reservations[id].keepers]
+    new_term(desk := four_racks(), "cold")
+    for host in holders if first == "its host" else reversed(holders):
+        desk.connect(host)
+        desk.report(host, notes=lost.notes if host == "a" else lost.copies[host])
+        assert not notes_due(desk, host)
+        desk.run(3)
+    assert ["a", *desk.state.requests.reservations[id].keepers] == holders
+
+
 def test_the_caller_waits_for_a_copy_in_the_subnets_reach_and_other_racks_get_theirs_too():
     desk = four_racks()
     desk.keep_copies = lambda: None

@@ -63,14 +63,18 @@ def choose_keepers(facts: Facts, held: Reservation) -> list[str]:
 
 
 def _needed_keepers(facts: Facts, held: Reservation) -> list[str]:
-    """One of these must have its copy before the caller is told."""
+    """One of these must have its copy before the caller is told. None if it was recovered: it has no caller to tell,
+    and its keepers, however late, may have the only other copies."""
+    if not held.era:
+        return []
     reach = _reach(facts, held)
     return [host for host in held.keepers if _rack(facts, host) in reach] or held.keepers
 
 
 def has_lost_its_keepers(facts: Facts, held: Reservation) -> bool:
-    sources = (each for host in _needed_keepers(facts, held) for each in facts.topology.sources.get(host, ()))
-    return bool(held.keepers) and not any(_can_keep(facts, each) for each in sources)
+    needed = _needed_keepers(facts, held)
+    sources = (each for host in needed for each in facts.topology.sources.get(host, ()))
+    return bool(needed) and not any(_can_keep(facts, each) for each in sources)
 
 
 def is_saved(facts: Facts, held: Reservation) -> bool:
@@ -78,7 +82,8 @@ def is_saved(facts: Facts, held: Reservation) -> bool:
         sources = facts.topology.sources.get(host, ())
         return any(held.request.request in facts.state.requests.noted.get(each.id, ()) for each in sources)
 
-    return is_on(held.host) and (not held.keepers or any(map(is_on, _needed_keepers(facts, held))))
+    needed = _needed_keepers(facts, held)
+    return is_on(held.host) and (not needed or any(map(is_on, needed)))
 
 
 def _is_only_record(facts: Facts, vm: VmRow) -> bool:
