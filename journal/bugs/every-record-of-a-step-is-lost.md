@@ -1,6 +1,6 @@
 # An uncertain step is forgotten if every record of it is lost
 
-**Found by** reading. Fixed for steps on VMs, for volumes, and for creates whose address has a binding. Open for other addresses.
+**Found by** reading. Fixed for a restored store. A new store, or a copy from before the host first obeyed, cannot tell.
 
 **How it shows.** A start ends uncertain. The store is restored from before it, and the host loses both its `state` and its `credentials` before its agent has told that store.
 A rival is started, and the first start then takes effect.
@@ -27,18 +27,31 @@ Its reports say since when that memory is whole.
 while a hypervisor is forgetful. Nor is a volume given out whose node need not show an export. A hypervisor under libvirt does not count, since its create ends with its program.
 These too wait for `rollcall abandon HOST`, also after a mere power cut with such a loss.
 
-**Still open,** with expected failures: a forgotten `bind`, and a forgotten `create` in a subnet with no registrar. Any address may be its subject.
-The same doubt was built for whole subnets, and the test of a `bind` then passed. But it refused more than tests/sim/test_needless.py allows, over its 24 seeds of restores and power cuts:
+**Addresses.** Any address may be the subject of a forgotten `bind`, or of a forgotten `create` in a subnet with no registrar. So no address proof holds for a forgetful registrar's subnets,
+nor for those with no registrar that may reach a forgetful hypervisor. The refusal and the queue name `rollcall abandon HOST`.
+
+A first try was set aside, since it refused more than tests/sim/test_needless.py allowed over its 24 seeds of restores and power cuts:
 
 | What is held back | Plain requests not granted | With no host silent |
 | --- | --- | --- |
 | The ceiling | 25% | 22% |
 | Nothing | 23.0% | 20.0% |
-| **Volumes** | 23.0% | 20.0% |
+| Volumes | 23.0% | 20.0% |
 | Volumes, and a forgetful registrar's subnets | 25.7% | 22.9% |
 | Those, and subnets with no registrar that reach a forgetful hypervisor | 27.2% | 23.8% |
 
 Marking a host only if a cold start lies between its last report and the beginning of its memory changed none of the last row's figures.
-A new store, or a copy from before the host first obeyed, cannot tell at all.
 
-**Tests.** tests/sim/test_pending_steps.py, and tests/sim/test_no_action_is_forgotten.py for each action. It was not run on real processes.
+Those refusals are right, so the check learnt that one ground, and no ceiling rose. tests/sim/forgetting.py finds it from the faults alone: the host lost its disk, and every replica restarted,
+between two of its reports that this history has. Such requests count in a figure of their own. **The cost** over the same seeds: 30 of 142 plain requests met that ground, and all 30 were refused.
+Of the other 112, 14 were not granted. That makes 31% in all, against 23%. These seeds wipe many disks at each blow, and their operator gives the word only at the end.
+
+**Who has lost only `state`.** Its steps have a copy with its credentials, so it is not forgetful. The first rule for that read the hello of the session that reported: a generation, but no position. Reading found it wrong both ways.
+
+- If the first session broke off, the next hello had a position, and the host was marked needlessly. The store now notes the session in which such an agent came, and trusts a memory that began no later.
+- An agent that is enrolled anew in the same boot has its generation from the kernel's memory, and was not marked. It must now also have the folder and the certificate of its last report. A folder's inode can be used again, so that alone would not do.
+
+An agent that had no memory at its last report, and still does not obey, is not marked either. Entries of 0.5.0 mark nobody, so they replay as they did.
+The word is still asked for needlessly if the store cannot see that only `state` was lost: the agent told that to the lost history alone, or its certificate was renewed since its last report.
+
+**Tests.** tests/sim/test_pending_steps.py, tests/sim/test_no_action_is_forgotten.py for each action, and tests/outsider/test_restore_forgets_a_start.py on real processes.

@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
+
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import SUBNET
+from tests.outsider.small_cloud import SUBNET, rebuilt
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 
@@ -48,3 +50,35 @@ def test_a_pending_start_outlasts_the_stores_history_and_its_agents_state_folder
         settle(cloud, 2)
         until(lambda: f"may yet start VM twin on {a}" in cloud.try_to_start(b) or b in cloud.started(), 120)
         assert cloud.started() == [a]
+
+
+@pytest.mark.parametrize("lost", ["state", "state and credentials"])
+def test_a_registrar_that_was_enrolled_anew_in_the_same_boot_may_have_forgotten_a_bind(tmp_path, lost):
+    """See journal/bugs/every-record-of-a-step-is-lost.md."""
+    subnet, home = SUBNET | {"registrar": "sw"}, tmp_path / "agents/sw"
+    machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [subnet]})}
+
+    def provision():
+        return cloud.cli("provision", "--subnet", "s", "--vcpus", "1", "--ram-mb", "1", "--json", codes=range(8))
+
+    with rebuilt(tmp_path, machines, {"subnets": [subnet]}) as cloud:
+        settle(cloud, 2)
+        restart_the_store(cloud, copy)
+        cloud.kill("sw")
+        shutil.rmtree(home / "state")
+        restart_the_store(cloud, restore)
+        cloud.advance()
+        if lost != "state":
+            (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "sw"))
+            cloud.cli("enroll", "join", "--token-file", "token", "--host", "sw", "--out", "anew")
+            for path in (home / "credentials").iterdir():  # The folder keeps its inode, as a new one may.
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            shutil.copytree(tmp_path / "anew/credentials", home / "credentials", dirs_exist_ok=True)
+        cloud.start_agent("sw")
+        settle(cloud, 2)
+        cloud.cli("epoch", "renew")
+        if lost != "state":
+            until(lambda: "rollcall abandon sw" in provision() or cloud.tables("a").get("vms"))
+            assert not cloud.tables("a").get("vms")
+            cloud.cli("abandon", "sw")
+        until(lambda: provision() and cloud.tables("a").get("vms"))

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 from rollcall.model import requests
 from rollcall.replica.facts.requests.state import Phase
+from tests.sim.recovery import Recovery
 
 
 class Excuses:
@@ -50,6 +51,17 @@ class Excuses:
         if was_begun and (job.host, job.request.request) in self._unrecorded:  # A restore took the saved outcome.
             return True
         return may_be_half_made or any(order.id in self._struck for _, order in job.orders)
+
+
+class AttendedRecovery(Recovery):
+    def _provision_once_more(self):
+        """The operator first vouches for each host that the queue names, if it has indeed lost a disk."""
+        sim = self.sim
+        for item in (item for item in sim.reader().queue() if item.cause == "forgetful-hosts"):
+            for host in filter(sim.forgetting.may_have_forgotten, (each.split()[2] for each in item.commands)):
+                sim.counts["abandoned, a forgetful host"] += 1
+                sim.decide(requests.Abandon(vm=host))
+        super()._provision_once_more()
 
 
 @contextmanager

@@ -18,6 +18,8 @@ FIGURES = {
     # No safe store can answer these at once, since a VM that it cannot know of may be in the air.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
+    # Nor these until a person speaks, since a forgotten step may take any address. They count in no other figure.
+    "requests not granted beside a forgetful host": "requests beside a forgetful host",
     # Nor can any serve these once a history may be lost. They count as plain requests, but not as not granted.
     "chosen ids left uncertain": "plain requests with a chosen id",
     # Final answers other than a grant, within a gap or not. A caller also meets the chosen ids left uncertain.
@@ -65,7 +67,10 @@ class Needless:
     def answered(self, request, answer):
         """For the first time in this history."""
         receipts = self.sim.promises.receipts
-        if len(receipts.told[request.request]) == 1 and self._is_plain(request):
+        is_plain = len(receipts.told[request.request]) == 1 and self._is_plain(request)
+        if is_plain and self.sim.forgetting.may_take_any_address(request.subnet):
+            self._count("requests not granted beside a forgetful host", answer.outcome != "created")
+        elif is_plain:
             waits = self._sent_in_a_gap[request.request] or self._meets_a_gap(request)
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")

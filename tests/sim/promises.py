@@ -70,12 +70,14 @@ class Promises:
 
     def disk_replaced(self, agent):
         self._disks_lost.add(agent.host)
+        self.sim.forgetting.disk_lost(agent.host)
         self._fenced.pop(agent, None)
         self._obeyed.pop(agent, None)
 
     def reporting(self, agent, link, report):
         session = agent.core.lines[link].session
         self.sim.counts["reports"] += 1
+        self.sim.forgetting.reporting(agent.host)
         era = self.history.era
         last = self._heard_in.setdefault(agent.host, era)
         self.has_lost_a_witness |= agent.host in self._disks_lost and last != era

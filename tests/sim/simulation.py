@@ -10,13 +10,13 @@ from rollcall.replica.log.core.tuning import Tuning
 from tests.log.fakes import Clock, Network
 from tests.sim import doubts
 from tests.sim.agents import Agent
+from tests.sim.forgetting import Forgetting
 from tests.sim.known import Known
 from tests.sim.needless import Needless
 from tests.sim.owed import Violation
 from tests.sim.people import Clients, Operator
 from tests.sim.plane import Plane
 from tests.sim.promises import Promises
-from tests.sim.recovery import Recovery
 from tests.sim.servers import Gateway, Replica
 from tests.sim.truth import Box, Truth
 
@@ -42,13 +42,14 @@ class Simulation:
         self.promises, self.plane = Promises(self), Plane(self)
         self.known, self.breaches = Known(self), {}  # The first of each known cause.
         self.excuses, self.needless = doubts.Excuses(self), Needless(self)
+        self.forgetting = Forgetting(self)
         self.clients, self.operator = Clients(self), Operator(self)
         self.replicas = []
         self.replicas += [Replica(self, number, replicas, TUNING) for number in range(replicas)]
         self.gateways = [Gateway(self, number) for number in range(gateways)]
         self.agents = {host: Agent(self, box) for host, box in self.truth.boxes.items()}
         self.clones, self.off, self.destroyed = [], set(), set()
-        self.recovery = Recovery(self)
+        self.recovery = doubts.AttendedRecovery(self)
         cabled = {row[1] for row in estate.get("links", ())}
         self._uncabled = [row[0] for row in estate["hosts"] if row[1] == "hypervisor" and row[0] not in cabled]
         # Hosts that have changed racks with no cable to show it, each with the switch of its old rack.

@@ -9,13 +9,13 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.pending import CHANGED, ON_RECORDS
+from rollcall.model.protocol import agent as wire
 from rollcall.model.requests import Goal, Ref
-from rollcall.model.signed import ON_DAEMONS, Action
+from rollcall.model.signed import FRESH_FOR_S, ON_DAEMONS, Action
 from rollcall.replica.queries import handback
-from tests.open_bugs import bug
 from tests.sim.agents import change_of
 from tests.sim.estates import guest
-from tests.sim.restores import copy_of_store
+from tests.sim.restores import SUBNETS, copy_of_store, roll_back
 from tests.sim.stage import refusal, restart
 from tests.sim.test_pending_steps import IP, VM, apply, copied, ending, goal, restore, stall
 from tests.sim.truth import rows, vm_rows
@@ -40,7 +40,6 @@ class Case(NamedTuple):
     kept: tuple = ()  # The subnet in which its address must go into the export.
 
 
-STILL_LOST = ("bind",)
 MAY_GO = "may yet remove the side that was to stay"
 CASES = {
     "create": Case(
@@ -160,9 +159,7 @@ def test_nothing_rests_on_its_not_happening(action, agent, store):
     assert back.unsettled == ["first"] if action == "create" else f"{case.host} may yet {action}" in back.uncertain[0]
 
 
-@pytest.mark.parametrize(
-    "action", [bug(each, "every-record-of-a-step-is-lost") if each in STILL_LOST else each for each in CASES]
-)
+@pytest.mark.parametrize("action", CASES)
 def test_nor_when_every_record_of_it_is_lost(action):
     sim = wholly_forgotten(action)
     for rival, _ in CASES[action].rivals:
@@ -179,16 +176,20 @@ def wholly_forgotten(action):
     return sim
 
 
-@pytest.mark.parametrize("action", ["create", "export", "unexport"])
+@pytest.mark.parametrize("action", ["create", "bind", "export", "unexport"])
 def test_that_doubt_names_its_remedy_and_spares_other_requests(action):
     host, rival, sim = CASES[action].host, CASES[action].rivals[-1][0], wholly_forgotten(action)
+    assert [item.commands for item in sim.reader().queue() if item.cause == "forgetful-hosts"] == [
+        [f"rollcall abandon {host}"]
+    ]
+    spared = "wide" if action == "create" else "flat"
     answer = ending(sim, rival) if rival is LEFTOVERS else sim.provision(**rival).problem.next_step
-    assert f"rollcall abandon {host}" in answer and told(sim, {"subnet": "flat"}) == "done"
+    assert f"rollcall abandon {host}" in answer and told(sim, {"subnet": spared}) == "done"
     sim.decide(requests.Abandon(vm=host))
     assert told(sim, rival) == "done"
 
 
-@pytest.mark.parametrize("rival", ["volume", bug("address", "every-record-of-a-step-is-lost")])
+@pytest.mark.parametrize("rival", ["volume", "address"])
 def test_nor_a_create_that_has_left_no_binding_or_export(monkeypatch, rival):
     open_only = rows(volumes=[{"volume": "image", "host": "st1", "multiattach": False, "exports": "open-only"}])
     terms = {"subnet": "flat"} | ({"volume": "image"} if rival == "volume" else {"ip": IP})
@@ -199,6 +200,75 @@ def test_nor_a_create_that_has_left_no_binding_or_export(monkeypatch, rival):
         sim.truth.change(box, change_of("unexport", {"exports": granted}), "")
     sim.clock.run(20)
     assert told(sim, terms | {"host": "hv2"}) != "done"
+
+
+def held_back(sim):
+    answers = {subnet: sim.provision(subnet=subnet, vcpus=1, ram_mb=1).problem for subnet in SUBNETS}
+    assert all("rollcall abandon" in problem.next_step for problem in answers.values() if problem), answers
+    return {subnet for subnet, problem in answers.items() if problem}
+
+
+@pytest.mark.parametrize("host", ["hv1", "hv2", "hv3", "sw1", "st1"])
+def test_only_the_subnets_that_a_forgetful_host_could_spoil_are_held_back(host):
+    sim, copy = copied(guest("n", "hv3", "near", IP))  # It shows the reach.
+    sim.agents[host].swap_disk(None)
+    restart(sim, host)
+    restore(sim, copy)
+    assert held_back(sim) == set(filter(sim.forgetting.may_take_any_address, SUBNETS))
+    assert sim.forgetting.has_forgotten(host)
+    sim.decide(requests.Abandon(vm=host))
+    assert not held_back(sim)
+
+
+@pytest.mark.parametrize("loss", ["", "a disk, and reports"])
+def test_no_subnet_is_held_back_if_no_step_can_be_forgotten(loss):
+    sim, _ = copied()
+    for host, agent in sim.agents.items() if loss else ():
+        agent.swap_disk(None)
+        restart(sim, host)
+    sim.clock.run(15)
+    restore(sim, copy_of_store(sim))
+    assert not held_back(sim) and not any(map(sim.forgetting.has_forgotten, sim.agents))
+
+
+def test_a_power_cut_casts_no_doubt_on_a_host_that_has_yet_to_obey():
+    sim, _ = copied()
+    sim.agents["hv1"].swap_disk(None)
+    sim.agents["hv1"].jumped_s += 2 * FRESH_FOR_S
+    restart(sim, "hv1")
+    sim.clock.run(15)
+    roll_back(sim, *copy_of_store(sim))
+    sim.clock.run(20)
+    assert not sim.agents["hv1"].disk and not sim.world.state.gaps.forgetful
+
+
+@pytest.mark.parametrize("first_session", ["lasts", "breaks off", "ends in a power cut"])
+@pytest.mark.parametrize("credentials", ["kept", "new"])
+def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(credentials, first_session):
+    """With new credentials, it has its generation from the kernel's memory."""
+    sim, _ = copied()
+    agent = sim.agents["sw1"]
+    agent.place, signed = agent.place._replace(home="home"), agent.disk.signed
+    restart(sim, "sw1")
+    sim.clock.run(15)
+    agent.kill()
+    agent.swap_disk(None)
+    restore(sim, copy_of_store(sim))
+    if credentials == "new":
+        agent.place = agent.place._replace(folder="new")
+    if first_session != "lasts":
+        agent.intercept = lambda message: None if isinstance(message, wire.Report) else message
+    agent.start()
+    agent.core.fence.recall(signed)
+    sim.wait("a memory", lambda: agent.disk)
+    if first_session != "lasts":
+        agent.kill()
+        if first_session == "ends in a power cut":
+            restore(sim, copy_of_store(sim))
+        agent.intercept = lambda message: message
+        agent.start()
+    sim.clock.run(20)
+    assert held_back(sim) == ({"wide"} if credentials == "new" else set())
 
 
 @pytest.mark.parametrize("end", ["shows", "is abandoned"])

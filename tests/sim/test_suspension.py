@@ -64,6 +64,8 @@ def test_but_not_if_a_lost_history_gave_that_host_an_address(word, agents):
         sim.clock.run(5)
         sim.network.heal() if step == "heal" else sim.operator.epoch(advance=True)
     sim.clock.run(15)
+    for host in filter(sim.forgetting.has_forgotten, sim.agents):  # So that only the word on hv1 is in doubt.
+        assert sim.decide(requests.Abandon(vm=host)).count == 1
     assert refusal(sim, ip=IP) == ("rolled-back" if agents == "restart" else "subnet-blocked")
     if agents != "restart":
         offered = "rollcall attest --host hv1" if word is requests.Attest else "rollcall roster confirm"

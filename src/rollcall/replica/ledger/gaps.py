@@ -5,7 +5,7 @@ Each agent that such a history reached remembers a generation which this one nev
 """
 
 from rollcall.model.protocol.agent import Hello, Position, Report
-from rollcall.replica.facts import majority, suspension, witnesses
+from rollcall.replica.facts import entries, majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
@@ -41,11 +41,13 @@ def note_hello(facts: Facts, hello: Hello) -> None:
         state.raise_barrier()
 
 
-def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report) -> None:
+def note_baseline(facts: Facts, source: Source, report: Report) -> None:
     """Before it is saved. An agent whose memory is younger than its last report before the cold start cannot tell what
     a lost history had it do in between."""
     state, last = facts.state, source.last_report
-    if hello.generation and not hello.index:  # It has lost only its state, and has a copy with its credentials.
+    if state.gaps.recovered.pop(source.id, 0) >= report.creates_from or facts.entry_format != entries.FORMAT:
+        return
+    if not (report.obeys or source.obeys or source.unfit):  # It had no memory then either, so it has yet to obey.
         return
     if state.in_incident and last and last.generation and last.log_index < min(state.gaps.cold, report.creates_from):
         state.gaps.forgetful.add(source.host)

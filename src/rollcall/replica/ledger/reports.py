@@ -48,7 +48,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         displaced.note_returns(facts, source)
         if own or len(facts.claims.numbers_of("volumes", source)):
             displaced.note_renamed(facts)
-    source.place = hello.place
+    source.place, source.serial = hello.place, connection.serial
     restarted = not source.heard or source.heard[0] != source.boot
     if report.holding != source.holding or restarted:
         holds.take(facts, source, report.holding, restarted)
@@ -56,7 +56,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.windows = []
         waits.note_end(state)
     if is_baseline:
-        gaps.note_baseline(facts, source, hello, report)
+        gaps.note_baseline(facts, source, report)
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing

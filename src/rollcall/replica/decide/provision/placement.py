@@ -17,7 +17,7 @@ from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import dhcp_ranges, forgotten, made, proofs, repeats, room
+from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, repeats, room
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -242,7 +242,7 @@ class Placement:
             return refuse(world, job, interrupted.problem())
         misfit = None if job.host else proofs.foreign_backup(world)
         grant = [misfit] if misfit else proofs.check_request(world, job)
-        if not (job.host or isinstance(grant, list)) and (doubt := forgotten.against_volumes(world, grant.volumes)):
+        if not (job.host or isinstance(grant, list)) and (doubt := proofs.forgotten_volume(world, grant)):
             grant = [doubt]
         obstacles = grant if isinstance(grant, list) else []
         subnets = proofs.subnets_of(world, request)

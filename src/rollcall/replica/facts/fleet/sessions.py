@@ -229,6 +229,16 @@ def grant_waiting(facts: Facts, ids: list[str]) -> None:
 def _begin_session(state: State, source: Source, connection: Connection) -> None:
     source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
     source.lapse = None
+    if _has_lost_only_its_state(source, connection):
+        state.gaps.recovered[source.id] = source.session
+
+
+def _has_lost_only_its_state(source: Source, connection: Connection) -> bool:
+    """A generation does not show that it has the same credentials, since the kernel's memory has a copy too.
+    Nor does their folder alone: a new one may get the inode of the old."""
+    hello = connection.hello
+    is_same_folder = Place.parse(hello.place).folder == Place.parse(source.place).folder
+    return bool(hello.generation) and not hello.index and is_same_folder and source.serial in ("", connection.serial)
 
 
 def _stop_waiting(facts: Facts, connection: Connection) -> None:

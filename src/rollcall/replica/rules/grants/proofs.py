@@ -24,7 +24,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import holders, novelty, owners, records, room
+from rollcall.replica.rules.grants import forgotten, holders, novelty, owners, records, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
@@ -186,7 +186,7 @@ def _neighbour_proof(world: World, name: str, after: int) -> tuple[Obstacle | No
     topology = world.topology
     subnet = topology.subnet(name) or Subnet(SubnetRow(name, "", "", "", "", ""), "", (), "", False)
     if not subnet.source or subnet.registrar in topology.map.retired:
-        proof, binds = cover_proof(world, subnet, after), False
+        proof, binds = _forgotten_address(world, subnet) or cover_proof(world, subnet, after), False
     else:
         proof, binds = _own_proof(world, subnet, after), bool(subnet.registrar)
     if isinstance(proof, Obstacle) and proof.code == "subnet-gone" and not proof.passing:
@@ -215,6 +215,8 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
             return Obstacle("bind-failed", message, "Give its source an `act` script that can `bind`.")
     if fresh := verdicts.yet_to_answer(world, subnet):
         return Obstacle("subnet-blocked", "The first roll call is still under way", "Try again.", fresh, passing=True)
+    if obstacle := _forgotten_address(world, subnet):
+        return obstacle
     if name in state.operator.sealed:
         return _sealed_proof(world, subnet)
     if verdicts.trusted_registrar(world, subnet):
@@ -226,6 +228,13 @@ def _own_proof(world: World, subnet: Subnet, after: int) -> str | Obstacle:
         )
         return Obstacle("subnet-blocked", message, f"See `rollcall queue`, and then run `{command('seal', name)}`.")
     return proof
+
+
+def _forgotten_address(world: World, subnet: Subnet) -> Obstacle | None:
+    if not (host := forgotten.against_subnet(world, subnet)):
+        return None
+    message = forgotten.doubt(host, f"take any address of subnet {subnet.name}")
+    return Obstacle("subnet-blocked", message, f"{forgotten.remedy(host)}.")
 
 
 def _has_not_vouched(world: World, host: str) -> bool:
@@ -635,6 +644,14 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
     rows = [verdicts.judge(world, "volumes", (volume,)).shown[0].row for volume in volumes]
     served = [Served(row.host, row.volume, holders.volume_kind(world, row.volume) == "multi") for row in rows]
     return Grant(subnets, [each for each in supplies if isinstance(each, Supply)], served, project)
+
+
+def forgotten_volume(world: World, grant: Grant) -> Obstacle | None:
+    for node, volume, _ in grant.volumes:
+        if host := forgotten.against_volume(world, node, volume):
+            message = forgotten.doubt(host, f"change who has volume {volume}")
+            return Obstacle("volume-unknown", message, f"{forgotten.remedy(host)}.")
+    return None
 
 
 def _check_distinct(world: World, volumes: tuple[str, ...]) -> Obstacle | None:
