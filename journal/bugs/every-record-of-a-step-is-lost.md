@@ -49,6 +49,7 @@ Of the other 112, 14 were not granted. That makes 31% in all, against 23%. These
 **Who has lost only `state`.** Its steps have a copy with its credentials, so it is not forgetful. The first rule for that read the hello of the session that reported: a generation, but no position. Reading found it wrong both ways.
 
 - If the first session broke off, the next hello had a position, and the host was marked needlessly. The store now notes the session in which such an agent came, and trusts a memory that began no later.
+- A `state` from an earlier generation has a position too. The hello now says that it is behind.
 - An agent that is enrolled anew in the same boot has its generation from the kernel's memory, and was not marked. It must now also have the folder and the certificate of its last report. A folder's inode can be used again, so that alone would not do.
 
 An agent that had no memory at its last report, and still does not obey, is not marked either. Entries of 0.5.0 mark nobody, so they replay as they did.

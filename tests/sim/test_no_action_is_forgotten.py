@@ -13,7 +13,7 @@ from rollcall.model.protocol import agent as wire
 from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import FRESH_FOR_S, ON_DAEMONS, Action
 from rollcall.replica.queries import handback
-from tests.sim.agents import change_of
+from tests.sim.agents import OLD_MEMORY, change_of
 from tests.sim.estates import guest
 from tests.sim.restores import SUBNETS, copy_of_store, roll_back
 from tests.sim.stage import refusal, restart
@@ -244,7 +244,8 @@ def test_a_power_cut_casts_no_doubt_on_a_host_that_has_yet_to_obey():
 
 @pytest.mark.parametrize("first_session", ["lasts", "breaks off", "ends in a power cut"])
 @pytest.mark.parametrize("credentials", ["kept", "new"])
-def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(credentials, first_session):
+@pytest.mark.parametrize("state", [None, OLD_MEMORY], ids=["empty", "old"])
+def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(state, credentials, first_session):
     """With new credentials, it has its generation from the kernel's memory."""
     sim, _ = copied()
     agent = sim.agents["sw1"]
@@ -252,7 +253,7 @@ def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(credentials, 
     restart(sim, "sw1")
     sim.clock.run(15)
     agent.kill()
-    agent.swap_disk(None)
+    agent.swap_disk(state)
     restore(sim, copy_of_store(sim))
     if credentials == "new":
         agent.place = agent.place._replace(folder="new")
@@ -260,7 +261,7 @@ def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(credentials, 
         agent.intercept = lambda message: None if isinstance(message, wire.Report) else message
     agent.start()
     agent.core.fence.recall(signed)
-    sim.wait("a memory", lambda: agent.disk)
+    sim.wait("a memory", lambda: agent.disk != state)
     if first_session != "lasts":
         agent.kill()
         if first_session == "ends in a power cut":

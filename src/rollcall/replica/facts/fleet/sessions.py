@@ -238,7 +238,8 @@ def _has_lost_only_its_state(source: Source, connection: Connection) -> bool:
     Nor does their folder alone: a new one may get the inode of the old."""
     hello = connection.hello
     is_same_folder = Place.parse(hello.place).folder == Place.parse(source.place).folder
-    return bool(hello.generation) and not hello.index and is_same_folder and source.serial in ("", connection.serial)
+    has_lost_it = hello.is_behind or (bool(hello.generation) and not hello.index)
+    return has_lost_it and is_same_folder and source.serial in ("", connection.serial)
 
 
 def _stop_waiting(facts: Facts, connection: Connection) -> None:
