@@ -75,3 +75,4 @@ def test_a_card_with_a_new_mac_keeps_the_address():
     desk.decide(requests.Release())
     desk.roll_call()
     assert (states(desk, "port")["port-1"], refusal(desk, ip="10.0.0.1")) == ("unknown", "ip-taken")
+    assert match(desk).count == 0  # It may as well be a second card, which has outlasted the first.

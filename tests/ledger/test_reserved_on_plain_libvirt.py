@@ -5,7 +5,7 @@ import pytest
 from rollcall.model import blocks, requests
 from rollcall.model.tables import COLUMNS, make_row
 from rollcall.replica.facts.rows import renaming
-from rollcall.replica.queries import accounts, provisions, search
+from rollcall.replica.queries import accounts, diff, provisions, search
 from tests.handback.test_compare import findings
 from tests.ledger.billing import listing
 from tests.ledger.desk import rows
@@ -29,8 +29,9 @@ from tests.ledger.test_reservations import notes_due
 IP = "10.0.0.9"
 
 
-def reserve_and_build():
-    desk = cloud({})
+def reserve_and_build(backup=None):
+    desk = cloud(backup or {})
+    desk.decide(requests.Release())
     request = desk.ask("web", reserve=True, vm=uuid(9), subnet=SUBNET, ip=IP, host="a", project="acme")
     desk.run(1)
     desk.report("a", notes=notes_due(desk), made_up=True)
@@ -78,7 +79,7 @@ def test_every_view_has_its_owner_and_its_port():
     assert [(row["project"], row["from_request"]) for row in exported(desk, "vms")] == [("acme", "project")]
     assert [(row["ip"], row["port"], row["state"]) for row in exported(desk, "ips")] == [(IP, port.port, "reserved")]
     (account,) = accounts.accounts(desk.world).accounts
-    assert (account.project, {each.id for each in account.changes}) == ("acme", {uuid(9), port.port})
+    assert (account.project, {each.id for each in account.changes}) == ("acme", {uuid(9), port.port, IP})
     assert [(each.id, each.state) for each in search.search(desk.world, IP)][:1] == [(IP, "reserved")]
 
 
@@ -130,3 +131,18 @@ def test_a_database_must_have_the_address_on_its_card(on_port):
         ips=[{"subnet": SUBNET, "ip": IP, "port": port.port if on_port == "its own" else on_port}],
     )
     assert set(findings(desk, PLACES, own)) == (set() if on_port == "its own" else {f"ip {IP}"})
+
+
+@pytest.mark.parametrize("was_anothers", [False, True])
+def test_the_diff_and_its_owners_report_have_its_address_on_its_card(was_anothers):
+    gone = listed(9, "gone", project="bolt") if was_anothers else {}
+    desk, port, _ = reserve_and_build(gone)
+    for project in ("", "acme"):
+        whole = diff.diff(desk.world, project, 10)
+        (change,) = (each for each in whole.differences if each.kind == "ip")
+        assert (change.id, change.project, change.after["port"]) == (IP, "acme", port.port)
+        assert whole.totals["ip"] == {"changed" if was_anothers else "created": 1}
+        pages = [diff.diff(desk.world, project, 1, at).differences for at in range(len(whole.differences) + 1)]
+        assert pages == [*([each] for each in whole.differences), []]
+    told = {each.project: [change.id for change in each.changes] for each in accounts.accounts(desk.world).accounts}
+    assert IP in told["acme"]

@@ -65,7 +65,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     _replace_backup(copy, parts)
     excused = _excused(copy, unproven) | (renumbered & unproven)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
-    for each in diff.diff(copy, "", sys.maxsize).differences:
+    for each in diff.diff(copy, "", sys.maxsize, with_reservations=False).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
         if shorthand.explains(copy, table, key, each):
             ports = shorthand.unbound_holders(baseline, key) if table == "ips" else []

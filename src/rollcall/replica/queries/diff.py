@@ -1,6 +1,7 @@
 """What has changed since the backup, by project."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import compress, count
 from typing import Literal, NamedTuple
@@ -8,17 +9,27 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, pack_attributes, row_fields, row_key, unpack_attributes
+from rollcall.model.tables import (
+    COLUMNS,
+    KEY_WIDTH,
+    Key,
+    Row,
+    make_row,
+    pack_attributes,
+    row_fields,
+    row_key,
+    unpack_attributes,
+)
 from rollcall.model.views import Diff, Difference
 from rollcall.replica.columns.column import Hashes, Numbers, view
-from rollcall.replica.columns.hashing import hash_text
+from rollcall.replica.columns.hashing import hash_keys, hash_text
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import ordered
-from rollcall.replica.facts.rows.chains import Flags
+from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
-from rollcall.replica.queries import census, holders, losses, pairs, readings, withheld
+from rollcall.replica.queries import census, holders, losses, pairs, readings, set_apart, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.sides import disputed
 from rollcall.replica.rules.addresses import unseen
@@ -194,7 +205,7 @@ class _Found(NamedTuple):
     projects: list[str]
 
 
-def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
+def _find(world: World, table: str, grounds: Grounds, project: str, apart: Sequence[Key] = ()) -> _Found:
     survey = census.survey(world, table, grounds)
     # Even what is newer than the backup has been lost, and so has an address that its registrar still binds.
     is_lost = losses.held_by(world, survey.rest, losses.retired(world))
@@ -207,6 +218,8 @@ def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     changes = _changes(world, table, found.claim, found.backup, found.label)
     changes[: len(lost.label)] = CHANGES.index("lost")
     wanted = changes >= 0
+    if apart:
+        wanted &= ~within(found.hashes(world, range(len(apart[0]))), np.unique(hash_keys(list(apart))))
     if project and table not in PARENT_TABLE:  # What has passed to another project is a change for this one too.
         former = projects.of(table, np.full(len(changes), -1), found.backup)
         has_left = (changes == CHANGES.index("changed")) & (former == projects.numbers.get(project, -1))
@@ -219,23 +232,38 @@ def _find(world: World, table: str, grounds: Grounds, project: str) -> _Found:
     return _Found(found.only(at), changes[at], owners[at], list(projects.numbers))
 
 
-def find_all(world: World, project: str) -> dict[str, _Found]:
-    """Addresses are half of the work. More threads would only hand the interpreter's lock to each other."""
+def find_all(world: World, project: str, apart: Sequence[Key] = ()) -> dict[str, _Found]:
+    """But for the addresses in `apart`.
+
+    Addresses are half of the work. More threads would only hand the interpreter's lock to each other."""
     grounds = Grounds(world)
     world.judge()  # These bring summaries up to date, which only one thread may do.
     while world.cover.prepare():
         pass
     traced.find(world)
     with ThreadPoolExecutor(1) as pool:
-        addresses = pool.submit(_find, world, "ips", grounds, project)
+        addresses = pool.submit(_find, world, "ips", grounds, project, apart)
         others = {table: _find(world, table, grounds, project) for table in JUDGED if table != "ips"}
     return {table: addresses.result() if table == "ips" else others[table] for table in JUDGED}
 
 
-def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
+def _of_reservations(world: World) -> dict[Key, Difference]:
+    """Addresses that a card may have unseen, and that only its reservation ties to it."""
+    found = {}
+    for key, cells in set_apart.unshown(world, "ips").items():
+        listed, port = world.backup.find("ips", key), cells.get("port")
+        if port and all(old.port != port for old in listed):
+            row, owner = make_row("ips", {"subnet": key[0], "ip": key[1], "port": port}), set_apart.project(world, key)
+            change: Change = "changed" if listed else "created"
+            found[key] = _difference("ips", owner, change, row, min(listed, default=None), hidden=False)
+    return found
+
+
+def diff(world: World, project: str, limit: int, offset: int = 0, *, with_reservations: bool = True) -> Diff:
     result = Diff(index=world.state.index, totals={}, projects={}, differences=[])
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for table, (entries, changes, owners, projects) in find_all(world, project).items():
+    apart = _of_reservations(world) if with_reservations else {}
+    for table, (entries, changes, owners, projects) in find_all(world, project, list(apart)).items():
         kind = readings.KIND[table]
         totals = result.totals[kind] = {}
         for change in sorted(CHANGES):
@@ -254,6 +282,10 @@ def diff(world: World, project: str, limit: int, offset: int = 0) -> Diff:
                     difference.after.pop(name, None)
             result.differences.append(difference)
         offset = max(offset - len(changes), 0)
+    for each in (further := [each for each in apart.values() if project in ("", each.project)]):
+        for counted, name in ((result.totals["ip"], each.change), (by_project[each.project], f"ip {each.change}")):
+            counted[name] = counted.get(name, 0) + 1
+    result.differences += further[offset : offset + limit - len(result.differences)]
     result.projects = {name: by_project[name] for name in sorted(by_project)}
     return result
 

@@ -80,6 +80,11 @@ def reserved_port(world: World, key: Key) -> str:
     return next(filter(None, ports), "")
 
 
+def project(world: World, key: Key) -> str:
+    """Of the reservation that holds an address."""
+    return next((held.project or held.request.project for held in reservations.holding(world, "ips", key)), "")
+
+
 def take_over(world: World, found: census.Survey) -> dict[Key, dict[str, str]]:
     """`unshown`, which are removed from the survey."""
     rest, table = found.rest, found.rest.table

@@ -21,6 +21,9 @@ def differences(
         traits.update(
             ("UUID", digits(reported_id(table, old, "vm")), digits(new[0])) for old in former for new in reported
         )
+    else:
+        cards = ((PortRow._make(old), PortRow._make(new)) for old in former for new in reported)
+        traits.update(("MAC", old.mac.lower(), new.mac.lower()) for old, new in cards)
     for old, new in ((old, new) for old in listed for new in reported):
         if table == "vms":
             traits.update(_of_vms(VmRow._make(old), VmRow._make(new), shared))
