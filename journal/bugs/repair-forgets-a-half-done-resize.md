@@ -17,4 +17,4 @@ A resize that only awaited its owner's word stands, as before. The report now sa
 
 **What remains.** A resize that began after the dump, and that the loss itself cut short, is in no dump. No agent looks for the folder.
 
-**Test.** tests/openstack/test_resizes_under_way.py.
+**Test.** tests/openstack/test_resizes_under_way.py. What remains has an expected failure in tests/machines/test_unseen.py.

@@ -6,7 +6,7 @@ No rule can answer both rightly. Only `gap_s` tells them apart, and a needless a
 import pytest
 
 from rollcall.model import requests
-from tests.ledger.desk import rows
+from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.racks import GAP_S, GONE, MOVING, SUBNET, Racks, on
 from tests.ledger.test_moves import after, items, retire
 from tests.ledger.test_second_machine import FIRST, WEB, first_machine, succeed
@@ -87,3 +87,22 @@ def test_a_duplicates_round_trip_leaves_the_rows_of_a_copy_that_left_for_elsewhe
 @undecidable("bugs/round-trip-of-a-duplicate")
 def test_a_duplicate_that_is_deleted_after_a_round_trip_needs_no_person():
     assert duplicated(ROUND_TRIP).readings() == GONE
+
+
+@undecidable("bugs/every-record-of-a-step-is-lost")
+def test_a_new_store_gives_no_address_of_a_create_that_its_host_has_queued_and_forgotten():
+    """Its reports are those of a first rebuild, which must need no person."""
+    lost, new = two_hosts(), two_hosts()
+    lost.ask("first", ip="10.0.0.9", host="a")
+    lost.run(3, obey=False)
+    if not lost.source("a").tasks:
+        raise RuntimeError("the lost store was to order it")
+    assert new.provision("second", ip="10.0.0.9", host="b").outcome != "created"
+
+
+def two_hosts():
+    desk = Desk(rows(hosts=[host_row(host) for host in "ab"], subnets=[SUBNET]))
+    for host in "ab":
+        desk.join(host, rows(subnets=[SUBNET]))
+    desk.settle()
+    return desk

@@ -271,6 +271,14 @@ def test_a_folder_without_a_domain_is_found(monkeypatch, tmp_path, is_shared):
     assert not list(watching.without_domain(nova.View(instances=tmp_path)))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repair-forgets-a-half-done-resize.md")
+def test_the_folder_that_a_resize_has_set_aside_is_found(monkeypatch, tmp_path):
+    monkeypatch.setattr(nova, "is_local_file", lambda *_: True)
+    (aside := tmp_path / f"{A.vm}_resize").mkdir()
+    (watching := folders.Folders()).note([parse(A.xml(), "stopped")], {})
+    assert list(watching.without_domain(nova.View(instances=tmp_path))) == [aside]
+
+
 class Watching:
     """An agent that scans once a minute, by a clock of its own."""
 

@@ -153,6 +153,14 @@ def test_so_is_a_wrong_owner_or_type(tmp_path):
     assert not [words for words in flaws if words not in (out / "differences.txt").read_text()]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/verifying-both-ways.md")
+def test_so_is_a_wrong_allocation(tmp_path):
+    export, out, mend = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "mend.sql"
+    write_repair(export.folder, [samples.DUMP], out)
+    mend.write_text("UPDATE placement.allocations SET used = used + 1")
+    differences(export.folder, [samples.DUMP], out, mend=mend)
+
+
 def test_a_volume_that_may_have_been_transferred_is_held_or_given_to_its_vms_project(tmp_path):
     export, out, mend = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "mend.sql"
     vm = export.vm("pioneer")
