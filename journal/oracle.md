@@ -99,7 +99,7 @@ an idle store, or an address that bypasses its registrar from the start. Most ar
 - [An unnoticed restore](bugs/unnoticed-restore.md) credits a request with another's VM, whatever its labels. The manual had only that it may give things out.
 
 It does not reach [credited-despite-a-volume](bugs/credited-despite-a-volume.md), since each request's VM has a name of its own. Nor does it model the agent's file of departures, so a
-machine that loses events loses unsaved ones too. The known issues that only end in `abandon` are mostly counted as `evidence-lost`, whose ground is wide: any lost event of that VM.
+machine that loses events loses unsaved ones too. The known issues that only end in `abandon` are mostly counted as `evidence-lost`, whose ground was wide, and [has been narrowed](weakened-checks.md).
 
 ## Wrong guesses
 

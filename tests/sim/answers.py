@@ -120,7 +120,7 @@ class Answers:
         self.sim.counts["reads"] += 1
         if reading.index == self.index:
             self._check_reading(name, reading)
-        if name[0] == "vms" and not (self.owed.is_outside(name) or reading.host in self.owed.excused_hosts):
+        if name[0] == "vms" and (reading.state == "live" or not self.owed.is_outside(name)):
             self._check_age(name, reading, asked_at)
 
     def _check_age(self, name, reading, asked_at):
@@ -166,7 +166,7 @@ class Answers:
 
     def _check_order(self, name, reading):
         """A row is older than another if it had ended before the other began."""
-        excused = self.owed.is_outside(name) or reading.host in self.owed.excused_hosts
+        excused = self.owed.is_outside(name) or reading.host in self.owed.cloned
         if not reading.host or not reading.source.startswith("agent:") or excused:
             return
         row, since = row_of(name[0], reading.fields), self._shown_since.get(name, 0)
@@ -182,7 +182,7 @@ class Answers:
         for name, reading in readings.items():
             if not self.owed.is_owed(name):
                 continue
-            settled = [box for (box, _), at in self.truth.lives[name].holders.items() if at <= self.owed.ordered_at]
+            settled = [box for box, at in self.owed.copies(name) if at <= self.owed.ordered_at]
             inside = {
                 "cloud": True,
                 "rack": any(box.rack == which and not self.owed.is_astray(box.host) for box in settled),

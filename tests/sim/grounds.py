@@ -43,13 +43,26 @@ class Grounds:
     # The grounds.
 
     def of(self, vm, moving):
-        """Only a lost event, or a last end with no cause, may need a human. Nothing does that was seen deleted last."""
-        boxes, lost = self.truth.boxes.values(), self.may_be_lost(vm)
+        """Only an event that its last host lost, or a last end with no cause, may need a human. Nothing does that was
+        seen deleted last."""
+        boxes, ends = self.truth.boxes.values(), self.truth.ends.get(vm)
+        is_gone = ends and ("vms", (vm,)) not in self.truth.lives
+        lost = self.may_be_lost(vm, [ends[-1][0]] if is_gone else None)
+        if moving and self._was_missed_at_its_destination(vm):
+            return "missed at its destination"
         if moving:
             return "never seen again" if lost and not self._was_seen_deleted(vm) else ""
         ends = [(box.changed_at[id(c)], c.why) for box in boxes for each, c in box.journal if each == vm and c.removed]
         is_deleted = bool(ends) and max(ends)[1] == "deleted"
         return self._trace(vm) if not is_deleted or (lost and not self._was_seen_deleted(vm)) else ""
+
+    def _was_missed_at_its_destination(self, vm):
+        """The store knows a departure only by where it was bound, and that host has lost the whole stay. So a copy
+        that was deleted elsewhere may be a twin. See journal/bugs/flight-outlasts-its-hold.md."""
+        claims = [claim for _, claim in self.sim.reader().rows(("vms", (vm,)))]
+        bound_for = {claim.ending.destination for claim in claims if claim.ending and not claim.ending.migration}
+        unseen = (bound_for & self.truth.boxes.keys()) - {claim.source.host for claim in claims}
+        return any(self.sim.plane.may_be_untold(vm, self.truth.boxes[host]) for host in unseen)
 
     def _was_seen_deleted(self, vm):
         """The store has saved its true last end, from a host that saw it come."""
@@ -62,10 +75,11 @@ class Grounds:
         came = any("vms" in change.added and "vms" not in change.removed for change, _ in told)
         return came and told[-1][1] == at and any(committed_at.get(index, 0) > at for index in saved)
 
-    def may_be_lost(self, vm):
-        """One of its events. A clone that takes a silent agent's place makes its VMs seem to leave with no cause."""
+    def may_be_lost(self, vm, boxes=None):
+        """One of its events, on these machines or on any. A clone that takes a silent agent's place makes its VMs seem
+        to leave with no cause."""
         sim, owed = self.sim, self.sim.promises.owed
-        return sim.plane.may_be_untold(vm) or any(
+        return any(sim.plane.may_be_untold(vm, box) for box in boxes or self.truth.boxes.values()) or any(
             box.host in owed.cloned or (box.host in sim.destroyed and at >= owed.scanned_at.get(box.host, -1))
             for box, at in self.truth.ends.get(vm, ())
         )

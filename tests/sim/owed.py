@@ -33,7 +33,19 @@ class Owed:
         """It was there all along, or some history of the store has shown it. Anything newer may be on its way."""
         life = self.truth.lives.get(name)
         known = life and (life.shown or life.born <= max(self.ordered_at, self._collected_at))
-        return bool(known) and (not self._is_excused(name, life) or self._is_on_a_known_clone(name, life))
+        return bool(known) and (self._is_owed_anywhere(name, life) or bool(self.copies(name)))
+
+    def copies(self, name):
+        """Each machine on which it counts, and since when. Nothing excuses what a host that is heard has told of."""
+        life = self.truth.lives[name]
+        held = [(box, since) for (box, _), since in life.holders.items()]
+        if self._is_owed_anywhere(name, life):
+            return held
+        heard = self.heard - self.cloned
+        return [(box, since) for box, since in held if box.host in heard and self.scanned_at.get(box.host, -1) > since]
+
+    def _is_owed_anywhere(self, name, life):
+        return not self._is_excused(name, life) or self._is_on_a_known_clone(name, life)
 
     def is_taken(self, name, asked_at, ordered_at):
         """However new it is, nobody else may be given it by a request and an order of these times."""

@@ -11,7 +11,6 @@ from rollcall.model.request_ids import era_name, vm_for
 from rollcall.model.signed import Approval, Generation, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.entries import part_id
-from rollcall.replica.facts.requests import outcomes
 from tests.sim.agents import KEY
 from tests.sim.owed import Violation
 from tests.sim.reader import Reader, decision, has_in_hand, outcome
@@ -103,7 +102,7 @@ class Clients(Caller):
     def ask(self, request):
         def answered(world):
             if answer := outcome(world, request):
-                if receipts.telling(request, answer, is_saved=answer == outcomes.outcome(world.state, request)):
+                if receipts.telling(request, answer):
                     self.sim.counts[f"{answer.outcome} {answer.proof or (answer.problem and answer.problem.code)}"] += 1
                     self.sim.needless.answered(request, answer)
                     self._refused |= {request.name: request} if answer.outcome == "refused" else {}

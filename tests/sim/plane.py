@@ -26,7 +26,7 @@ class Plane:
         self.left_at = {}  # By VM: when it last left a host with no id.
         self.pinned = set()  # The operator has plans for these.
         self.frozen = set()  # Hosts that nothing moves to or from.
-        self.forgotten = set()  # VMs of which a machine has lost an event.
+        self.forgotten = set()  # Each VM with each machine that has lost an event of it.
         self.causeless = {}  # By VM: each time that a machine could not say why it left, where it came to and when.
         self.unbound = set()  # Addresses whose binding was removed while they were in use.
         self.forgetful = []  # Machines that lost events while their agent was down.
@@ -236,14 +236,14 @@ class Plane:
     def forget(self, box, start):
         """A machine loses its events from this one on. It keeps those of a VM that is being provisioned."""
         lost = {vm for vm, _ in box.journal[start:]} - self.sim.clients.pending_vms()
-        self.forgotten |= lost
+        self.forgotten |= {(vm, box) for vm in lost}
         box.journal[start:] = [(vm, change) for vm, change in box.journal[start:] if vm not in lost]
         box.forgot_at = self.clock.now
 
-    def may_be_untold(self, vm):
+    def may_be_untold(self, vm, box):
         """An agent that restarts with a gap in its journal may find the store's digest at a later point, where the
         same rows have come back, and then it takes all before that as told."""
-        return vm in self.forgotten or any(vm == name for box in self.forgetful for name, _ in box.journal)
+        return (vm, box) in self.forgotten or (box in self.forgetful and any(vm == name for name, _ in box.journal))
 
     def _hypervisors(self, subnets):
         boxes = (box for box in self.truth.boxes.values() if box.kind == "hypervisor" and box.host not in self.frozen)

@@ -34,7 +34,6 @@ class Told(NamedTuple):
     answer: object
     at: float
     history: object
-    is_saved: bool
 
 
 class Receipts:
@@ -89,22 +88,19 @@ class Receipts:
         self.made.setdefault(id, []).append(Made(tables, box, self.sim.clock.now, issue))
         return sent
 
-    def telling(self, request, answer, is_saved):
+    def telling(self, request, answer):
         """A caller gets an answer that ends its wait. Returns whether it is the first of this history."""
         history, earlier = self.sim.promises.history, self.told.setdefault(request.request, [])
         last = earlier[-1].answer if earlier and earlier[-1].history is history else None
         if last == answer:
-            earlier[-1] = earlier[-1]._replace(is_saved=is_saved or earlier[-1].is_saved)
             return False
-        # With no saved outcome, the reports decide afresh at each repeat.
-        is_worked_out = last and not earlier[-1].is_saved and era_of(request.request) != era_name(history.era)
-        if last and not (is_worked_out and last.outcome == "lapsed"):
+        if last:
             raise Violation("refusal", f"one request got two answers: {last} and {answer}")
         facts = {"thing": ("vms", (request.vm,)), "request": request}
         if answer.outcome != "uncertain" and not self.sim.promises.owed.is_outside(facts["thing"]):
             getattr(self, f"_check_{answer.outcome}")(request, answer, history, facts)
-        earlier.append(Told(answer, self.sim.clock.now, history, is_saved))
-        return not last
+        earlier.append(Told(answer, self.sim.clock.now, history))
+        return True
 
     def _check_refused(self, request, answer, history, facts):
         if request.request in self.made:
@@ -130,5 +126,6 @@ class Receipts:
             self.sim.breach("created", f"{request.request} is told {answer}, but has made {places}", **facts)
         elif request.ip not in ("", answer.ip) or request.host not in ("", answer.host):
             raise Violation("created", f"{answer} is not what was asked for: {request}")
-        if self._binding(request, "refused"):
-            self.sim.breach("refusal", f"{request.request} was refused, and is now told {answer}", **facts)
+        if told := self._binding(request, *NO_VM):
+            detail = f"{request.request} was told {told[0].answer.outcome}, and is now told {answer}"
+            self.sim.breach("refusal", detail, **facts)

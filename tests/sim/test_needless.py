@@ -16,7 +16,7 @@ CEILINGS = {
     "repeats not told of their VM": 0.02,
     "unknown reads": 0.45,
     "unknown reads, with no host silent": 0.28,
-    "VMs that had to be abandoned": 0.4,
+    "VMs that had to be abandoned": 0.25,
     "requests not granted within a gap": 0.7,
     "chosen ids left uncertain": 0.8,
     # With the cases within a gap. These lie just above what was measured: see journal/needless-refusals.md.
