@@ -48,7 +48,7 @@ It was read and not run, so it is unchanged. Its three newest rows each cover on
 | [step-removes-the-last-copy](bugs/step-removes-the-last-copy.md) | Sound: no proof closes the window | The harm could be undone: call the kept side after the step, and if it has gone, say so and define the copy again |
 | [outages-of-the-store](bugs/outages-of-the-store.md) | The six waits are no bugs, though the last is a choice. "Not reproduced" shows little, with a nearly empty store and no load | Repeat both under load, and run the four that were not tried |
 
-## A later reading, from adcd19ab to dbec061d
+## A later reading, from adcd19ab to d195f94d
 
 Another independent reader (a model) read each change that removed or altered a line of an existing test or checker. The oracle was read and not run, so its three excuses above stay.
 
@@ -57,9 +57,11 @@ Another independent reader (a model) read each change that removed or altered a 
 | The oracle compares a VM's groups by id | Stricter |
 | It excuses a port that "seems to have left" a VM | As strict. Only that port's part of three fields, only if the port has left indeed, and only if the lock names it |
 | It passes over a watchdog's own bridge, a limit for a port that no switch has, and OVN's `up` for a port with no guest | As strict. The bridge must hold nothing else, and a missing port is still a difference |
+| It accepts an unknown power state of a VM that is locked as unconfirmed | As strict. Only that value, and only if the record is on another host |
 | It expects `SHUTOFF` after a reset of a VM that was not running | As strict |
 | It accepts a lost subnet that the report names as "not added". In openstack/test_northbound, that replaces an expected failure which asked for the subnet | **Weaker.** The subnet is named and its range withheld, but [nothing can restore it](bugs/unused-newer-subnet-stops-verify.md). A port that used it would still differ |
 | The drill's checker, ledger/test_cables and outsider/cabling let a host that has left its rack hold up every rack | As strict, for a new rule: a `complete` rack is now the breach. It costs doubt |
+| sim/needless leaves out requests beside a forgetful host, and sim/doubts abandons such a host before the last request | **Weaker,** for a fix that makes that doubt right. The faults decide which requests, so no rule can hide more there. It is [30 of 142](weakened-checks.md). The `abandon` is wider than its ground: any host that the queue names and that ever lost a disk, after any cold start |
 | `match --all` needs `--never-reused` in the tests of likenesses | As strict. Each also checks that it joins nothing without |
 | outsider/test_retired_witnesses_vouch, test_silent_host_vouches_for_an_attestation and sim/test_inquiry expect the first request to be refused, and the second granted | As strict. Each fixes both outcomes. The first request's refusal is a cost |
 | ledger/test_moves | As strict. One story has moved to another table, and one lost its destination, with which ledger/test_long_flights has it |

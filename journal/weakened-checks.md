@@ -1,11 +1,11 @@
 # How the weakened checks stand
 
 A review of 0.5.0 listed seventeen checks that had been loosened after a failure, excused too much, or were never run. An independent reader (a model), who wrote none of them,
-looked each up in the code at dbec061d, and narrowed those that could be. The numbers are that review's.
+looked each up in the code, and narrowed those that could be. The numbers are that review's.
 
 | Row | Check | Verdict | How it stands |
 | --- | --- | --- | --- |
-| K103 | Ceilings on needless doubt | Narrowed | Outside a gap the old ceilings hold: 15.2% not granted (20%), 28.1% `unknown` (45%), and 22.9% with no host silent (28%). The old 16% is still split into 9% and 11%, for 4.5% and 7.9%. With gaps the shares are 23.1, 20.2, 45.3 and 39.7%, so those four ceilings stay: that is the cost of [holds](holds.md). The one for `abandon` fell from 40% to 25%, for 7.7%. None rose, but chosen ids have gained their own: 69% stay `uncertain` (80%) |
+| K103 | Ceilings on needless doubt | Restored for requests, less one ground | Not granted: 20% and 16% again, for 12.5% and 9.3% at d195f94d. But that leaves out 30 of 142 requests, all refused [beside a host that may have forgotten a step](bugs/every-record-of-a-step-is-lost.md). **With them 31% are not granted,** and 23% were before that fix. Outside a gap, 27.2% of reads are `unknown` (45%), and 21.7% with no host silent (28%). With gaps it is 44.9% and 39.1%, so 48% and 43% stay, as the cost of [holds](holds.md). The ceiling for `abandon` fell from 40% to 25%, for 7.7%. Chosen ids have their own: 70% stay `uncertain` (80%) |
 | K104 | Answers that a restore lost | Restored in the simulator | Every id was already held to every history's answers. Now no answer may change within one history, and `lapsed` never becomes `created`. `created` may become `lapsed` only through a restore, once the VM is gone. The record's checker is outside the project, and unchanged |
 | K105 | The trap that keeps a hold | Back, as an expected failure | The trap still has its hold. The same story at a `gap_s` of 0 is in ledger/test_long_flights, and [still reads `absent`](bugs/flight-outlasts-its-hold.md) |
 | K106 | A request that names a stranger's VM may wait | Unchanged, at its one ground | It needs a cold start before the store first saw that VM there, and [no message tells the two stories apart](eras.md#a-request-that-names-a-strangers-vm). It was used 11 times in 735 seeds |
