@@ -27,6 +27,27 @@ Only keys were compared, so it was taken, and `release --all` then freed the add
 **Fix.** An address counts as kept only if its port still leads to a card: by a row with a VM or a MAC, or by an id that a host reports as its own.
 A VM's last address of a family that is not kept so keeps the backup out, as if its row were gone. Any lesser loss, such as a port's MAC or a VM's UUID, leaves a lookalike, which holds the address.
 
-**Cost.** If a running card's only address is really detached, that night needs `--trust-backup`. A port's further address that the database lists with no port is believed.
+**Cost.** If a running card's only address is really detached, that night needs `--trust-backup`.
 
 **Tests.** The last two in the same file. One takes away each tie between a guest and its address in turn, and then rebuilds and releases.
+
+## More shapes, and two regressions
+
+A second independent tester (a model) broke both fixes on real libvirt. Each had mended a shape, and looked at a row's key where it should have asked who may still use the address.
+
+| Shape | Cause | Now |
+| --- | --- | --- |
+| The domain was made anew | A row that was seen deleted was never compared with the guests | It is |
+| The dump gives the address to an earlier holder | Any port with a MAC kept it | Only the same port, or a reported one |
+| The dump lists the address as free | Its key was there | It is carried over, or held, beside that row |
+| The VM's row goes one night, and the address the next | Only ports of a listed or reported VM were checked | So is any port that a card is or may be |
+| **Regression:** an honest backup lists the heir of a deleted VM's name and MAC | The old row was carried over too, and `match --all` preferred it | It is dropped if another port has its MAC |
+| **Regression:** a stopped VM's address returns to the pool | The card's end was ignored, and the backup refused | It is taken |
+| `readiness` left a VM that was made anew out of its count | It was seen deleted | It counts while it has a lookalike |
+
+**Cost.** If nobody saw the deleted VM under its id, the heir's row may be the stale one. So its address stays held for the heir's port, until a backup gives it to another.
+A further address that is really detached from a card that hides its addresses stays `reserved` in the same way.
+
+**What is left.** A card that keeps one address of a family loses another if the dump gives that to a different port, or replaces it. An honest move or renumbering gives the same backup and the same reports.
+
+**Tests.** tests/standby/test_stale_dumps.py crosses four states of a guest with six dumps. 24 of its first 34 cases failed before. It has the expected failure too.

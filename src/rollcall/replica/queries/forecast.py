@@ -10,12 +10,14 @@ import numpy as np
 
 from rollcall.model.rows import HostRow
 from rollcall.model.standby import MOST_LISTED, Forecast
+from rollcall.replica.columns.column import view
 from rollcall.replica.decide import incidents
 from rollcall.replica.decide.operator import subnets
 from rollcall.replica.decide.operator.standby import need_standby
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.ledger import rehearsal, rulings
 from rollcall.replica.queries import census, lists, readings
@@ -86,9 +88,10 @@ def forecast(world: World, key: str) -> Forecast:
 
 
 def _seen_deleted(world: World, vms: census.Census) -> int:
-    """They read `unknown` beside any silent hypervisor, but there is nothing of them to recover."""
+    """They read `unknown` beside any silent hypervisor, but leave nothing to recover, unless a guest may be one."""
     shown, endings = vms.claim[vms.label >= census.UNCONFIRMED].tolist(), world.claims.notes.endings["vms"]
-    return sum(number in endings and endings[number].why == "deleted" for number in shown)
+    deleted = np.array([number for number in shown if number in endings and endings[number].why == "deleted"], np.int64)
+    return int((~within(view(world.claims.columns.keys["vms"])[deleted], world.lookalikes.keys("vms"))).sum())
 
 
 def _is_taken_down(world: World, subnet: str) -> bool:

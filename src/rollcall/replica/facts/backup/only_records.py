@@ -7,7 +7,7 @@ Where a loss and a deletion look alike, the backup is taken, and the row is *car
 """
 
 from collections.abc import Callable, Iterator
-from functools import cache
+from functools import cache, cached_property
 from itertools import chain
 from operator import attrgetter
 from typing import Any, NamedTuple
@@ -15,14 +15,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from rollcall.model.made_up import attribute, made_up_columns
-from rollcall.model.rows import TYPED, IpRow, VolumeRow
+from rollcall.model.rows import TYPED, IpRow, PortRow, VolumeRow
 from rollcall.model.tables import COLUMNS, Key, Row, Tables, make_row, row_fields, row_key, unpack_attributes
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.joins import PATH_COLUMNS
-from rollcall.replica.facts.backup.lookalikes import Lookalikes
+from rollcall.replica.facts.backup.lookalikes import Lookalikes, Pair
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.chains import Flags, within
@@ -49,11 +49,31 @@ class _Carried(NamedTuple):
 _Finding = str | _Carried  # Why the backup cannot be taken, or a row that goes with it.
 
 
+class _Guests:
+    """What may be reported under a made-up id."""
+
+    def __init__(self, facts: Facts) -> None:
+        self._facts = facts
+
+    @cached_property
+    def _lookalikes(self) -> Lookalikes:
+        return Lookalikes(self._facts).follow(self._facts.joins)
+
+    def like(self, table: str, id: str) -> Pair | None:
+        """While ids change, anything may be."""
+        backup = self._facts.state.backup
+        if not backup.meets_made_up_ids or self._facts.claims.current(table, (id,)):
+            return None
+        rows = self._facts.backup.find(table, (id,))
+        return self._lookalikes.of(table, (id,), rows) if backup.is_in else Pair(table, id, "", frozenset())
+
+
 def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
     """The first few things that it lacks, in words. If there are none, the rows to carry over."""
     lacks, carried = list[str](), dict[str, set[Row]]()
-    checks = _addresses, _volumes, _subnets, _columns, _held, _attachments, _unmatched
-    for found in chain(*(each(facts, new) for each in checks)):
+    guests = _Guests(facts)
+    of_guests = (each(facts, new, guests) for each in (_addresses, _unmatched))
+    for found in chain(*of_guests, *(each(facts, new) for each in (_volumes, _subnets, _columns, _held, _attachments))):
         if not isinstance(found, str):
             carried.setdefault(found.table, set()).add(tuple(found.row))
         elif len(lacks := [*lacks, found]) == _SHOWN:
@@ -77,35 +97,65 @@ def _outdates(facts: Facts, claim: Claim) -> bool:
     return not end or bool(end.why) or end.log_index > (arrivals[-1] if arrivals else facts.state.backup).index
 
 
-def _lost(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
-    """Of the present backup's rows `among`, those that the next one lacks among its rows `counting`."""
+def _dropped(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
+    """Of the present backup's rows `among`, the unreported ones that the next lacks in its rows `counting`."""
     old, claims = facts.backup.columns, facts.claims
     keys, reported = view(old.keys[table]), view(claims.columns.keys[table])[view(claims.status[table]) == CURRENT]
     numbers = np.flatnonzero(among & ~within(keys, view(new.keys[table])[counting]) & ~within(keys, reported))
-    for row in sorted(old.rows(table, numbers)):  # Replicas may number the rows differently.
-        if not any(_outdates(facts, each) for each in claims.find(table, row_key(table, row))):
-            yield TYPED[table](row)
+    return map(TYPED[table], sorted(old.rows(table, numbers)))  # Replicas may number the rows differently.
 
 
-def _addresses(facts: Facts, new: Columns) -> Iterator[_Finding]:
-    old = facts.backup.columns
-    ports = _hashes(old, "ports", "port")[within(_hashes(old, "ports", "vm"), _standing(facts, new, "vms"))]
-    is_tied = within(_hashes(new, "ips", "port"), _findable_ports(facts, new))
-    for address in _lost(facts, new, "ips", within(_hashes(old, "ips", "port"), ports), is_tied):
-        for port in facts.backup.find("ports", (address.port,))[:1]:
-            if new.find("ips", address[:2]):
-                if not _has_let_go(facts, new, address, port.vm):
-                    yield f"It no longer says that VM {port.vm} has address {address.ip}."
-            elif _is_replaced(facts, new, address, port.vm):
-                if len(_of_its_family(new, address)) < len(_of_its_family(old, address)):
-                    yield from _hold(facts, new, address, address.port)
-            elif new.find("vms", (port.vm,)) or not _are_silent(facts.claims.current("vms", (port.vm,))):
-                yield f"It lacks address {address.ip} of VM {port.vm}."
-            else:
-                yield _Carried("ips", address)
-                for table, id in (("ports", port.port), ("vms", port.vm), ("subnets", address.subnet)):
-                    rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
-                    yield from (_Carried(table, row) for row in rows)
+def _lost(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
+    """Those that were not seen to end either."""
+    for row in _dropped(facts, new, table, among, counting):
+        if not any(_outdates(facts, each) for each in facts.claims.find(table, row_key(table, row))):
+            yield row
+
+
+def _addresses(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Finding]:
+    """An address is kept if it stays on a port that leads to a card, or has gone to one that is reported."""
+    old, claims, tie = facts.backup.columns, facts.claims, ("subnet", "ip", "port")
+    reported = claims.columns.hashes("ports", 0, np.flatnonzero(view(claims.status["ports"]) == CURRENT))
+    is_tied = _are_tied(facts, new)
+    stays = within(_hashes(old, "ips", *tie), _hashes(new, "ips", *tie)[is_tied])
+    among = ~(stays | blanks.are_empty(old, "ips", "port", _ALL))
+    for address in _lost(facts, new, "ips", among, is_tied & within(_hashes(new, "ips", "port"), reported)):
+        yield from _address(facts, new, guests, address)
+
+
+def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Iterator[_Finding]:
+    claims, port, now = facts.claims, (address.port,), [*map(IpRow._make, new.find("ips", address[:2]))]
+    vm = next((row.vm for row in facts.backup.find("ports", port)), "")
+    is_listed, cards = bool(new.find("vms", (vm,))), claims.current("ports", port)
+    stands = is_listed or bool(claims.current("vms", (vm,)))
+    is_hidden = _may_hide(facts, address.port) or (stands and bool(cards) and not _is_shown(facts, address.port))
+    is_alike = bool(guests.like("ports", address.port))
+    is_given = any(row.port != address.port and new.find("ports", (row.port,)) for row in now)
+    if not (stands or is_hidden or (is_alike and new.find("ports", port))):
+        return  # If the port itself is dropped, `_unmatched` decides.
+    if now and not (is_hidden or is_alike) and (is_given or claims.find("ports", port)):
+        return  # Its card has gone or shows its addresses, or nothing says that it has one.
+    if any(attribute(row, "held_for") for row in now):
+        return
+    if all(row.port != address.port for row in now) and _is_replaced(facts, new, address, vm):
+        if not is_given and len(_of_its_family(new, address)) < len(_of_its_family(facts.backup.columns, address)):
+            yield from _hold(facts, new, address, address.port)
+    elif is_listed or not _are_silent(claims.current("vms", (vm,)) + cards):
+        whose = f"VM {vm}" if vm else f"port {address.port}"
+        yield (
+            f"It no longer says that {whose} has address {address.ip}."
+            if now
+            else f"It lacks address {address.ip} of {whose}."
+        )
+    else:
+        yield from [_Carried("ips", address)] * (tuple(address) not in now)
+        for table, id in (("ports", address.port), ("vms", vm), ("subnets", address.subnet)):
+            rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
+            yield from (_Carried(table, row) for row in rows)
+
+
+def _are_tied(facts: Facts, new: Columns) -> Flags:
+    return within(_hashes(new, "ips", "port"), _findable_ports(facts, new))
 
 
 def _findable_ports(facts: Facts, new: Columns) -> Hashes:
@@ -118,18 +168,6 @@ def _findable_ports(facts: Facts, new: Columns) -> Hashes:
     return np.concatenate([new.hashes("ports", 0)[~is_bare], told.hashes("ports", 0, current[is_own])])
 
 
-def _has_let_go(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
-    """For an address that is still listed, but for no port that leads to a card."""
-    if any(attribute(row, "held_for") for row in new.find("ips", address[:2])):
-        return True
-    if not new.find("vms", (vm,)) and _are_silent(facts.claims.current("vms", (vm,))):
-        return True
-    if address.ip not in _of_its_family(new, address):
-        return _is_replaced(facts, new, address, vm)
-    told = facts.claims.find("ports", (address.port,))  # It is the port's row that has gone, or is bare.
-    return bool(told) and all(claim.ending for claim in told)
-
-
 def _are_silent(claims: list[Claim]) -> bool:
     """What only such hosts last reported may have been deleted since."""
     return not any(each.source.reachable for each in claims if not each.ending)
@@ -140,20 +178,27 @@ def _of_its_family(backup: Columns, address: IpRow) -> list[str]:
     return [ip for ip in ips if (":" in ip) == (":" in address.ip)]
 
 
+def _is_shown(facts: Facts, port: str) -> bool:
+    return any(each.role == "claim" and not each.ending for each in facts.claims.children_of("ips", port))
+
+
+def _may_hide(facts: Facts, port: str) -> bool:
+    return any("ips" in blanks.unseen(each.row) for each in facts.claims.current("ports", (port,)))
+
+
 def _hold(facts: Facts, new: Columns, address: IpRow, port: str) -> Iterator[_Carried]:
     """For as long as its port may use it unseen. It is no longer said to be that port's."""
     has_gone = facts.backup.find("subnets", address[:1]) and not new.find("subnets", address[:1])
-    is_shown = any(each.role == "claim" and not each.ending for each in facts.claims.children_of("ips", port))
-    may_hide = any("ips" in blanks.unseen(each.row) for each in facts.claims.current("ports", (port,)))
-    if new.find("ports", (port,)) and not has_gone and (may_hide or not is_shown):
+    if new.find("ports", (port,)) and not has_gone and (_may_hide(facts, port) or not _is_shown(facts, port)):
         yield _Carried("ips", make_row("ips", {"subnet": address.subnet, "ip": address.ip, "held_for": port}))
 
 
 def _held(facts: Facts, new: Columns) -> Iterator[_Carried]:
     """Those that earlier nights have left so."""
     portless = within(_hashes(facts.backup.columns, "ips", "port"), hash_keys([("",)]))
-    for address in _lost(facts, new, "ips", portless):
-        if port := attribute(address, "held_for"):
+    for address in _lost(facts, new, "ips", portless, _are_tied(facts, new)):
+        is_restated = any(attribute(row, "held_for") for row in new.find("ips", address[:2]))
+        if (port := attribute(address, "held_for")) and not is_restated:
             yield from _hold(facts, new, address, port)
 
 
@@ -167,33 +212,47 @@ def _attachments(facts: Facts, new: Columns) -> Iterator[_Carried]:
             yield _Carried("attachments", row)
 
 
-def _unmatched(facts: Facts, new: Columns) -> Iterator[_Carried]:
+def _unmatched(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried]:
     """VMs and ports that may be reported under made-up ids, with what they have."""
-    if not facts.state.backup.meets_made_up_ids:
-        return
-    old, lookalikes = facts.backup, cache(lambda: Lookalikes(facts).follow(facts.joins))
-    for table in ("vms", "ports"):
-        for row in _lost(facts, new, table, np.ones(len(old.columns.keys[table]), np.bool_)):
-            if not facts.state.backup.is_in or lookalikes().of(table, row[:1], [row]):
-                yield from _with_its_parts(facts, new, table, row)
+    old = facts.backup
+    for table in ("vms", "ports") if facts.state.backup.meets_made_up_ids else ():
+        for row in _dropped(facts, new, table, np.ones(len(old.columns.keys[table]), np.bool_)):
+            if not (pair := guests.like(table, row[0])):
+                continue
+            ports = old.children("ports", row[0]) if table == "vms" else [row]
+            if not (heirs := _heirs(new, ports)):
+                yield from _with_its_parts(facts, new, table, row, bool(pair.shared))
+            elif not facts.claims.find(table, row[:1]):  # The heir's row may be the older one, from a stale dump.
+                for address in (each for port in ports for each in old.children("ips", port.port)):
+                    if not any(IpRow._make(each).port for each in new.find("ips", address[:2])):
+                        yield from _hold(facts, new, address, heirs[0])
 
 
-def _with_its_parts(facts: Facts, new: Columns, table: str, row: Row) -> Iterator[_Carried]:
-    """Those of which the next backup says nothing else."""
+def _heirs(new: Columns, ports: list[PortRow]) -> list[str]:
+    """The next backup's other ports with the MAC of one of these. The guest then has a row of its own."""
+    column = COLUMNS["ports"].index("mac")
+    found = (row[0] for port in ports if port.mac for row in new.rows("ports", new.scan("ports", column, port.mac)))
+    return sorted(port for port in found if all(port != own.port for own in ports))
+
+
+def _with_its_parts(facts: Facts, new: Columns, table: str, row: Row, is_likely: bool) -> Iterator[_Carried]:
+    """But for an address that has been replaced. One that another port has now stays only if it `is_likely` to run."""
     old = facts.backup
     if not new.find(table, row[:1]):
         yield _Carried(table, row)
     if table == "vms":
         for port in old.children("ports", row[0]):
-            yield from _with_its_parts(facts, new, "ports", port)
+            yield from _with_its_parts(facts, new, "ports", port, is_likely)
         uses = old.children("attachments", row[0])
         yield from (_Carried("attachments", use) for use in uses if not new.find("attachments", (use.volume,)))
     elif table == "ports":
         for address in old.children("ips", row[0]):
-            if not (new.find("ips", address[:2]) or _of_its_family(new, address)):
+            holders = filter(None, (IpRow._make(each).port for each in new.find("ips", address[:2])))
+            is_taken = any(not is_likely or facts.claims.current("ports", (port,)) for port in holders)
+            if not (is_taken or _of_its_family(new, address)):
                 yield _Carried("ips", address)
                 for subnet in old.find("subnets", address[:1]):
-                    yield from _with_its_parts(facts, new, "subnets", subnet)
+                    yield from _with_its_parts(facts, new, "subnets", subnet, is_likely)
 
 
 def _is_replaced(facts: Facts, new: Columns, address: IpRow, vm: str) -> bool:
