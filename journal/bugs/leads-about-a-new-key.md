@@ -9,3 +9,4 @@
 
 **Cost.** After a change of key, `epoch renew` and `epoch advance` may have to wait for a replica. An agent that also restarts within that batch
 still refuses the old permit, and its host needs `rollcall plan hold`.
+That is open, and an expected failure in tests/handback/test_permits.py shows it.

@@ -21,7 +21,7 @@ from rollcall.model.signed import (
     contents,
     sign,
 )
-from tests.agent.fakes import OPERATOR
+from tests.agent.fakes import OPERATOR, TODAY
 from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
 
 
@@ -103,3 +103,25 @@ def test_what_an_ended_key_signed_still_bars_older_generations(
     assert shows_later_generation(declined, offered, trusted.key, trusted.ended) == counts
     file.write(new)
     assert file.read() == (old if counts else new)
+
+
+@pytest.mark.parametrize(("obeyed", "passing"), [(101, 102), (MAX_GENERATION, MAX_HEARD_GENERATION + 1)])
+def test_an_agent_whose_files_went_back_heeds_what_its_host_obeyed_under_a_later_key(obeyed, passing):
+    world, agent = started()
+    store = agent.core.fence.memory.store
+    agent.witnessed = sign(Generation(obeyed, store, TODAY), STRANGER)
+    agent.restart()
+    agent.core.key_replaced(OPERATOR.public_key(), [], world.now)
+    world.run(3)
+    assert agent.sent(Declined)[-1].code == "continuity"
+    advanced = SimpleNamespace(attempt=1, generation=sign(Generation(passing, store, TODAY), OPERATOR))
+    assert not isinstance(agent.core.fence.judge(advanced, None, TODAY), Decline)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rollback-across-a-new-key.md")
+def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(site, tmp_path):
+    word, key = replaced(tmp_path / "authority")
+    (trusted := Trusted(tmp_path / "agent")).follow(word)
+    (fence := Fence(None, trusted.key)).recall(sign(Generation(7, "store", 0), key))
+    declined = fence.declining(SimpleNamespace(session=1), "continuity", None)
+    assert shows_later_generation(declined, 6, site.operator_key.public_key(), [])

@@ -79,3 +79,15 @@ def test_a_restarted_agent_does_not_release_again_and_says_whether_the_daemons_a
     agent.machine.legacy = free
     baseline_after_restart(world, agent)
     assert ask(world, agent, order(world)) == code and not agent.machine.acts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leads-about-a-new-key.md")
+def test_a_batch_is_held_again_although_the_key_was_replaced_and_the_agent_restarted():
+    world, agent = started()
+    ask(world, agent, order(world))
+    old = world.store.generation
+    world.store.generation = replace(old, signature=STRANGER.sign(old.payload))
+    agent.restart()
+    agent.core.key_replaced(STRANGER.public_key(), [OPERATOR.public_key()], world.now)
+    world.run(5)
+    assert ask(world, agent, order(world, "hold", "hold")) == ""

@@ -90,3 +90,71 @@ def test_the_successors_of_a_spare_are_spares(tmp_path):
     steps = change(spares=[3]), change(add=[4], remove=[3], replaces=3), change(add=[5], remove=[4], replaces=4)
     members = of_the_site(tmp_path, *steps)
     assert (members.voters, members.spares) == ({0, 1, 2}, {5})
+
+
+def restore_beside_a_survivor(cluster, entry, older, members, order):
+    """Replica 0 has its `older` folders, and the others are enrolled again. Returns the members of each."""
+    for machine in cluster.machines:
+        machine.kill()
+    cluster.clock.run(5)
+    cluster.forget_after(entry.index)
+    machines = [cluster.machines[number] for number in order]
+    for machine in machines:
+        machine.folder, machine.outside = older if machine is cluster.machines[0] else (FakeFolder(), FakeFolder())
+        if machine is not cluster.machines[0]:
+            members_file.write(machine.outside, members)
+        restore(cluster, machine, entry)
+    for machine in machines:
+        machine.start()
+        cluster.clock.run(1)
+    is_served = cluster.clock.run(15, lambda: all(machine.node.member.has_quorum for machine in machines))
+    return [machine.node.member.configuration for machine in machines] if is_served else []
+
+
+@pytest.mark.parametrize("order", list(permutations([0, 1, 3, 4]))[::5])
+def test_a_survivor_that_missed_a_change_keeps_the_votes_that_were_swapped(tmp_path, order):
+    cluster, entry = saved_and_gone_on(3, 10**9)
+    survivor, _, _ = cluster.machines[0], cluster.new_machine(), cluster.new_machine()
+    first, second = change(spares=[3]), change(spares=[4])
+    assert cluster.settle(first)
+    cluster.machines[2].kill()
+    assert cluster.clock.run(120, lambda: survivor.node.member.configuration.voting == {0, 1, 3})
+    cluster.clock.run(2)
+    older = survivor.folder.copy(), survivor.outside.copy()
+    assert cluster.settle(second)
+    found = restore_beside_a_survivor(cluster, entry, older, of_the_site(tmp_path, first, second), order)
+    assert [(each.voters, each.spares) for each in found] == [({0, 1, 3}, {2, 4})] * 4
+
+
+@pytest.mark.parametrize(
+    ("missed", "voters"),
+    [
+        ([change(spares=[4])], {0, 1, 3}),
+        ([change(add=[4])], {0, 1, 3, 4}),
+        ([change(add=[4], remove=[2], replaces=2)], {0, 1, 3}),
+        ([change(add=[4], remove=[3], replaces=3), change(add=[5], remove=[4], replaces=4)], {0, 1, 5}),
+        ([change(remove=[1])], {0, 2, 3}),
+    ],
+)
+def test_a_copy_of_data_keeps_its_zones_and_votes_through_the_changes_that_it_missed(tmp_path, missed, voters):
+    own = State("c", 0, 3).configuration.asked(first := change(spares=[3])).swapped({2: 3}, "").following(())
+    own = replace(own._with_zones({0: "east"}, own.number), stamp=9 << 32, number=7)
+    members_file.write(outside := FakeFolder(), own)
+    storage = Storage(folder := FakeFolder(), 0, 3, Tuning(), outside)
+    site, saved = of_the_site(tmp_path, first, *missed), test_going_back.saved()
+    going_back.restore(storage, "c", saved, test_going_back.NOTHING, 5.0, Random(0), lambda _: None, None, site)
+    found = Storage(folder, 0, 3, Tuning()).open().state.configuration.check()
+    assert (found.voters, found.zones[0], found.numbers) == (voters, "east", site.numbers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-prefers-older-members.md")
+def test_a_survivor_that_knows_of_a_replacement_but_not_of_its_end_gives_way(tmp_path):
+    cluster, entry = saved_and_gone_on(3, 10**9)
+    survivor, _, _ = cluster.machines[0], cluster.new_machine(), cluster.new_machine()
+    before = survivor.node.member.configuration
+    cluster.settle(FIRST)
+    cluster.clock.run(2)
+    begun = replace(before.asked(FIRST), stamp=survivor.node.member.configuration.stamp, number=1)
+    members_file.write(outside := FakeFolder(), begun)
+    found = restore_beside_a_survivor(cluster, entry, (FakeFolder(), outside), of_the_site(tmp_path, FIRST), (0, 1, 3))
+    assert [each.voters for each in found] == [{0, 1, 3}] * 3

@@ -142,7 +142,7 @@ def _restore(server: ServerConfig, saved: bytes, is_ours: bool) -> going_back.Re
         members, chance = site_members.read(server.credentials, len(server.peers)), random.SystemRandom()
         done = going_back.restore(storage, cluster, saved, known, time.time(), chance, kept.write, check, members)
         if members and (not (recorded := members_file.read(outside)) or members.knows_more_than(recorded)):
-            members_file.write(outside, members)
+            members_file.write(outside, recorded.caught_up_with(members) if recorded else members)
         return done
 
 

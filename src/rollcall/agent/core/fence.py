@@ -13,7 +13,16 @@ from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import MAX_PERMITS, Memory
 from rollcall.model.errors import Forbidden
 from rollcall.model.protocol.agent import MAX_NOTES, Declined, Position, Welcome
-from rollcall.model.signed import FRESH_FOR_S, Generation, Signed, contents, past_generation, sign, verify
+from rollcall.model.signed import (
+    FRESH_FOR_S,
+    MAX_HEARD_GENERATION,
+    Generation,
+    Signed,
+    contents,
+    past_generation,
+    sign,
+    verify,
+)
 
 
 class Trust(Enum):
@@ -51,6 +60,7 @@ class Fence:
         self.operator = operator
         self._ended: Sequence[Ed25519PublicKey] = ()
         self._recalled: list[Signed] = []
+        self._witnessed: list[Signed] = []  # Of this store. This host has checked them, maybe with a later key.
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
         self.freshness = Freshness()
@@ -59,7 +69,11 @@ class Fence:
         """A generation that this agent has obeyed, though its memory may be lost or older."""
         if signed and signed not in self._recalled:
             self._recalled.append(signed)
-        if (floor := past_generation(signed, self.operator, self._ended)) and floor.number > self.generation:
+        floor = past_generation(signed, self.operator, self._ended)
+        if signed and not floor and signed in self._witnessed:
+            said = contents(signed, Generation)
+            floor = replace(said, number=min(said.number, MAX_HEARD_GENERATION))
+        if floor and floor.number > self.generation:
             self._floor, self._signed_floor = floor, signed
 
     def trust(self, operator: Ed25519PublicKey, ended: Sequence[Ed25519PublicKey]) -> None:
@@ -74,6 +88,9 @@ class Fence:
 
         Another site's has a number that says nothing here, but also a date."""
         known = self.generation
+        with suppress(Forbidden):
+            if signed and contents(signed, Generation).store == self._store and signed not in self._witnessed:
+                self._witnessed.append(signed)
         self.recall(signed)
         with suppress(Forbidden):
             known_at = contents(self._signed, Generation).signed_at if self._signed else 0.0

@@ -18,7 +18,7 @@ import msgspec
 
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
-from rollcall.common.net import pki, succession
+from rollcall.common.net import lasting_documents, pki, succession
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
@@ -119,6 +119,7 @@ class Site:
         if replica >= len(self.replicas):  # Its own admission tells it that its number is no slip of the pen.
             Directory(credentials).learn(self.changes.admission_of(replica), checked=True)
         site_members.write(credentials, self.changes.documents)
+        lasting_documents.note_succession(credentials, succession.latest(self.directory / "authority"))
         if own.enroll:
             self.authority.agents.save(credentials, "agents")
         listen: dict[str, Any] = {

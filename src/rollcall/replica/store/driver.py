@@ -17,10 +17,9 @@ import structlog
 from rollcall.common import heap
 from rollcall.common.config import ServerConfig
 from rollcall.common.growth import Mark
-from rollcall.common.net.directory import Directory
+from rollcall.common.net import lasting_documents
 from rollcall.common.net.documents import Documents
 from rollcall.common.net.link import Link
-from rollcall.common.net.revocations import Revocations
 from rollcall.common.patience import Patience
 from rollcall.model.errors import BadInput, Unavailable, UnknownFormat
 from rollcall.model.protocol import log
@@ -371,10 +370,7 @@ class Driver:
         return max(1, next((index for at, index in reversed(self._indexes) if at <= moment), 0))
 
     def _save_revocations(self, documents: list[Signed], mark: Mark) -> None:
-        """The API reads them there."""
-        (directory := Directory(self._config.credentials)).learn(documents)
-        (kept := Revocations(self._config.credentials)).learn(documents)
-        self._signed_told, self._documents = mark, (kept, directory)
+        self._signed_told, self._documents = mark, lasting_documents.save(self._config.credentials, documents)
 
     def _tell_revoked(self) -> None:
         if (documents := self.node.world.state.epoch.revocations) and not self._signed_told.fits(documents):

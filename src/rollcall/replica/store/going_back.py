@@ -81,7 +81,7 @@ def restore(
     keep(entries.encode(known := _with(known, present.epoch), at))
     entry = entries.encode(replace(known, snapshot=state.index), at)
     if members and members.knows_more_than(stored.state.configuration):
-        stored.state = replace(stored.state, changed=members)
+        stored.state = replace(stored.state, changed=stored.state.configuration.caught_up_with(members))
     begin_at(storage, stored, stored.state.cluster or cluster, saved, (state.term, state.index), entry, random, at)
     return Restore(state, present.index, unread)
 

@@ -104,6 +104,25 @@ class Configuration(msgspec.Struct, frozen=True):
         """Of admissions and removals, which cannot be taken back."""
         return self._events() > other._events()
 
+    def caught_up_with(self, site: "Configuration") -> "Configuration":
+        """With the site's changes done. No document tells of later zones, or of which spares have taken a vote.
+
+        The result is the site's, with a version above that of the site's own."""
+        if not self.number:
+            return site
+        own, wanted = {each.number: each for each in (*self.replicas, *self.former)}, set(self.wanted)
+        for each in sorted((*site.replicas, *site.former), key=lambda each: each.number):
+            if each.admission and each.number not in own:
+                said = contents(each.admission, Admission)
+                if not said.spare if said.replaces is None else said.replaces in wanted:
+                    wanted.add(each.number)
+        merged = replace(site, replicas=tuple(own.get(each.number, each) for each in site.replicas))
+        staying = sorted(wanted.intersection(site.numbers))
+        heirs = merged.best_placed(set(site.numbers) - wanted, staying)
+        size = min(max(len(staying), len(self.wanted) + self.vacancies), MOST_VOTERS)
+        voters = frozenset([*staying, *heirs][:size])
+        return replace(merged, voters=voters, wanted=voters, number=site.number + self.number)
+
     def _events(self) -> set[tuple[int, str]]:
         everyone = *self.replicas, *self.former
         return {(each.number, "in") for each in everyone} | {(each.number, "out") for each in everyone if each.removal}

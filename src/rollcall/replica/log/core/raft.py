@@ -195,7 +195,7 @@ class Raft:
         if told.is_restored and own.is_the_sites and own.knows_more_than(configuration):
             return self._tell_members(sender, own)
         if told.is_restored and self._is_restored and configuration.is_the_sites and configuration.knows_more_than(own):
-            return self._configure(configuration)
+            return self._configure(own.caught_up_with(configuration))
         if configuration.version <= member.configuration.version:
             return
         if (term := term_of(configuration.stamp)) > member.term:
