@@ -59,3 +59,12 @@ It now does, but only for a create that no machine carried out, and for one on e
 | test_hold_hides_an_addresses_port | The kernel collected the test's stale neighbour entry. Inferred | The entry is `extern_learn` |
 | test_withdrawn_trust | It advanced the epoch before a host had vouched, which ends the roster. Inferred | It waits for that host first |
 | test_settings_shown | In the set-up, before Rollcall ran, a VM of nova's never became active. [A deadlock in nova's privsep daemon](bugs/lab-privsep-deadlock.md#nova-and-cinder) would do that, and was provoked. That it caused this hang is inferred | Those daemons have one thread |
+
+## A seal that sealed nothing
+
+test_faults_in_a_sealed_subnet once made 2 VMs where it needs 6, at a load of about 280 on 32 cores. Their proof was `roll-call`, so the subnet was not sealed, and the first unfiltered VM closed it.
+The logs show both agents without a gateway for 6 s at about the time of `seal --all`, which passes over a subnet with a silent host. That cause is inferred. The set-up now waits until the seal has taken.
+
+## A machine that ran out of memory
+
+A draft of a test, run without its fix, looped until it had 105 GB. Every process stood still for 54 s, and a drill on other cores failed with one provision `uncertain`. The committed test is bounded.

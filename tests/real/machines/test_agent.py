@@ -211,7 +211,8 @@ def check_faults_under_load(hv1, hv2, proof):
     answers = {}
     with Site({hv1: machine, hv2: machine}) as site, site.client() as client, callers(6) as (pool, over):
         if proof == "sealed":
-            site.run("seal", "--all")  # Or the first new VM, which has no filter, would close the subnet to the rest.
+            # Or the first new VM, which has no filter, would close the subnet to the rest. It needs both agents.
+            wait_for("the seal", lambda: site.ask("seal", "--all")["count"])
 
         def provision(vm):
             request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET, template=template)
@@ -232,7 +233,7 @@ def check_faults_under_load(hv1, hv2, proof):
             site.wait_until_covered()
 
         created = {vm: answer for vm, answer in answers.items() if answer.outcome == "created"}
-        assert len(created) >= 6
+        assert len(created) >= 6, {vm: answer.problem for vm, answer in answers.items()}
         assert {answer.proof for answer in created.values()} == {proof}
         assert len({A.ip, B.ip, *(answer.ip for answer in created.values())}) == len(created) + 2
         for node, own in ((hv1, A.vm), (hv2, B.vm)):
