@@ -27,4 +27,9 @@ A developer (a model) then found a third: a lock on top of the repair's, which c
 **Cost.** The repair reads `instance_actions`; the time was not measured. A volume whose row cinder changed for another reason while it was held, such as by `cinder-manage volume update_host`, needs its state reset.
 So may one whose mark 0.5.0 wrote, which has only `created_at`. A change made in SQL leaves no date, and is not seen.
 
+**A regression of that fix.** An independent tester (a model) set `maintenance` on a volume that was held for a possible transfer. The second repair took the reset for the operator's answer:
+it thawed the snapshot, unlocked the VM and named no transfer, and the former owner could delete the snapshot. One test had served two questions: whose `maintenance` it is, and whether the owner is settled.
+Now only leaving `maintenance`, or a corrected `project_id`, settles the owner. A detached volume had the same fault. It now keeps its mark and its frozen snapshots, whose states the operator must reset too.
+`verify` refuses an available snapshot of a held volume that another project's VM has, and does not count an earlier repair's attachment as the dump's.
+
 **Tests.** tests/openstack/test_kinds_and_marks.py and test_holds_set_again.py, and on real services tests/real/cloud/test_volumes_through_two_repairs.py.

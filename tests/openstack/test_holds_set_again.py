@@ -83,6 +83,45 @@ def test_nor_is_it_released_with_the_detached_volumes(complete, repair, tmp_path
     assert (SPARE in (tmp_path / "out/release-volumes.sql").read_text()) != is_newer
 
 
+def with_a_frozen_snapshot(text, volume):
+    snapshot = f"NULL,NULL,NULL,0,'frozen','{volume}',NULL,'former','backing-up','100%',1"
+    snapshot += f"{',NULL' * 5},'a-type'{',NULL' * 4},1"
+    head, _, cinder = text.partition("USE `cinder`")
+    return f"{head}USE `cinder`{with_row(cinder, 'snapshots', snapshot)}"
+
+
+def held_for_a_transfer(volume, changed_at=LATER, ended=f"'{ENDED}'"):
+    """Only the first repair's record says that another project's VM has it."""
+    text = with_columns(held_by_a_repair(volume, "in-use", changed_at, ended), "volumes", volume, project_id="former")
+    text = with_columns(text, "volume_attachment", volume, id="00000000-0000-5000-8000-000000000000")
+    return with_a_frozen_snapshot(text, volume)
+
+
+def thaws(script, volume):
+    return bool(statements(script, "`snapshots` SET `status` = 'available'", volume))
+
+
+@TIMES
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_no_maintenance_answers_for_a_transfer(complete, repair, changed_at, ended, is_newer, is_mended):
+    volume, vm = volume_of(complete, "mover"), complete.one("vms", name="mover")
+    text = held_for_a_transfer(volume, changed_at, ended)
+    if is_mended:
+        text = text.replace("'former'", f"'{vm['project']}'")
+    script, report = repair(complete, text)
+    assert thaws(script, volume) == is_mended
+    assert (vm["vm"] in locked(report)) == ("belongs to project former" in report) == (not is_mended)
+    assert written(script, VOLUMES, volume, "status") == ["in-use"] * (is_mended and not is_newer)
+
+
+@TIMES
+def test_nor_does_it_thaw_a_detached_volumes_snapshot(complete, repair, changed_at, ended, is_newer):
+    text = with_a_frozen_snapshot(held_by_a_repair(SPARE, "available", changed_at, ended), SPARE)
+    script, report = repair(complete, text)
+    assert not thaws(script, SPARE) and f"{SPARE} with snapshot frozen" in report
+    assert statements(script, "INSERT", SPARE, MARK, "'maintenance'" if is_newer else "'available'")
+
+
 def test_the_marks_are_dated_after_every_change_to_a_volume(complete, repair):
     script, _ = repair(complete)
     assert script.rindex(VOLUMES) < script.index("`volume_admin_metadata` SET updated_at")

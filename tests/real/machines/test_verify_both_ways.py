@@ -22,6 +22,7 @@ from tests.openstack import samples, tenants
 from tests.openstack.samples import Export, locked, section
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_differences import SPARE
+from tests.openstack.test_holds_set_again import held_for_a_transfer
 from tests.openstack.test_lists_of_members import list_newer_members
 from tests.openstack.test_policy import GUEST, NETWORK
 from tests.openstack.test_releases import forget_on_both_hosts
@@ -174,6 +175,17 @@ def test_a_volume_that_may_have_been_transferred_is_held_or_given_to_its_vms_pro
     assert like["volume"] in line and "could copy it" in line
     mend.write_text(mend.read_text().replace("SET", f"SET project_id = '{GUEST}',"))
     assert not verify(export.folder, [samples.DUMP], out, mend=mend).waiting
+
+
+def test_its_snapshots_stay_frozen_through_a_second_repair(tmp_path):
+    export, out, mend = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "mend.sql"
+    volume = export.one("attachments", vm=export.vm("mover"))["volume"]
+    (dump := tmp_path / "dump.sql").write_text(held_for_a_transfer(volume))
+    write_repair(export.folder, [dump], out)
+    assert not verify(export.folder, [dump], out).waiting
+    mend.write_text("UPDATE cinder.snapshots SET status = 'available'")
+    (line,) = differences(export.folder, [dump], out, mend=mend)
+    assert volume in line and "could copy it" in line
 
 
 @pytest.mark.parametrize("change", [{"snapshots": "newer,1073741824"}, {"attribute_source": "other/image"}])

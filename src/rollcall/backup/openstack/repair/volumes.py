@@ -108,7 +108,7 @@ class Volumes:
 
     def _newer_project(self, row: schema.Volume) -> str:
         """It was transferred, or an administrator attached it. One project could clone the other's data."""
-        is_held = self._is_still_held(row)
+        is_held = row.id in self._withheld and row.status == "maintenance"  # Whoever put it there last.
         for each in self.work.evidence.attachments_by_volume.get(row.id, ()) if row.project_id else ():
             server = self.work.servers.get(each["vm"]) if each.reported else None
             record = self._attached.get((row.id, each["vm"]))
@@ -238,6 +238,11 @@ class Volumes:
                 release = Writer(self.work.release, self.cinder.name)
                 release.update("volumes", {"id": row.id, "status": "maintenance"}, {"status": status})
                 self._lift(release, row.id)
+        elif row.id in self._withheld and status == "maintenance" and not self._owner(row.id):
+            self._hold(row.id, status)  # `maintenance` alone does not protect its snapshots.
+            if row.id in self._snapshots:
+                about = f"No machine shows the owner of volume {self._with_snapshots(row.id)}"
+                self.work.note(Topic.LOST, f"{about}. Check that, and then reset the state of each.")
         elif row.id in self._withheld:
             if status != "maintenance":
                 self.work.change(Topic.LIFTED, f"volume {row.id}")

@@ -7,14 +7,15 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.repair import sql
 from rollcall.backup.openstack.repair.evidence import Fact
 from rollcall.backup.openstack.repair.volumes import DEFAULT_TYPE
-from rollcall.backup.openstack.repair.work import Work
+from rollcall.backup.openstack.repair.work import MARK, Work, is_derived
 from rollcall.backup.openstack.verify.scratch import Scratch
 
 # By table, the column that names a row, and then the values.
 _COLUMNS = {
     schema.Instance.table: ("uuid", "project_id"),
     schema.Volume.table: ("id", "project_id", "volume_type_id"),
-    schema.Snapshot.table: ("id", "project_id"),
+    schema.Snapshot.table: ("id", "project_id", "status"),
+    schema.VolumeNote.table: ("id", "volume_id", "key", "deleted"),
     schema.Attachment.table: ("id", "volume_id", "instance_uuid", "deleted"),
 }
 
@@ -46,7 +47,7 @@ def unfounded(work: Work, dumped: Owners, repaired: Owners) -> Iterator[str]:
         if has not in allowed:
             shown = " or ".join(sorted(allowed - {""})) or "none"
             yield f"{about} is {has or 'none'}, but the dump and the machines show {shown}"
-    yield from _transferred(work, dumped, projects)
+    yield from _transferred(work, dumped, repaired, projects)
 
 
 def _of_vms(work: Work, dumped: Owners) -> Iterator[_Value]:
@@ -72,17 +73,25 @@ def _of_cinder(work: Work, dumped: Owners, repaired: Owners, projects: dict[str,
     before, after = (each.get((cinder.name, schema.Snapshot.table), {}) for each in (dumped, repaired))
     for snapshot in cinder.current(schema.Snapshot):
         if volume := volumes.get(snapshot.volume_id):
-            allowed = {volume.project_id, *before.get(snapshot.id, ())}
+            allowed = {volume.project_id, *before.get(snapshot.id, ())[:1]}
             yield _Value(f"snapshot {snapshot.id}: its project", after[snapshot.id][0], allowed)
 
 
-def _transferred(work: Work, dumped: Owners, projects: dict[str, str]) -> Iterator[str]:
+def _transferred(work: Work, dumped: Owners, repaired: Owners, projects: dict[str, str]) -> Iterator[str]:
     """An administrator may attach a volume to another project's VM. If the dump lacks that, it may be a transfer."""
     cinder = work.databases.one("cinder")
-    records = dumped.get((cinder.name, schema.Attachment.table), {}).values()
-    known = {(volume, vm) for volume, vm, deleted in records if deleted in ("0", "")}
+    notes = dumped.get((cinder.name, schema.VolumeNote.table), {}).values()
+    held = {volume for volume, key, deleted in notes if key == MARK and deleted in ("0", "")}
+    held &= {row.id for row in cinder.current(schema.Volume) if row.status == "maintenance"}
+    known = {
+        (volume, vm)
+        for record, (volume, vm, deleted) in dumped.get((cinder.name, schema.Attachment.table), {}).items()
+        if deleted in ("0", "") and not (volume in held and is_derived(record))  # An earlier repair's proves nothing.
+    }
+    snapshots = repaired.get((cinder.name, schema.Snapshot.table), {})
+    thawed = {row.volume_id for row in cinder.current(schema.Snapshot) if snapshots[row.id][1] == "available"}
     for row in cinder.current(schema.Volume):
-        is_usable = row.project_id and row.status != "maintenance"
+        is_usable = row.project_id and (row.status != "maintenance" or row.id in thawed)
         for each in work.evidence.attachments_by_volume.get(row.id, ()) if is_usable else ():
             project = projects.get(each["vm"], "")
             if each.live and (row.id, each["vm"]) not in known and project not in ("", row.project_id):
