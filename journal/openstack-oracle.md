@@ -153,6 +153,39 @@ Seeds of 2026.1 and 2025.2 were not run.
 
 afe49117 and 6e8a50ac are commits from before a rebase. Both have "Withhold every kind of share, and verify volumes against storage", and the second has the fix for 3009.
 
+## The failed seeds again
+
+Three to six labs ran at a time on six cores, and took 525 to 1,135 s. Each check that was wrong was replaced, in a commit of its own.
+
+| Seed | The check was | It is |
+| --- | --- | --- |
+| 3007 | A VM's groups were compared by name, which is harmless on the group itself | By id |
+| 3011, 3040 | No line covered a port that "seems to have left" its VM | The VM must be as lost once that port is taken away, and the lost database must not give it that port |
+| 3027 | A stopped VM that was reset had to be `ACTIVE`, until nova stopped it | It must become `SHUTOFF` |
+| 3028 | A watchdog's lock did not cover its PCI bridge | It covers a bridge that holds nothing else |
+| 3031 | A QoS rule counted though no switch had its port | It counts if one has |
+| 3009 | A suspended VM's port was up because OVN still said so | A port with no guest is down |
+| 3036 | A locked VM had to keep its power state | It may have none, if it is unconfirmed and its record is on another host |
+| 3029 | The report had no line for a subnet that is not added | That line covers the subnet, and its place in its network's list |
+
+| Seed and cloud | Verdict | Again |
+| --- | --- | --- |
+| 3007 2025.1-ovn, 3011 2026.2-ovn, 3027 2025.1-ovn-cells, 3028 zed-ovs | Clean | |
+| 3029 zed-ovn | Clean, with [the subnet named](bugs/unused-newer-subnet-stops-verify.md) | |
+| 3009 zed-ovn | Oracle: the suspended VM's port, this time after the second repair. The earlier run's logs are gone, so it may have been another port | Clean |
+| 3018 zed-ovs | **Fails:** [a port without flows blocks the external subnet](bugs/unwired-port-blocks-other-networks.md) | Not run. It must fail still |
+| 3020 2026.2-ovs | No refusal this time. Repair: [a stopped member's pair was lost](bugs/stopped-members-newer-pair-is-lost.md) | Clean, but with a change that was [undone](bugs/every-host-forgot-a-member.md). It can be refused again |
+| 216 2025.1-ovs | Repair: [the rule that admits nobody](bugs/group-of-newer-members-is-not-known.md) | The machine ran out of memory and stalled for 54 s, and the second hand-back left a blind storage node held. A third run was clean, but with a guess that was taken out. **It must fail again** |
+| 3038 zed-ovs-cells | Clean | |
+| 3040 2026.2-ovs | Both repairs were right. **Fails** as 3038 had: a migration was not seen in 300 s | Not run |
+| 3036 2025.1-ovs-cells | Oracle: the power state | VERDICT3036 |
+| 3031 2026.2-ovn | A volume was not made, in that stall and before the loss | Stopped before the loss, so its new check has not been run on that seed |
+| 4000 2026.2-ovs | VERDICT4000 | |
+| 4001 2026.2-ovn | Stopped before the loss | |
+
+In 3040 nova moved six VMs from one host in turn, at 40 to 70 s each on cores that another load shared. The oracle asks for all at once, and gives each 300 s. That is the likely cause in 3038 too. The limit is unchanged.
+No seed has run on the code as it is since those two changes were taken back. The oracle had passed both: its tenants make no rule that names another group.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.

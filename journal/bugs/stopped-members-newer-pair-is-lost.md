@@ -7,7 +7,7 @@ The second repair knew nothing of the pairs, and lifted the lock.
 
 **Cause.** What a host remembers of a stopped VM may be older than the dump, so it gave no pair. But the check of the other ports' rules counted the pair as given.
 
-**Fix.** The pair is restored if a running port of that project lists it beside the port's own addresses, and no other port has or uses it.
+**Fix.** The pair is restored if a running port of that project lists it beside the port's own addresses, no other port has or uses it, and DHCP gives it to nobody.
 While a host is silent the pair may have passed to a port there, so the VM stays locked as well.
 
 **Cost.** None.

@@ -48,6 +48,14 @@ def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complet
     assert (pair in "".join(section(report, "VMs locked"))) == (case != "listed")
 
 
+def test_nor_for_a_newer_one_that_is_on_no_host(complete, repair):
+    port, pair = complete.one("ports", vm=complete.vm("dozer")), "198.51.100.29"
+    complete.change("ports", {"owner": ""}, firewall=port["firewall"].replace("4,,,,@self", f"4,,,,@self+{pair}"))
+    complete.change("ports", {"port": port["port"]}, unclaimed=f"{pair},{port['mac']},flows")
+    complete.add("ips", **complete.one("ips", ip="198.51.100.1") | {"ip": pair, "mac": "fa:16:3e:00:00:07", "role": ""})
+    assert not statements(repair(complete)[0], "INTO `neutron`.`allowedaddresspairs`")
+
+
 def test_no_list_stands_for_a_group_that_a_repair_made(complete, repair):
     """`verify` repairs the result again, and would find a rule for that group to be lacking."""
     port, ip = port_of(complete, "steady"), ipv4(complete, "steady")["ip"]
@@ -205,29 +213,45 @@ def test_a_group_whose_members_are_all_newer_gets_no_rule_that_would_outlast_one
     assert "/32" not in rule and group in rule and members_of(script, group) == set(ports)
 
 
+def with_rule_for_an_empty_group(export):
+    project = export.one("vms", name="steady")["project"]
+    text = with_row(dump_text(), "securitygroups", f"'{project}','empty','empty',900,1")
+    return with_row(
+        text, "securitygrouprules", f"'{project}','door','{DEFAULT}','empty','ingress','IPv4','udp',53,53,NULL,901,NULL"
+    )
+
+
 @pytest.mark.parametrize(
-    ("rule", "outcome"),
+    ("rule", "is_lost"),
     [
-        ("ingress,6,6,22,22,@", "restored"),
-        ("ingress,6,6,22,22,@", "a member has such an address"),
-        ("ingress,6,6,23,23,@", "it has no twin"),
-        ("ingress,6,,,,@", "its groups have it"),
+        ("ingress,6,6,22,22,@", True),
+        ("ingress,4,6,22,22,@", True),
+        ("ingress,4,,,,@", True),
+        ("ingress,4,17,53,53,@", False),
     ],
+    ids=["beside one in the other version", "beside a newer one", "beside one of the dump", "the dump's own"],
 )
-def test_a_rule_for_members_of_a_version_that_none_has_is_restored_or_named(complete, repair, rule, outcome):
-    if outcome != "a member has such an address":
-        for row in complete.rows("ips", port=port_of(complete, "diskless")):
-            if ":" in row["ip"]:
-                complete.remove("ips", ip=row["ip"])
-        complete.list_members()
+def test_a_newer_rule_that_admits_nobody_is_named_and_never_guessed(complete, repair, rule, is_lost):
     list_newer_members(complete, "steady")
     complete.change("ports", {"port": port_of(complete, "steady")}, memberless=rule)
-    script, report = repair(complete)
-    (group,) = (row.split("'")[1] for row in statements(script, "INTO `neutron`.`securitygroups`", "'members-"))
-    made = statements(script, "INTO `neutron`.`securitygrouprules`", "IPv6")
-    assert [group in each for each in made] == [True] * (outcome == "restored")
-    is_lost = outcome in ("a member has such an address", "it has no twin")
+    script, report = repair(complete, with_rule_for_an_empty_group(complete))
+    assert len(statements(script, "INTO `neutron`.`securitygrouprules`")) == 1
     assert (f"has no such address ({rule})" in report) == is_lost
+
+
+@pytest.mark.parametrize("is_shown", [False, True])
+def test_a_rule_of_the_dump_for_an_empty_group_is_named_unless_hosts_show_it(complete, repair, is_shown):
+    complete.change("ports", {"owner": ""}, memberless="ingress,4,17,53,53,@" * is_shown)
+    _, report = repair(complete, with_rule_for_an_empty_group(complete))
+    assert ("ingress,4,17,53,53,@empty" in "".join(section(report, "Kept as in the dump"))) != is_shown
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deleted-rule-for-an-empty-group-returns.md")
+def test_and_it_does_not_return_if_their_agents_would_show_it(complete, repair):
+    complete.isolate("@unrestored")
+    complete.change("ports", {"owner": ""}, memberless="ingress,6,17,53,53,@")
+    script, report = repair(complete, with_rule_for_an_empty_group(complete))
+    assert "'door'" in script or "would pass more than now" in report
 
 
 @pytest.mark.parametrize("trait", ["an unlisted pair", "another project", "a rule of its own"])

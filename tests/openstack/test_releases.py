@@ -1,7 +1,6 @@
 """Which releases are repaired. The samples of 2026.2 are of the usual scene, under Open vSwitch."""
 
 import gzip
-import re
 
 import pytest
 
@@ -52,37 +51,17 @@ def test_unless_no_host_lists_the_whole_group(newest, repair):
     assert "would pass more than now" in complaints(repair, newest, TEXT)
 
 
-def forget_on_both_hosts(export, record="binding"):
-    """hv2 lacks a member too. Returns the dump, by whose `record` that one was on hv2."""
+def forget_on_both_hosts(export):
+    """hv2 lacks a member too. Returns a dump by which that one was on hv2."""
     gone, port = f"+{ipv4(export, 'steady')['ip']}+", port_of(export, "steady")
     for each in export.rows("ports", host="hv2"):
         export.change("ports", {"port": each["port"]}, firewall=each["firewall"].replace(gone, "+"))
-    if record == "binding":
-        return TEXT.replace(f"('{port}','hv1',", f"('{port}','hv2',")
-    row = {"id": 1, "deleted": 0, "status": "completed", "instance_uuid": export.vm("steady"), "source_compute": "hv2"}
-    columns = re.findall(r"(?m)^  `(\w+)`", re.search(r"CREATE TABLE `migrations`[^;]*", TEXT)[0])
-    return with_row(TEXT, "migrations", ",".join(f"'{row[each]}'" if each in row else "NULL" for each in columns))
+    return TEXT.replace(f"('{port}','hv1',", f"('{port}','hv2',")
 
 
-@pytest.mark.parametrize("record", ["binding", "migration"])
-def test_or_each_host_lacks_only_members_that_are_known_to_have_left_it(newest, repair, record):
-    script, _ = repair(newest, forget_on_both_hosts(newest, record))
-    for name in ("diskless", "pioneer"):
-        assert groups_of(script, port_of(newest, name)) == ["e126ddd5-fc5b-44a1-a190-09b41e8de7a9"]
-    assert "'members-" not in script and not statements(script, "DELETE FROM `neutron`.`securitygroupportbindings`")
-
-
-def test_but_lists_that_share_no_member_may_be_two_groups(newest, repair):
-    text, ports = forget_on_both_hosts(newest), [port for port in newest.rows("ports", state="live") if port["vm"]]
-    for port in ports:
-        ips = (
-            row["ip"] for each in ports if each["host"] == port["host"] for row in newest.rows("ips", port=each["port"])
-        )
-        rules = re.sub(r"4,,,,@self\S*", "+".join(["4,,,,@self", *(ip for ip in ips if "." in ip)]), port["firewall"])
-        newest.change("ports", {"port": port["port"]}, firewall=rules)
-        other = "hv2" if port["host"] == "hv1" else "hv1"
-        text = text.replace(f"('{port['port']}','{port['host']}',", f"('{port['port']}','{other}',")
-    assert "would pass more than now" in complaints(repair, newest, text)
+def test_even_if_each_lacks_only_a_member_that_has_left_it(newest, repair):
+    """Those lists are the same if an owner has shut one of the two out."""
+    assert "would pass more than now" in complaints(repair, newest, forget_on_both_hosts(newest))
 
 
 DESCRIBED = """<domain><metadata><instance xmlns="http://openstack.org/xmlns/libvirt/nova/1.1">

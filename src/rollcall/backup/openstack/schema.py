@@ -158,7 +158,6 @@ class Migration(SoftDeleted, frozen=True):
     instance_uuid: str
     status: str
     migration_type: str
-    source_compute: str = ""
 
 
 # nova_api.

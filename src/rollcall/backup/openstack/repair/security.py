@@ -439,6 +439,7 @@ class Security:
         self._group_of.cache_clear()
         wider, lacking, is_unsure = cache(self._wider), cache(self._lacking), cache(self._may_lack_newer)
         by_port, memberless = cache(self._by_port), cache(self._memberless)
+        doubtful: set[tuple[str, Rule]] = set()
         for port, fact, server in self._filtered:
             self.work.script.about(f"The firewall of port {port}")
             view, own, about = self._view(fact, server), self._groups[port], f"Port {port} of VM {fact['vm']}"
@@ -464,11 +465,12 @@ class Security:
                 self._check_past_rules(port, fact, server, rules)
                 continue
             rules = by_port(view, frozenset(own), tuple(rules)) if rules else []
-            twins, lost = memberless(fact["memberless"] * view.is_current, view, frozenset(own), tuple(rules))
+            lost, unshown = memberless(fact["memberless"], view, frozenset(own), tuple(rules))
+            doubtful.update(unshown)
             for rule in lost:
                 why = f"has lost a rule for a group that has no such address ({','.join(rule)}): nothing tells which"
                 self.work.note(Topic.LOST, f"{about} {why}.")
-            for kind, part in self._apart(sorted([*rules, *twins])):
+            for kind, part in self._apart(rules):
                 recovered = self._recovered(server.project, part, is_stateless=view.is_stateless, kind=kind)
                 self._join(port, {recovered})
                 self.work.note(Topic.REGROUPED, f"port {port} of VM {fact['vm']}, in security group {recovered}{homes}")
@@ -482,6 +484,9 @@ class Security:
                     self._hold(port, fact, server, f"{why}, and a newer port may be among the rest")
                 else:
                     self.work.note(Topic.LOST, f"{about} {why}. The rest stay as in the dump.")
+        for group, rule in sorted(doubtful):
+            about = f"a rule of security group {group} for a group that hosts show no member of ({','.join(rule)})"
+            self.work.note(Topic.UNCONFIRMED, about)
         self._check_dormant()
         del self._group_of, self._wider_of  # They refer back to us, and would keep all of the repair in memory.
 
@@ -515,25 +520,30 @@ class Security:
 
     def _memberless(
         self, text: str, view: View, groups: frozenset[str], added: tuple[Rule, ...]
-    ) -> tuple[list[Rule], list[Rule]]:
-        """The port's rules that admit nobody now, and that it would lack: those that can be restored, and the rest.
+    ) -> tuple[list[Rule], list[tuple[str, Rule]]]:
+        """Of the rules that admit nobody now: the host's that the port will lack, and its groups' that the host lacks.
 
-        One is taken to name the group that the port's rule for the same traffic names in the other version of IP.
+        No host tells which group such a rule names. The second kind come with the group that has them.
         """
-        named = [rule for rule in chain(added, *(self._rules_of(group, view) for group in groups)) if rule.group]
-        twins, lost = [], []
-        for rule in _parse(text):
-            if rule.is_within(each for each in named if each.protocol == rule.protocol):
-                continue
-            alike = {each.group for each in named if each._replace(version=rule.version, remote="@") == rule}
-            if len(alike) == 1 and not self._has_version(group := alike.pop(), rule.version):
-                twins.append(rule._replace(remote=f"@{group}"))
-            else:
-                lost.append(rule)
-        return twins, lost
+        if not view.is_current:
+            return [], []
+        shown = _parse(text)
+        named = [(group, rule) for group in groups for rule in self._rules_of(group, view) if rule.group]
+        idle = [(group, rule) for group, rule in (*named, *product([""], added)) if self._is_idle(rule, view)]
 
-    def _has_version(self, group: str, version: str) -> bool:
-        return any(str(each.version) == version for each in self._members(group).ranges)
+        def is_among(rule: Rule, others: Iterable[Rule]) -> bool:
+            return rule.is_within(each for each in others if each.protocol == rule.protocol)
+
+        lost = [rule for rule in shown if not is_among(rule, (each for _, each in idle))]
+        return lost, [
+            (group, rule) for group, rule in idle if group not in ("", rule.group) and not is_among(rule, shown)
+        ]
+
+    def _is_idle(self, rule: Rule, view: View) -> bool:
+        """Whether it names a group of which the host lists no member for that traffic."""
+        lists = (each for each in _parse(view.firewall) if each.members and each[:3] == rule[:3])
+        listed = (_admitted(each).ranges for each in lists if rule.is_within([each]))
+        return bool(rule.group) and all(map(self._members(rule.group).ranges.isdisjoint, listed))
 
     def _ports_in(self, rule: Rule, project: str) -> dict[str, set[Range]]:
         """The project's ports of which the list has all that a group would admit, each with that."""
@@ -740,7 +750,13 @@ class Security:
         own = {each for each in map(_network, self._in_use(port)) if each.version == wanted.version}
         rules = (rule for text in self._firewalls_in.get(project, ()) for rule in _parse(text) if rule.members)
         is_listed = bool(own) and any(own | {wanted} <= _admitted(rule).ranges for rule in rules)
-        return is_listed and project not in map(self._project_of, self._users.get(_plain(pair), ()))
+        if not is_listed or _plain(pair) in self._leased:  # Only DHCP shows a newer port that is on no host.
+            return False
+        return project not in map(self._project_of, self._users.get(_plain(pair), ()))
+
+    @cached_property
+    def _leased(self) -> set[str]:
+        return {each.ip for each in self.work.evidence.addresses if each.mac and each.state != "absent"}
 
     @cached_property
     def _firewalls_in(self) -> dict[str, set[str]]:
@@ -865,52 +881,10 @@ class Security:
         Since 2025.1, neutron's agent drops a port that leaves its host from every group's list.
         """
         members = self._sure(rule.group, rule.version)
-        named = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
-        lists = [_admitted(each).ranges for each in named]
-        own = [_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each])]
-        if "@self" not in view.firewall:
-            return False
-        if whole := [ranges for ranges in lists if members <= ranges]:
-            return any(part < ranges for part in own for ranges in whole)
-        # Every host has dropped someone. A member of two groups would have two lists, so two that share one are one's.
-        shared = (each for each in lists if len(own) == 1 and each & own[0] & members)
-        is_joined = bool(members) and members <= set[Range]().union(*shared) and self._has_one_list_a_port(rule)
-        return is_joined and self._have_left(view, rule.group, members - own[0])
-
-    def _has_one_list_a_port(self, rule: Rule) -> bool:
-        facts = (self.work.evidence.ports[port] for port in self._ports[rule.group] & self._shown.keys())
-        texts = {fact["firewall"] for fact in facts if self.work.evidence.is_in_use(fact)}
-        return all(sum("self" in it.members and rule.is_within([it]) for it in _parse(text)) == 1 for text in texts)
-
-    def _have_left(self, view: View, group: str, unlisted: set[Range]) -> bool:
-        """Whether the members with these addresses are on record as having been on each host that has this view."""
-        ports = (
-            port for port in self._ports[group] if not unlisted.isdisjoint(map(_network, self._shown.get(port, ())))
-        )
-        lacking = self._running_with.get(view.firewall, {})
-        pairs = set(product(ports, set(lacking.values())))
-        if not pairs or not pairs <= self._former_hosts:
-            return False
-        self.work.forgotten |= pairs
-        return True
-
-    @cached_property
-    def _running_with(self) -> dict[str, dict[str, str]]:
-        """By firewall and port, its host."""
-        found: dict[str, dict[str, str]] = defaultdict(dict)
-        for port, fact in self.work.evidence.ports.items():
-            if fact.reported and self.work.evidence.is_in_use(fact) and (server := self.work.servers.get(fact["vm"])):
-                found[fact["firewall"]][port] = server.host
-        return found
-
-    @cached_property
-    def _former_hosts(self) -> set[tuple[str, str]]:
-        """Each a port, and a host that it was on and runs on no more."""
-        databases, ports = self.work.databases, self.work.evidence.ports_by_vm
-        bound = ((row.port_id, row.host) for row in databases.one("neutron").rows(schema.Binding))
-        moves = (row for cell in databases.all("nova") for row in cell.rows(schema.Migration))
-        left = ((fact["port"], row.source_compute) for row in moves for fact in ports.get(row.instance_uuid, ()))
-        return {*bound, *left, *self.work.forgotten}.difference(*(each.items() for each in self._running_with.values()))
+        lists = (each for each in self._lists.get(rule.group, ()) if "self" in each.members and rule.is_within([each]))
+        whole = [ranges for each in lists if members <= (ranges := _admitted(each).ranges)]
+        own = (_admitted(each).ranges for each in _parse(view.firewall) if each.members and rule.is_within([each]))
+        return "@self" in view.firewall and any(part < ranges for part in own for ranges in whole)
 
     def _lacking(self, view: View, groups: frozenset[str]) -> tuple[list[Rule], bool]:
         """The rules that the port needs besides its groups', and whether those are all."""

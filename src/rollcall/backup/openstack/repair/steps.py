@@ -63,7 +63,6 @@ class Premises(msgspec.Struct):
     isolated: list[str]  # The operator's words.
     behind: list[str]  # The hosts that may have been isolated since an earlier repair.
     index: int = 0  # The export's log position.
-    forgotten: list[tuple[str, str]] = []  # See `Work`. The result no longer shows a port's former host.
 
 
 @uncollected()
@@ -119,8 +118,7 @@ def write_repair(
     title = sql.one_line(f"{TITLE} {release}, from {position}")
     usage = f"Apply the {VERIFIED} that `rollcall verify` makes of this. Never use --force: an error must stop it."
     behind = {server.host for server in work.servers.values() if server.was_locked}
-    index = msgspec.convert(evidence.manifest.get("index", 0), int)
-    premises = Premises(sorted(isolated), sorted(behind), index, sorted(work.forgotten))
+    premises = Premises(sorted(isolated), sorted(behind), msgspec.convert(evidence.manifest.get("index", 0), int))
     heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.

@@ -89,9 +89,6 @@ class Work:
     doubts: dict[str, dict[str, Doubt]] = field(default_factory=dict)  # By VM, then by reason.
     crowded: dict[str, str] = field(default_factory=dict)  # Hosts on which a VM takes more than its record says.
     stopped: dict[str, tuple[str, str]] = field(default_factory=dict)  # What `keep_stopped` was given.
-    forgotten: set[tuple[str, str]] = field(
-        default_factory=set
-    )  # Each a port, and a former host that lists it no more.
     leaps: int = (
         1  # How often a revision has been advanced, at least, if it is older than the last repair that was used.
     )

@@ -99,7 +99,6 @@ def verify_on(
     forget_verification(repair)
     running = ovn.read_northbound(evidence, northbound)
     work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
-    work.forgotten.update(premises.forgotten)
     locks, locked = _lock_what_differs(work)
     scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
     records = chain(beyond_a_lock(work), unfounded(work, rehearsal.dumped_owners(), read_owners(scratch)))
