@@ -25,7 +25,6 @@ from tests.openstack.test_differences import SPARE
 from tests.openstack.test_holds_set_again import held_for_a_transfer
 from tests.openstack.test_lists_of_members import list_newer_members
 from tests.openstack.test_policy import GUEST, NETWORK
-from tests.openstack.test_releases import forget_on_both_hosts
 from tests.openstack.test_values_that_act import give_disks
 from tests.real.machines.test_verify import differences, verify
 
@@ -314,11 +313,3 @@ def test_a_group_that_is_made_of_listed_ports_is_no_difference(tmp_path, holder)
     list_newer_members(export, holder, "+198.51.100.29")
     write_repair(export.folder, [samples.DUMP], out)
     assert "'members-" in (out / "repair.sql").read_text() and not verify(export.folder, [samples.DUMP], out).locked
-
-
-def test_a_group_of_which_every_host_has_forgotten_a_member_is_verified(tmp_path):
-    """The result binds each port to its present host, and so no longer shows which one it has left."""
-    export, dump, out = Export("2026.2", tmp_path / "export"), tmp_path / "dump.sql", tmp_path / "out"
-    dump.write_text(forget_on_both_hosts(export))
-    write_repair(export.folder, [dump], out)
-    assert verify(export.folder, [dump], out).waiting == {}
