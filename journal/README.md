@@ -159,6 +159,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
 | [against-0.3.0](against-0.3.0.md) | What is faster and what is slower than in the last release? |
+| [cost-of-0.6.0](cost-of-0.6.0.md) | What do the fixes of 0.6.0 cost in time, grants and `unknown` resources? |
 | [cost-of-the-guards](cost-of-the-guards.md) | What do the roll calls and syncs that close wrong answers cost? |
 | [roofline](roofline.md) | How far is each phase of a rebuild from what the hardware allows? |
 | [many-machines](many-machines.md) | What do separate machines show that one hides? |
