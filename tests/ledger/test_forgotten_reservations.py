@@ -174,3 +174,15 @@ def test_a_damaged_note_of_an_owner_is_dropped(damage):
     desk = plain.cloud({}, b=guest("b"))
     desk.report("b", notes={name: note.replace(*damage) for name, note in notes.items()}, made_up=True)
     assert not desk.state.requests.given and notes_due(desk, "b") == dict.fromkeys(notes, "") != {}
+
+
+def test_a_new_store_that_only_observes_has_no_copy_erased():
+    """The first copy that it hears of is from before the keepers were chosen anew."""
+    id = reserve_in(lost := four_racks(), "wide").request
+    keeper = lost.state.requests.reservations[id].keepers[0]
+    number, held = json.loads(lost.notes[id])
+    desk = Desk(order=False, roster=False)
+    desk.order({}, observe=True)
+    desk.join("a", notes={id: json.dumps([number, held | {"keepers": []}])}, obeys=False)
+    desk.join(keeper, notes=lost.copies[keeper], obeys=False)
+    assert not notes_due(desk, keeper)

@@ -1,13 +1,16 @@
 """A copy from before the rebuild, and a history that went on from it, reach any hosts. See journal/witnesses.md."""
 
+from contextlib import contextmanager
 from functools import cache
 from itertools import combinations
 
 import pytest
 
 from rollcall.model import requests
-from tests.ledger.desk import Desk, host_row, rows
-from tests.ledger.test_grants import new_term
+from rollcall.model.signed import Generation, sign
+from rollcall.replica.facts import entries
+from tests.ledger.desk import KEY, Desk, host_row, rows
+from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_lost_history_and_chosen_ids import NO, YES, ask
 from tests.ledger.test_restored_from_observing import greet, observing, rebuild
 from tests.open_bugs import bug
@@ -97,3 +100,65 @@ def test_an_attestation_of_this_era_outlasts_the_order(has_restarted):
     desk.decide(requests.Attest(hosts=["a"]))
     rebuild(desk, 100)
     assert takes_the_address(desk, "b")
+
+
+def ordered_in_the_dark(word, a_has_obeyed=False):
+    desk = Desk(rows(hosts=map(host_row, "ab"), subnets=[SUBNET]))
+    if a_has_obeyed:
+        desk.join("a")
+        desk.cut("a")
+    desk.decide(word(hosts=["a"]))
+    return desk
+
+
+@pytest.mark.parametrize("then", [None, "cold", "advance"])
+@pytest.mark.parametrize("a_has_obeyed", [False, True])
+@pytest.mark.parametrize("word", [requests.Attest, requests.Retire])
+def test_a_word_that_nobody_can_vouch_for_ends_with_a_cold_start(word, a_has_obeyed, then):
+    """A lost history may have taken a back, and reached no other host."""
+    new_term(desk := ordered_in_the_dark(word, a_has_obeyed), "cold")
+    desk.restart()
+    if then == "cold":
+        new_term(desk, "cold")
+    desk.join("b")
+    if then == "advance":
+        desk.decide(requests.Epoch(generation=sign(Generation(200, desk.state.store, 0), KEY)))
+        desk.report("b")
+    desk.settle()
+    desk.run(3)
+    assert desk.read("ip", "10.0.0.9", "s").startswith("unknown") and not takes_the_address(desk, "b")
+    desk.decide(word(hosts=["a"]))
+    desk.decide(requests.Roster())
+    desk.run(3)
+    assert desk.read("ip", "10.0.0.9", "s").startswith("absent")
+
+
+@contextmanager
+def under_the_last_release(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(entries, "encode", lambda *given, encode=entries.encode: b"\x03" + encode(*given)[1:])
+        yield
+
+
+def test_the_log_of_the_last_release_keeps_such_a_word_until_the_upgrade(monkeypatch):
+    with under_the_last_release(monkeypatch):
+        new_term(desk := ordered_in_the_dark(requests.Attest), "cold")
+    assert desk.state.operator.attested["a"] and not desk.state.gaps.list_in_doubt
+    new_term(desk, "cold")
+    assert not desk.state.operator.attested["a"] and desk.state.gaps.list_in_doubt
+
+
+def test_a_host_that_the_last_release_served_awaits_no_retired_witness(monkeypatch):
+    with under_the_last_release(monkeypatch):
+        (desk := ordered_in_the_dark(requests.Attest)).join("b")
+        desk.settle()
+        desk.run(2)
+        desk.cut("b")
+        desk.join("a")
+        desk.decide(requests.Readmit(hosts=["a"]))
+        desk.decide(requests.Retire(hosts=["b"]))
+        desk.run(2)
+    new_term(desk, "cold")
+    come_back(desk, "a")
+    desk.decide(requests.Roster())
+    assert ask(desk, "era", "derived") == YES

@@ -12,7 +12,8 @@ from rollcall.model.pending import CHANGED, ON_RECORDS
 from rollcall.model.protocol import agent as wire
 from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import FRESH_FOR_S, ON_DAEMONS, Action
-from rollcall.replica.queries import handback
+from rollcall.replica.queries import handback, provisions
+from tests.open_bugs import bug
 from tests.sim.agents import OLD_MEMORY, change_of
 from tests.sim.estates import guest
 from tests.sim.restores import SUBNETS, copy_of_store, roll_back
@@ -288,3 +289,13 @@ def test_the_doubt_of_a_record_ends_for_good(action, end):
     sim.decide(sim.operator.release("wide"))
     is_taken = (action, end) in (("bind", "shows"), ("export", "shows"), ("unbind", "is abandoned"))
     assert (refusal(sim, **case.rivals[0][0]) == "created") != is_taken
+
+
+@pytest.mark.parametrize("asked", [bug(each, "forgotten-create-lapses") for each in ("its request", "its VM's id")])
+def test_a_forgotten_create_keeps_its_ids_in_doubt(asked):
+    sim = wholly_forgotten("create")
+    (request,) = (sent.request for sent in sim.promises.receipts.sent.values())
+    if asked == "its request":
+        assert provisions.to_tell(sim.world, request).outcome == "uncertain"
+    else:
+        assert sim.provision(request.vm, subnet="wide", host="hv2").outcome == "refused"

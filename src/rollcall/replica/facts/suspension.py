@@ -23,7 +23,7 @@ def begin(facts: Facts) -> None:
         gaps.suspension = None
     heard = {each.host for each in state.fleet.sources.values() if _may_witness(state, each)}
     pending = gaps.suspension or Suspension(dict.fromkeys(sorted(heard), _ANY_POSITION), (len(heard) + 1) // 2)
-    if not pending.witnesses:  # No agent has obeyed it yet, so it is like a new store.
+    if not (pending.witnesses or state.epoch.signed):  # See `note_advance`.
         return
     known = {*pending.witnesses, *pending.awaited}
     pending.witnesses = {host: min(index, state.index) for host, index in pending.witnesses.items()}
@@ -34,6 +34,14 @@ def begin(facts: Facts) -> None:
     pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
     pending.attested |= _suspend(facts)
     gaps.suspension = pending if pending.attested or gaps.list_in_doubt else None
+
+
+def note_entry(facts: Facts) -> None:
+    """If nobody could vouch, the operator must speak again. But 0.5.0's later entries rest on what it believed."""
+    if (pending := facts.state.gaps.suspension) and not pending.needed:
+        facts.state.gaps.suspension = None
+        if facts.entry_format != entries.FORMAT:
+            _lift(facts, pending)
 
 
 def _is_superseded(state: State, pending: Suspension) -> bool:
@@ -127,6 +135,11 @@ def note_baseline(facts: Facts, source: Source) -> None:
             state.gaps.suspension = None
         return
     state.gaps.suspension = None
+    _lift(facts, pending)
+
+
+def _lift(facts: Facts, pending: Suspension) -> None:
+    state = facts.state
     if pending.of_the_list:
         believe_the_list(state)
     for host in sorted(pending.attested & state.operator.attested.keys()):

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 
 from rollcall.model.protocol.agent import Hello, Position
 from rollcall.model.request_ids import era_of
-from rollcall.replica.facts import majority
+from rollcall.replica.facts import entries, majority
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
@@ -88,9 +88,12 @@ def tick(facts: Facts) -> None:
         _drop_the_absent(facts, connected)
 
 
-def note_return(state: State, source: Source) -> None:
-    if state.gaps.witnesses and source.host not in state.gaps.witnesses:
-        state.gaps.sync_from = state.index
+def note_return(facts: Facts, source: Source) -> None:
+    gaps = facts.state.gaps
+    if gaps.witnesses and source.host not in gaps.witnesses:
+        gaps.sync_from = facts.state.index
+        if source.obeys and facts.entry_format != entries.FORMAT:  # 0.5.0 put it into service with no witness.
+            gaps.witnesses.add(source.host)
 
 
 def note_request(state: State, id: str) -> None:
@@ -131,7 +134,7 @@ def note_hello(facts: Facts, hello: Hello, own: Position) -> None:
         gaps.assume_a_loss()
 
 
-def note_baseline(state: State, source: Source) -> None:
+def note_baseline(facts: Facts, source: Source) -> None:
     """Its agent has accepted this history."""
-    state.gaps.to_vouch.pop(source.host, None)
-    note_return(state, source)
+    facts.state.gaps.to_vouch.pop(source.host, None)
+    note_return(facts, source)

@@ -6,7 +6,7 @@ from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.signed import is_agent_revoked
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import clock, entries, eras
+from rollcall.replica.facts import clock, entries, eras, suspension
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
@@ -26,6 +26,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
         if before_trimming and isinstance(content, entries.Trimmed):
             before_trimming(content)
         facts.entry_format = bytes(entry.data[:1])
+        suspension.note_entry(facts)
         _apply(facts, content)
         renaming.rejoin_described(facts)
         facts.claims.changed = True

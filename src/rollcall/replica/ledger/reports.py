@@ -65,7 +65,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)
         suspension.note_baseline(facts, source)
-        witnesses.note_baseline(state, source)
+        witnesses.note_baseline(facts, source)
     if report.round:
         sessions.answer(facts, (source,), report.round)
     if firsts:

@@ -276,7 +276,7 @@ def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
         source.quiet = quiet
         if not quiet:
             source.resumed = source.called = state.index
-            witnesses.note_return(state, source)
+            witnesses.note_return(facts, source)
             if source.host in state.operator.attested:
                 state.operator.attested[source.host] = False
             state.fleet.round_wanted = state.index

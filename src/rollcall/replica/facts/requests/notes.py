@@ -105,11 +105,12 @@ def _due(facts: Facts, source: Source) -> Iterator[tuple[str, Reservation | Give
 
 
 def send(facts: Facts, *hosts: str) -> None:
-    known = facts.state.requests
+    """A store that has never had a generation has nothing erased. It may be a trial, and another may need the note."""
+    known, epoch = facts.state.requests, facts.state.epoch
     for source in (each for host in hosts for each in facts.topology.sources.get(host, ())):
         kept, due = set(known.noted.get(source.id, ())), dict(islice(_due(facts, source), MAX_NOTES))
         known.to_note.pop(source.id, None)
-        if changes := sorted(kept ^ due.keys()):
+        if changes := sorted(kept ^ due.keys() if epoch.signed or epoch.last_generation else due.keys() - kept):
             notes = {id: msgspec.json.encode((2, due[id])).decode() if id in due else "" for id in changes}
             known.to_note[source.id] = notes
         facts.notify(source.gateway, source.connection)

@@ -126,7 +126,10 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     message = f"{host} has come back, and no agent that was in service before it has been told"
     if called := novelty.to_call(world):
         return Obstacle("host-slow", message, "Try again.", passing=True, call=called, after=since)
-    next_step = "Restore one of those. If all are gone for good, retire them and start an agent under one's name."
+    next_step = (
+        "Restore one of those. If all are gone for good, retire them, start an agent under one's name, "
+        "and run `rollcall epoch renew`."
+    )
     silent = tuple(sorted(world.state.gaps.witnesses))
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
