@@ -155,7 +155,7 @@ afe49117 and 6e8a50ac are commits from before a rebase. Both have "Withhold ever
 
 ## The failed seeds again
 
-Three to six labs ran at a time on six cores, and took 525 to 1,135 s. Each check that was wrong was replaced, in a commit of its own.
+Three to six labs ran at a time on six cores, and took 525 to 2,280 s. Each check that was wrong was replaced, in a commit of its own.
 
 | Seed | The check was | It is |
 | --- | --- | --- |
@@ -178,12 +178,12 @@ Three to six labs ran at a time on six cores, and took 525 to 1,135 s. Each chec
 | 216 2025.1-ovs | Repair: [the rule that admits nobody](bugs/group-of-newer-members-is-not-known.md) | The machine ran out of memory and stalled for 54 s, and the second hand-back left a blind storage node held. A third run was clean, but with a guess that was taken out. **It must fail again** |
 | 3038 zed-ovs-cells | Clean | |
 | 3040 2026.2-ovs | Both repairs were right. **Fails** as 3038 had: a migration was not seen in 300 s | Not run |
-| 3036 2025.1-ovs-cells | Oracle: the power state | Both repairs were right. Not finished |
+| 3036 2025.1-ovs-cells | Oracle: the power state | Both repairs were right. **Fails** as 3040 |
 | 3031 2026.2-ovn | A volume was not made, in that stall and before the loss | Stopped before the loss, so its new check has not been run on that seed |
-| 4000 2026.2-ovs | Both repairs were right. Not finished | |
+| 4000 2026.2-ovs | Both repairs were right. **Fails** as 3040 | |
 | 4001 2026.2-ovn | Stopped before the loss | |
 
-In 3040 nova moved six VMs from one host in turn, at 40 to 70 s each on cores that another load shared. The oracle asks for all at once, and gives each 300 s. That is the likely cause in 3038 too. The limit is unchanged.
+In 3040 nova moved six VMs from one host in turn, at 40 to 70 s each on cores that another load shared. The oracle asks for all at once, and gives each 300 s. That is the likely cause in 3036, 3038 and 4000 too. The limit is unchanged.
 No seed has run on the code as it is since those two changes were taken back. The oracle had passed both: its tenants make no rule that names another group.
 
 ## Cost

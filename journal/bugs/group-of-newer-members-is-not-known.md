@@ -19,6 +19,8 @@ Agents now report it as `memberless`, apart from `firewall`, whose readers take 
 So the report names it as lost, and the oracle still fails seed 216 for the missing flow.
 At first the repair took the group that the port's rule for the same traffic names in the other version of IP, and seed 216 was clean. An independent tester (a model) showed that this admitted the wrong group's later members, so it was taken out.
 The same tester found such a rule unnamed beside any other for the same traffic. Now only a rule whose group has no listed member accounts for it. Two such rules for the same traffic still read as one.
+On a real cloud the tester's scenes are now named, if the agents start after the rule is made. With agents that were already running, two such rules, made half a minute before the repair was verified, were not.
+Agents read rules only every 30 s, which is the likely cause. We did not confirm it.
 
 **Cost.** One more group for each distinct list. A VM that is made later is not in it. Most ports of a network without IPv6 report one more short attribute.
 
