@@ -45,7 +45,7 @@ class Gaps(msgspec.Struct):
     # Where each era since the rebuild ended, and under "" the rebuild's own. Only there can a lost history branch off.
     ended: dict[str, int] = {}
     forgetful: set[str] = set()  # Hosts that may have a lost history's step under way, and keep no record of it.
-    # By source: the last session of an agent that had lost only its state. It has its steps with its credentials.
+    # By source: the last session of an agent with the credentials of its last report. It has its steps there.
     recovered: dict[int, int] = {}
     # The rest is of `witnesses`.
     witnesses: set[str] = set()

@@ -229,17 +229,18 @@ def grant_waiting(facts: Facts, ids: list[str]) -> None:
 def _begin_session(state: State, source: Source, connection: Connection) -> None:
     source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
     source.lapse = None
-    if _has_lost_only_its_state(source, connection):
+    if _has_kept_its_credentials(source, connection):
         state.gaps.recovered[source.id] = source.session
 
 
-def _has_lost_only_its_state(source: Source, connection: Connection) -> bool:
-    """A generation does not show that it has the same credentials, since the kernel's memory has a copy too.
+def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
+    """They have a copy of its steps, whenever it lost its state, and whichever history it told of that.
+
+    A generation does not show that it has the same credentials, since the kernel's memory has a copy too.
     Nor does their folder alone: a new one may get the inode of the old."""
     hello = connection.hello
     is_same_folder = Place.parse(hello.place).folder == Place.parse(source.place).folder
-    has_lost_it = hello.is_behind or (bool(hello.generation) and not hello.index)
-    return has_lost_it and is_same_folder and source.serial in ("", connection.serial)
+    return bool(hello.generation) and is_same_folder and source.serial in ("", connection.serial)
 
 
 def _stop_waiting(facts: Facts, connection: Connection) -> None:
