@@ -53,6 +53,6 @@ Of the other 112, 14 were not granted. That makes 31% in all, against 23%. These
 - An agent that is enrolled anew in the same boot has its generation from the kernel's memory, and was not marked. It must now also have the folder and the certificate of its last report. A folder's inode can be used again, so that alone would not do.
 
 An agent that had no memory at its last report, and still does not obey, is not marked either. Entries of 0.5.0 mark nobody, so they replay as they did.
-The word is still asked for needlessly if the store cannot see that only `state` was lost: the agent told that to the lost history alone, or its certificate was renewed since its last report.
+The word is still asked for needlessly if the host's certificate was renewed since its last report. [Two](lost-state-blocks-after-a-second-restore.md) [regressions](upgrade-makes-every-host-forgetful.md) of this fix have files of their own.
 
 **Tests.** tests/sim/test_pending_steps.py, tests/sim/test_no_action_is_forgotten.py for each action, and tests/outsider/test_restore_forgets_a_start.py on real processes.

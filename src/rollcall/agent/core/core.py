@@ -435,7 +435,7 @@ class AgentCore:
         index, mark = (memory.position.index, memory.position.mark) if memory else (0, b"")
         generation, store = self.fence.generation, self.fence.signed_for
         key, unix = key_mark(self.fence.operator), max(int(now.unix), 1)
-        rest = self.place, store, key, unix, mark, memory is not None and memory.generation < generation
+        rest = self.place, store, key, unix, mark
         self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, *rest))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.

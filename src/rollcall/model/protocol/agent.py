@@ -53,7 +53,6 @@ class Hello(Message, frozen=True):
     key: str = ""  # The `key_mark` of the operator's key that it trusts.
     unix: int = 0  # Its time of day.
     mark: bytes = b""  # Of the position that it remembers.
-    is_behind: bool = False  # That position is of an earlier generation than `generation`, of which it has a copy.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):

@@ -7,9 +7,8 @@ Each agent that such a history reached remembers a generation which this one nev
 from rollcall.model.protocol.agent import Hello, Position, Report
 from rollcall.replica.facts import entries, majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet.sessions import connection_of, nonce_at
+from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.state import State
 
 
 def note_advance(facts: Facts, generation: int) -> None:
@@ -50,19 +49,8 @@ def note_baseline(facts: Facts, source: Source, report: Report) -> None:
         return
     if not (report.obeys or source.obeys or source.unfit):  # It had no memory then either, so it has yet to obey.
         return
-    if _has_vouched(state, source):
-        return
     if state.in_incident and last and last.generation and last.log_index < min(state.gaps.cold, report.creates_from):
         state.gaps.forgetful.add(source.host)
-
-
-def _has_vouched(state: State, source: Source) -> bool:
-    """It remembers a position from before the cold start, and has accepted this history within one generation. So no
-    other gave it a step, although an agent from before 0.4.0 has no list of those."""
-    connection = connection_of(state, source)
-    if not (hello := connection and connection.hello):
-        return False
-    return 0 < hello.index < state.gaps.cold and hello.generation == state.epoch.generation and not hello.is_behind
 
 
 def end_incident(facts: Facts) -> None:

@@ -238,6 +238,8 @@ def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
 
     A generation does not show that it has the same credentials, since the kernel's memory has a copy too.
     Nor does their folder alone: a new one may get the inode of the old."""
+    if not source.place:  # Its last report is from before 0.4.0, when no agent kept its steps.
+        return True
     hello = connection.hello
     is_same_folder = Place.parse(hello.place).folder == Place.parse(source.place).folder
     return bool(hello.generation) and is_same_folder and source.serial in ("", connection.serial)
