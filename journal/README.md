@@ -149,6 +149,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [harm-and-evidence](harm-and-evidence.md) | Why did the checker pass runs that ended in harm? |
 | [second-reading](second-reading.md) | Which of the checkers' excuses are sound, and what did the others hide? |
 | [replaced-checks](replaced-checks.md) | Are the replaced tests as strict, and which open bugs have a fix left to try? |
+| [weakened-checks](weakened-checks.md) | Which limits and excuses that were added after failing runs have been taken back? |
 | [hung-disks](hung-disks.md) | How is a disk made to hang, and what may the store say meanwhile? |
 | [outside-check](outside-check.md) | What did checks written from the documents alone find? |
 | [record-under-load](record-under-load.md) | What did clients see under load and faults, and what may the checker excuse? |

@@ -113,3 +113,7 @@ On 81b94023 the 196 older scripts were right again, and 188 of the 192 newer one
 | `template_boot_order_skips_root_disk` | A regression: [its template was refused](bugs/template-shares-a-socket.md). It is right since |
 | `half_done_delete_loses_last_copy` | It takes the plan's first action for the delete, which now follows a stop |
 | `verify_passes_a_started_vm` | A slip in our copy of it |
+
+On cf60a99d the newer scripts outside the OpenStack part ran again, on a busy machine and with no controls. Of the 190 that had ended when we stopped the run, 188 were right. `checker_blames_an_open_provision` now looks for the provision's held
+attachment in place of an open scope, and is right with its control too. `owner_forgotten_with_history` could not run, as its store did not answer at a load of about 200.
+`eighth_volume_on_lsi` could not either: our copy repeated an `uncertain` request under a new id. The older scripts were not run again.

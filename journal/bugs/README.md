@@ -10,11 +10,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [advance-before-a-power-cut](advance-before-a-power-cut.md)
 - [agent-leaves-a-new-store](agent-leaves-a-new-store.md)
 - [agent-restart-forgets-a-detach](agent-restart-forgets-a-detach.md)
+- [attestation-with-no-voucher-stands](attestation-with-no-voucher-stands.md)
 - [attested-host-must-vouch-for-itself](attested-host-must-vouch-for-itself.md)
 - [attested-host-vm-made-again](attested-host-vm-made-again.md)
 - [binding-comes-with-the-answer](binding-comes-with-the-answer.md)
 - [cancel-denies-a-lost-reservation](cancel-denies-a-lost-reservation.md)
 - [cancel-tells-an-unwitnessed-refusal](cancel-tells-an-unwitnessed-refusal.md)
+- [chosen-id-stays-uncertain](chosen-id-stays-uncertain.md)
 - [client-misses-a-revocation](client-misses-a-revocation.md)
 - [client-misses-revocation](client-misses-revocation.md)
 - [compare-passes-lost-kept-back](compare-passes-lost-kept-back.md)
@@ -29,6 +31,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
 - [every-record-of-a-step-is-lost](every-record-of-a-step-is-lost.md)
 - [first-witnesses-are-not-awaited](first-witnesses-are-not-awaited.md)
+- [forgotten-create-lapses](forgotten-create-lapses.md)
 - [generation-file-falls-behind](generation-file-falls-behind.md)
 - [half-made-vm-is-created](half-made-vm-is-created.md)
 - [hand-back-loses-its-signature](hand-back-loses-its-signature.md)
@@ -43,11 +46,14 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lost-history-passes-for-empty](lost-history-passes-for-empty.md)
 - [lost-request-vm-moved](lost-request-vm-moved.md)
 - [lost-request-with-other-terms](lost-request-with-other-terms.md)
+- [lost-state-blocks-after-a-second-restore](lost-state-blocks-after-a-second-restore.md)
 - [lost-vm-made-beside-its-binding](lost-vm-made-beside-its-binding.md)
 - [lost-vm-with-another-port](lost-vm-with-another-port.md)
 - [lost-vm-without-its-volume](lost-vm-without-its-volume.md)
 - [needless-doubt-after-power-cut](needless-doubt-after-power-cut.md)
+- [new-key-forgets-the-floor](new-key-forgets-the-floor.md)
 - [no-record-of-an-id-is-left](no-record-of-an-id-is-left.md)
+- [observing-store-erases-copies](observing-store-erases-copies.md)
 - [old-disk-undoes-restored-copies](old-disk-undoes-restored-copies.md)
 - [old-memory-creates-twice](old-memory-creates-twice.md)
 - [old-standby-keeps-agents](old-standby-keeps-agents.md)
@@ -55,6 +61,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [one-agent-stops-provisioning](one-agent-stops-provisioning.md)
 - [power-cut-credits-another-request](power-cut-credits-another-request.md)
 - [power-cut-passes-for-a-restore](power-cut-passes-for-a-restore.md)
+- [recovery-erases-the-keepers-copies](recovery-erases-the-keepers-copies.md)
 - [refusal-lost-in-a-restore](refusal-lost-in-a-restore.md)
 - [refused-after-its-vm-was-deleted](refused-after-its-vm-was-deleted.md)
 - [requests-outlive-their-era](requests-outlive-their-era.md)
@@ -62,6 +69,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [reservation-in-a-lost-subnet](reservation-in-a-lost-subnet.md)
 - [reservation-lost-with-its-host](reservation-lost-with-its-host.md)
 - [restore-credits-another-request](restore-credits-another-request.md)
+- [restore-drops-a-signed-revocation](restore-drops-a-signed-revocation.md)
 - [restore-forgets-a-delete](restore-forgets-a-delete.md)
 - [restore-forgets-a-hold](restore-forgets-a-hold.md)
 - [restore-forgets-a-revocation](restore-forgets-a-revocation.md)
@@ -75,14 +83,18 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [restored-store-makes-a-vm-again](restored-store-makes-a-vm-again.md)
 - [restored-store-went-on](restored-store-went-on.md)
 - [retired-witnesses-vouch](retired-witnesses-vouch.md)
+- [retirement-before-the-rebuild](retirement-before-the-rebuild.md)
 - [retry-after-a-bind](retry-after-a-bind.md)
 - [retry-after-a-power-cut](retry-after-a-power-cut.md)
 - [retry-beside-a-silent-host](retry-beside-a-silent-host.md)
 - [retry-long-after-a-restore](retry-long-after-a-restore.md)
+- [returned-replica-misses-revocations](returned-replica-misses-revocations.md)
 - [reused-was-not-final](reused-was-not-final.md)
 - [rival-after-a-power-cut](rival-after-a-power-cut.md)
 - [rival-has-the-maker-refused](rival-has-the-maker-refused.md)
 - [rival-of-a-retry](rival-of-a-retry.md)
+- [rivals-create-hides-an-outcome](rivals-create-hides-an-outcome.md)
+- [rollback-across-a-new-key](rollback-across-a-new-key.md)
 - [second-cut-hides-a-departure](second-cut-hides-a-departure.md)
 - [second-id-refused-after-a-restore](second-id-refused-after-a-restore.md)
 - [second-other-store-goes-unnoticed](second-other-store-goes-unnoticed.md)
@@ -208,6 +220,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [shared-rbd-volume-refused](shared-rbd-volume-refused.md)
 - [silent-dhcp-server](silent-dhcp-server.md)
 - [silent-former-client](silent-former-client.md)
+- [silent-keepers-are-not-awaited](silent-keepers-are-not-awaited.md)
 - [silent-registrar-revives-address](silent-registrar-revives-address.md)
 - [start-beside-dark-storage](start-beside-dark-storage.md)
 - [step-done-unseen](step-done-unseen.md)
@@ -222,6 +235,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unsure-dhcp-server](unsure-dhcp-server.md)
 - [unsure-hides-addresses](unsure-hides-addresses.md)
 - [unsure-storage-gives-volume](unsure-storage-gives-volume.md)
+- [unwired-port-blocks-other-networks](unwired-port-blocks-other-networks.md)
 - [usurper-ends-volumes](usurper-ends-volumes.md)
 - [vm-loses-its-owner](vm-loses-its-owner.md)
 - [volume-loses-its-owner](volume-loses-its-owner.md)
@@ -236,7 +250,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [binding-of-a-held-address-removed](binding-of-a-held-address-removed.md)
 - [capital-macs](capital-macs.md)
 - [dnsmasq-binds-cards](dnsmasq-binds-cards.md)
+- [domain-made-anew-loses-its-address](domain-made-anew-loses-its-address.md)
 - [export-ends-a-likeness](export-ends-a-likeness.md)
+- [held-address-absent-under-an-overlap](held-address-absent-under-an-overlap.md)
 - [held-address-reads-absent](held-address-reads-absent.md)
 - [hold-hides-an-addresses-port](hold-hides-an-addresses-port.md)
 - [hosts-holds-miss-the-backups-subnet](hosts-holds-miss-the-backups-subnet.md)
@@ -248,6 +264,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [network-named-by-bridge](network-named-by-bridge.md)
 - [network-under-another-name](network-under-another-name.md)
 - [networkless-subnet-and-a-dark-rack](networkless-subnet-and-a-dark-rack.md)
+- [new-address-shown-on-a-gone-port](new-address-shown-on-a-gone-port.md)
 - [one-address-under-two-ids](one-address-under-two-ids.md)
 - [one-card-two-ports](one-card-two-ports.md)
 - [other-uuid-ends-a-likeness](other-uuid-ends-a-likeness.md)
@@ -420,6 +437,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [custom-resource-is-given-twice](custom-resource-is-given-twice.md)
 - [dark-hosts-port-regains-a-rule](dark-hosts-port-regains-a-rule.md)
 - [deleted-members-range-returns](deleted-members-range-returns.md)
+- [deleted-rule-for-an-empty-group-returns](deleted-rule-for-an-empty-group-returns.md)
 - [detached-volume-returns](detached-volume-returns.md)
 - [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [dhcp-comes-back](dhcp-comes-back.md)
@@ -464,6 +482,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [repair-disables-router-port](repair-disables-router-port.md)
 - [repair-empties-unchanged-group](repair-empties-unchanged-group.md)
 - [repair-ends-dhcp-beside-slaac](repair-ends-dhcp-beside-slaac.md)
+- [repair-forgets-a-half-done-resize](repair-forgets-a-half-done-resize.md)
 - [repair-guesses-disks](repair-guesses-disks.md)
 - [repair-keeps-gateway-and-link](repair-keeps-gateway-and-link.md)
 - [repair-keeps-old-image](repair-keeps-old-image.md)
@@ -500,6 +519,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
 - [source-nat-comes-back](source-nat-comes-back.md)
 - [stale-attachment-holds-volume](stale-attachment-holds-volume.md)
+- [stopped-members-newer-pair-is-lost](stopped-members-newer-pair-is-lost.md)
 - [stopped-vm-gets-an-open-group](stopped-vm-gets-an-open-group.md)
 - [subnet-pool-gives-a-prefix-twice](subnet-pool-gives-a-prefix-twice.md)
 - [tenants-route-keeps-back-a-subnet](tenants-route-keeps-back-a-subnet.md)
@@ -515,6 +535,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unused-newer-subnet-stops-verify](unused-newer-subnet-stops-verify.md)
 - [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)
 - [verify-passes-a-started-vm](verify-passes-a-started-vm.md)
+- [verify-passes-a-wrong-owner](verify-passes-a-wrong-owner.md)
 - [vm-on-a-volume-gets-two-roots](vm-on-a-volume-gets-two-roots.md)
 - [volume-group-destroys-a-volume](volume-group-destroys-a-volume.md)
 - [volume-keeps-old-ceph-monitors](volume-keeps-old-ceph-monitors.md)
@@ -531,6 +552,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backup-rows-disagree](backup-rows-disagree.md)
 - [backups-kept-back-is-dropped](backups-kept-back-is-dropped.md)
 - [blank-host-is-a-change](blank-host-is-a-change.md)
+- [built-reservation-on-no-port](built-reservation-on-no-port.md)
 - [checksum-beside-backup-is-refused](checksum-beside-backup-is-refused.md)
 - [compare-gives-a-reservation-to-a-router](compare-gives-a-reservation-to-a-router.md)
 - [compare-goes-against-volume-kind](compare-goes-against-volume-kind.md)
@@ -547,6 +569,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [created-vm-never-changes](created-vm-never-changes.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
 - [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
+- [diff-lacks-a-reserved-address](diff-lacks-a-reserved-address.md)
 - [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
 - [dump-with-sequence-is-refused](dump-with-sequence-is-refused.md)
 - [dump-with-users-is-refused](dump-with-users-is-refused.md)
@@ -601,6 +624,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
 - [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
 - [stale-export-replaces-newer](stale-export-replaces-newer.md)
+- [standby-drops-an-unmatched-vm](standby-drops-an-unmatched-vm.md)
 - [standby-loses-columns](standby-loses-columns.md)
 - [standby-loses-only-records](standby-loses-only-records.md)
 - [standby-refuses-an-ordinary-night](standby-refuses-an-ordinary-night.md)
@@ -645,8 +669,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-hand-back-wipes-drift](late-hand-back-wipes-drift.md)
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
+- [leads-about-a-new-key](leads-about-a-new-key.md)
 - [leftovers-plan-can-never-run](leftovers-plan-can-never-run.md)
 - [lying-agent](lying-agent.md)
+- [new-bundle-keeps-revoked-certificate](new-bundle-keeps-revoked-certificate.md)
 - [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
 - [old-request-makes-its-vm](old-request-makes-its-vm.md)
@@ -663,6 +689,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
 - [refused-cancel-frees-a-reservation](refused-cancel-frees-a-reservation.md)
+- [refused-cancel-lands-late](refused-cancel-lands-late.md)
 - [refused-request-darkens-a-node](refused-request-darkens-a-node.md)
 - [repeat-is-credited-with-the-first-result](repeat-is-credited-with-the-first-result.md)
 - [repeat-outruns-a-ruling](repeat-outruns-a-ruling.md)
@@ -698,8 +725,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [undo-advice-misleads](undo-advice-misleads.md)
 - [unheard-revocation](unheard-revocation.md)
 - [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
+- [waiting-order-outlasts-a-namesake](waiting-order-outlasts-a-namesake.md)
 - [watch-misses-a-second-role](watch-misses-a-second-role.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
+- [wrong-database-acts-before-the-watch](wrong-database-acts-before-the-watch.md)
 
 ## An earlier release's data or programs meant something else
 
@@ -712,6 +741,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
 - [upgrade-after-a-renewal](upgrade-after-a-renewal.md)
+- [upgrade-awaits-a-retired-witness](upgrade-awaits-a-retired-witness.md)
 - [upgrade-during-an-action](upgrade-during-an-action.md)
 - [upgrade-forgets-a-create](upgrade-forgets-a-create.md)
 - [upgrade-forgets-a-start](upgrade-forgets-a-start.md)
@@ -720,6 +750,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [upgrade-forgot-readmitted-hosts](upgrade-forgot-readmitted-hosts.md)
 - [upgrade-is-no-cold-start](upgrade-is-no-cold-start.md)
 - [upgrade-keeps-words-unwary](upgrade-keeps-words-unwary.md)
+- [upgrade-makes-every-host-forgetful](upgrade-makes-every-host-forgetful.md)
 - [upgrade-proposes-stale-state](upgrade-proposes-stale-state.md)
 - [upgrade-splits-a-stay](upgrade-splits-a-stay.md)
 - [upgrade-takes-rows-for-first](upgrade-takes-rows-for-first.md)
@@ -760,6 +791,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [moved-back-unheard](moved-back-unheard.md)
 - [named-host-shows-late](named-host-shows-late.md)
 - [new-key-hides-earlier-members](new-key-hides-earlier-members.md)
+- [old-copy-has-no-majority](old-copy-has-no-majority.md)
 - [old-disk-undoes-restore](old-disk-undoes-restore.md)
 - [old-sites-members-outlive-enrolment](old-sites-members-outlive-enrolment.md)
 - [outages-of-the-store](outages-of-the-store.md)
@@ -775,6 +807,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [replacement-never-rejoins](replacement-never-rejoins.md)
 - [replica-clocks-time-plans](replica-clocks-time-plans.md)
 - [restore-as-root-locks-replica-out](restore-as-root-locks-replica-out.md)
+- [restore-prefers-older-members](restore-prefers-older-members.md)
 - [revocation-stalls-the-store](revocation-stalls-the-store.md)
 - [revoked-operator-changes-members](revoked-operator-changes-members.md)
 - [short-pause-ended-a-plan](short-pause-ended-a-plan.md)
@@ -810,6 +843,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [many-mounts](many-mounts.md)
 - [many-stray-subnets](many-stray-subnets.md)
 - [many-subnets-without-a-network](many-subnets-without-a-network.md)
+- [match-all-never-ends](match-all-never-ends.md)
 - [much-used-volume](much-used-volume.md)
 - [subnet-ids-are-kept](subnet-ids-are-kept.md)
 - [wide-rows](wide-rows.md)

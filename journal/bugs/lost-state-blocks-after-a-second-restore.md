@@ -10,4 +10,7 @@
 
 **Rejected.** Letting the test's operator run `abandon`, as the queue asked. The doubt was needless, so the system was changed and the test was not.
 
-**Cost.** None measured. Credentials that are lost, and copied back into a folder with the same inode, pass for kept.
+**What failed.** The folder's inode and the certificate alone were not enough: both folders can be lost, and the same certificate put back. Two cases of tests/sim/test_pending_steps.py showed that.
+So the agent also tells when its key's file last changed, which no copy keeps.
+
+**Cost.** After a `chown` of that file, a loss of `state` around a cold start needs `abandon`.
