@@ -30,7 +30,7 @@ class Agent(Process):
         super().__init__(sim, name or box.host)
         self.box, self.host = box, box.host
         self.place = Place(kernel=self.name, folder="credentials", hardware=self.name)
-        self.enrolled_at = 0
+        self.keyed_at = 0
         self.disk, self.copies = OLD_MEMORY, [OLD_MEMORY]
         self.disk_full, self.disk_s, self.scan_s, self.act_s = False, 0.004, 0.004, 0.02
         self.poll_s = 0  # If set, its machine keeps no watch, and only a scan this often shows a change.
@@ -53,7 +53,7 @@ class Agent(Process):
         self.core = AgentCore(
             self.host, f"boot{next(self.sim.ids)}", self.disk, KEY.public_key(), self.random, self.now
         )
-        self.core.place, self.core.enrolled_at = str(self.place), self.enrolled_at
+        self.core.place, self.core.keyed_at = str(self.place), self.keyed_at
         self.core.add_link([gateway.name for gateway in self.sim.gateways], self.now)
         self.flush()
 
@@ -66,7 +66,7 @@ class Agent(Process):
     def swap_disk(self, memory):
         """An empty one has lost its credentials too, which are put back."""
         self.disk = memory
-        self.enrolled_at += memory is None
+        self.keyed_at += memory is None
         self.sim.promises.disk_replaced(self)
         self.sim.excuses.disk_lost(self.host)
 

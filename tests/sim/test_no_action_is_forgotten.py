@@ -255,7 +255,7 @@ def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(state, creden
     sim.clock.run(15)
     agent.kill()
     agent.swap_disk(state)
-    agent.enrolled_at = 0
+    agent.keyed_at = 0
     restore(sim, copy_of_store(sim))
     if credentials == "new":
         agent.place = agent.place._replace(folder="new")

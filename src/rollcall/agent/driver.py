@@ -127,7 +127,7 @@ class Agent:
         self._inherited = old_departures.read(config.state)
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._trusted.key, Random(), _now())
         self._core.place = str(place.find(config.credentials))
-        self._core.enrolled_at = (config.credentials / "key.pem").stat().st_ctime_ns
+        self._core.keyed_at = (config.credentials / "key.pem").stat().st_ctime_ns
         witnessed_from, lasts_from = (self._witness.begun_at, self._witness.lasts_from) if self._witness else (0.0, 0.0)
         since = max(tls.enrolled_at(config.credentials), lasts_from)
         self._core.fence.freshness = Freshness(place.kernel(), since, witnessed_from)

@@ -43,7 +43,7 @@ class AgentCore:
     ) -> None:
         self.host, self.boot = host, boot
         self.place = ""  # The driver's, for each `Hello`.
-        self.enrolled_at = 0  # Likewise.
+        self.keyed_at = 0  # Likewise.
         self.fence = Fence(memory, operator)
         self._owed_revision = 0  # Of the memory. A call has asked for it to be synced.
         self.inventory = Inventory()
@@ -436,7 +436,7 @@ class AgentCore:
         index, mark = (memory.position.index, memory.position.mark) if memory else (0, b"")
         generation, store = self.fence.generation, self.fence.signed_for
         key, unix = key_mark(self.fence.operator), max(int(now.unix), 1)
-        rest = self.place, store, key, unix, mark, self.enrolled_at
+        rest = self.place, store, key, unix, mark, self.keyed_at
         self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, *rest))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.

@@ -33,7 +33,7 @@ _BLOCK_COST_BYTES = 4096
 def check_message(message: Hello | Blinded | Declined | Proof) -> None:
     match message:
         case Hello():
-            numbers = [message.attempt, message.generation, message.index, message.unix, message.enrolled_at]
+            numbers = [message.attempt, message.generation, message.index, message.unix, message.keyed_at]
             text = message.boot + message.place + message.store + message.key
         case Declined():
             numbers, text = [message.session, message.generation], message.code

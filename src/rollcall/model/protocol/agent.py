@@ -53,7 +53,7 @@ class Hello(Message, frozen=True):
     key: str = ""  # The `key_mark` of the operator's key that it trusts.
     unix: int = 0  # Its time of day.
     mark: bytes = b""  # Of the position that it remembers.
-    enrolled_at: int = 0  # When its key was put with its credentials, in ns. A copy that is put back has a later time.
+    keyed_at: int = 0  # When its key was put with its credentials, in ns. A copy that is put back has a later time.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):

@@ -48,7 +48,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         displaced.note_returns(facts, source)
         if own or len(facts.claims.numbers_of("volumes", source)):
             displaced.note_renamed(facts)
-    source.place, source.serial, source.enrolled_at = hello.place, connection.serial, hello.enrolled_at
+    source.place, source.serial, source.keyed_at = hello.place, connection.serial, hello.keyed_at
     restarted = not source.heard or source.heard[0] != source.boot
     if report.holding != source.holding or restarted:
         holds.take(facts, source, report.holding, restarted)

@@ -242,7 +242,7 @@ def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
         return True
     hello = connection.hello
     is_same_folder = Place.parse(hello.place).folder == Place.parse(source.place).folder
-    is_same_key = not source.serial or (source.serial, source.enrolled_at) == (connection.serial, hello.enrolled_at)
+    is_same_key = not source.serial or (source.serial, source.keyed_at) == (connection.serial, hello.keyed_at)
     return bool(hello.generation) and is_same_folder and is_same_key
 
 
