@@ -174,7 +174,7 @@ Three to six labs ran at a time on six cores, and took 525 to 2,280 s. Each chec
 | 3029 zed-ovn | Clean, with [the subnet named](bugs/unused-newer-subnet-stops-verify.md) | |
 | 3009 zed-ovn | Oracle: the suspended VM's port, this time after the second repair. The earlier run's logs are gone, so it may have been another port | Clean |
 | 3018 zed-ovs | **Fails:** [a port without flows blocks the external subnet](bugs/unwired-port-blocks-other-networks.md) | Not run. It must fail still |
-| 3020 2026.2-ovs | No refusal this time. Repair: [a stopped member's pair was lost](bugs/stopped-members-newer-pair-is-lost.md) | Clean, but with a change that was [undone](bugs/every-host-forgot-a-member.md). It can be refused again |
+| 3020 2026.2-ovs | No refusal this time. Repair: [a stopped member's pair was lost](bugs/stopped-members-newer-pair-is-lost.md), whose fix was undone too | Clean, but with a change that was [undone](bugs/every-host-forgot-a-member.md). It can be refused again |
 | 216 2025.1-ovs | Repair: [the rule that admits nobody](bugs/group-of-newer-members-is-not-known.md) | The machine ran out of memory and stalled for 54 s, and the second hand-back left a blind storage node held. A third run was clean, but with a guess that was taken out. **It must fail again** |
 | 3038 zed-ovs-cells | Clean | |
 | 3040 2026.2-ovs | Both repairs were right. **Fails** as 3038 had: a migration was not seen in 300 s | Not run |

@@ -5,12 +5,14 @@ import re
 import pytest
 
 from rollcall.backup.openstack.repair.work import derived_id
+from tests.open_bugs import bug
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_kept_from_the_dump import DEFAULT, groups_of
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import port_of, statements
 
+LOST = "stopped-members-newer-pair-is-lost"
 PAIR = "10.8.0.0/28"
 
 
@@ -24,7 +26,9 @@ def test_a_stopped_members_pair_stays_only_if_others_admit_it(complete, repair, 
 
 
 @pytest.mark.parametrize("pair", [PAIR, "198.51.100.29"])
-@pytest.mark.parametrize("case", ["listed", "unlisted", "another port's", "in another project", "blind"])
+@pytest.mark.parametrize(
+    "case", [bug("listed", LOST), "unlisted", "another port's", "in another project", bug("blind", LOST)]
+)
 def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complete, repair, pair, case):
     port, other = (complete.one("ports", vm=complete.vm(name)) for name in ("dozer", "steady"))
     if case != "unlisted":

@@ -12,8 +12,8 @@ from rollcall.model.tables import ANY_SUBNET, gathered
 
 
 class Assignments:
-    def __init__(self, work: Work, addresses: Addresses, is_admitted_as: Callable[[str, str], bool]) -> None:
-        self.work, self.addresses, self.sql, self._is_admitted_as = work, addresses, addresses.sql, is_admitted_as
+    def __init__(self, work: Work, addresses: Addresses) -> None:
+        self.work, self.addresses, self.sql = work, addresses, addresses.sql
         self._pairs: dict[tuple[str, str], set[str]] = {}  # The MACs with which a port may use an address.
         self._paired: set[tuple[str, str]] = set()  # Each port with its pairs' MACs, and `/0` as agents say it.
         for pair in work.databases.one("neutron").rows(schema.AddressPair):
@@ -200,16 +200,9 @@ class Assignments:
         return mac in macs if mac else bool(macs)
 
     def _check_pair(self, row: schema.Port, ip: str, mac: str) -> None:
-        """A stopped VM's host remembers it. Running ports that still admit it show that it has not been removed."""
-        if self._passes(row, ip, mac):
-            return
-        why = f"has no pair for {ip}, which it could use when its VM stopped"
-        if self._is_admitted_as(row.id, ip):
-            self._allow(row, ip, mac)
-            if not self.work.evidence.has_blind_spot:
-                return
-            why = f"has its pair for {ip} again, though that may have passed to an unseen port"
-        self._doubt(row, self.work.evidence.ports.get(row.id, Fact()), why, Doubt.LEFTOVER)
+        if not self._passes(row, ip, mac):
+            why = f"has no pair for {ip}, which it could use when its VM stopped"
+            self._doubt(row, self.work.evidence.ports.get(row.id, Fact()), why, Doubt.LEFTOVER)
 
     def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
         """The address or range is in use, so the firewall must go on letting it pass."""

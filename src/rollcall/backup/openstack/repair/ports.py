@@ -48,7 +48,7 @@ class Ports:
             and port.device_owner.partition(":")[0] in ("", "compute")
         }
         self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses, self._leases)
-        self.assignments = Assignments(work, addresses, self.security.is_admitted_as)
+        self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.added: dict[str, schema.Port] = {}
         self.changed_vms: set[str] = set()

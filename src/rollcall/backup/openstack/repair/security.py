@@ -189,7 +189,6 @@ class Security:
             for port, fact in work.evidence.ports.items()
             if fact.reported and (server := work.servers.get(fact["vm"])) and "@" in fact["firewall"]
         }
-        self._current = {view for view, _ in views if view.is_current}
         self._lists = self._lists_in(views)
         # A withheld membership is older than any host's list, so a host that may be behind can tell of it too.
         every = {(view._replace(is_current=True), own) for view, own in views} if self._lifted else set()
@@ -744,45 +743,6 @@ class Security:
                 self._join(port, set.intersection(*listing))
         self._members_of.clear()
 
-    def is_admitted_as(self, port: str, pair: str) -> bool:
-        """Whether a running port lists this one in a group with that pair, which no other port accounts for."""
-        project, wanted = self._project_of(port), _network(pair)
-        own = {each for each in map(_network, self._in_use(port)) if each.version == wanted.version}
-        rules = (rule for text in self._firewalls_in.get(project, ()) for rule in _parse(text) if rule.members)
-        is_listed = bool(own) and any(own | {wanted} <= _admitted(rule).ranges for rule in rules)
-        if not is_listed or _plain(pair) in self._leased:  # Only DHCP shows a newer port that is on no host.
-            return False
-        return project not in map(self._project_of, self._users.get(_plain(pair), ()))
-
-    @cached_property
-    def _leased(self) -> set[str]:
-        return {each.ip for each in self.work.evidence.addresses if each.mac and each.state != "absent"}
-
-    @cached_property
-    def _firewalls_in(self) -> dict[str, set[str]]:
-        """By project, those of running ports that name a group."""
-        found = defaultdict(set)
-        for view in self._current:
-            found[view.project].add(view.firewall)
-        return found
-
-    @cached_property
-    def _users(self) -> dict[str, list[str]]:
-        """By address or range, the ports that the dump gives it to, and those that use it now."""
-        evidence, found = self.work.evidence, defaultdict(list)
-        for port in self.addresses.of_port.keys() | evidence.ports.keys():
-            fact = evidence.ports.get(port, Fact())
-            held = () if fact.absent else (ip for _, ip in self.addresses.of_port.get(port, ()))
-            used = self._usable(port) if evidence.is_in_use(fact) else ()
-            for text in chain(held, () if fact.absent else self._pairs.get(port, ()), used):
-                found[_plain(text)].append(port)
-        return found
-
-    def _project_of(self, port: str) -> str:
-        if server := self.work.servers.get(self.work.evidence.ports.get(port, Fact())["vm"]):
-            return server.project
-        return min((self._projects.get(group, "") for group in self._groups.get(port, ())), default="")
-
     def _drop_former_pairs(self) -> None:
         """Or neutron would let the port send from those addresses again, and its groups' members would admit them."""
         for port, pairs in sorted(self._pairs.items()):
@@ -1037,10 +997,6 @@ def _admitted(rule: Rule) -> Members:
 
 def _as_listed(member: str) -> str:
     return _FORWARDED[6 if ":" in member else 4] if member.endswith("/0") else member
-
-
-def _plain(text: str) -> str:
-    return text.removesuffix("/128" if ":" in text else "/32")
 
 
 def _network(text: str) -> Range:
