@@ -221,6 +221,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [silent-dhcp-server](silent-dhcp-server.md)
 - [silent-former-client](silent-former-client.md)
 - [silent-keepers-are-not-awaited](silent-keepers-are-not-awaited.md)
+- [unknown-in-a-complete-subnet](unknown-in-a-complete-subnet.md)
 - [silent-registrar-revives-address](silent-registrar-revives-address.md)
 - [start-beside-dark-storage](start-beside-dark-storage.md)
 - [step-done-unseen](step-done-unseen.md)
