@@ -68,3 +68,9 @@ The logs show both agents without a gateway for 6 s at about the time of `seal -
 ## A machine that ran out of memory
 
 A draft of a test, run without its fix, looped until it had 105 GB. Every process stood still for 54 s, and a drill on other cores failed with one provision `uncertain`. The committed test is bounded.
+
+## A loss before the switch had followed
+
+test_tenants_changes once found a newer port back on its first address after the repair. Turning its port security off, and renumbering it, are the last changes before the loss, and the set-up waited only for DHCP.
+If the hypervisor's agent has not yet followed, the flows still pass the first address alone, and the repair keeps what they show. That cause is inferred from the code, and was not reproduced.
+The set-up now waits for those flows to go.

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import pytest
 
 from tests.outsider.small_cloud import CONTROL, setting_up
-from tests.real.cloud.scene import Scene, addresses, vlans
+from tests.real.cloud.scene import Scene, addresses, allowed_addresses, vlans
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import LOST_DATABASES, together
 
@@ -58,6 +58,10 @@ class Tenant(Scene):
     def offered(self, label):
         mac = self.port(label)["mac_address"]
         return {line.split(",")[2] for line in self.dhcp(self.blue, "host").splitlines() if line.startswith(mac)}
+
+    def is_filtered(self, label):
+        mac = self.port(label)["mac_address"]
+        return any(each == mac for each, _ in allowed_addresses(self.cloud.hypervisors["hv1"]))
 
     def is_cut_off(self, label):
         return vlans(self.cloud.hypervisors["hv1"])[f"tap{self.port(label)['id'][:11]}"] == "4095"
@@ -139,6 +143,7 @@ def outcome(cloud, operator):
         tenant.after_the_backup()
         before = tenant.meant()
         wait_for("the changes to take effect", lambda: tenant.seen() == before)
+        wait_for("the address filters to go", lambda: not any(map(tenant.is_filtered, NEW_ADDRESSES)))
         if CONTROL:
             cloud.database.dump(tenant.dump, *LOST_DATABASES)
         names = {label: (vm, tenant.port(label)["id"]) for label, vm in tenant.vms.items()}
