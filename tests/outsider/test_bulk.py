@@ -7,7 +7,9 @@ import json
 import os
 import shutil
 import signal
+import socket
 import sqlite3
+import threading
 import time
 from collections import Counter, defaultdict
 from random import Random
@@ -17,6 +19,7 @@ import pytest
 from tests import live
 from tests.outsider.cloud import ORDER, Cloud, Load, slow, until
 from tests.outsider.estate import COLUMNS, key_of, row, write_tables
+from tests.outsider.test_partitions import Wire
 
 pytestmark = slow
 TABLES = {"vms": "vm", "ports": "port", "ips": "ip"}
@@ -191,11 +194,41 @@ def test_a_backup_arrives_whole_although_a_replica_fails_during_its_upload(tmp_p
         assert not cloud.tracebacks()
 
 
-def reader_that_has_sent(cloud, size):
-    def has_sent(fork):
-        return fork.io_counters().write_chars >= size
+class HeldWire(Wire):
+    """Carries 8 MiB, and no more until `goes_on` is set. So an export cannot end before its fault."""
 
-    return until(lambda: live.those(cloud.parts(0, "rollcall-store")[1:], has_sent))[0]
+    def __init__(self, port):
+        self._left, self.is_holding, self.goes_on = 8 << 20, False, threading.Event()
+        super().__init__(port)
+
+    def close(self):
+        self.goes_on.set()
+        super().close()
+
+    def _take(self, end):
+        end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)  # Or the kernel may take in 32 MiB more.
+        if self._left <= 0:
+            self.is_holding = True
+            self.goes_on.wait()
+        data = super()._take(end)
+        self._left -= len(data)
+        return data
+
+
+def export_with_a_kill(cloud, victim, received):
+    def readers():
+        return cloud.parts(0, "rollcall-store")[1:]
+
+    until(lambda: not readers())
+    with contextlib.closing(HeldWire(cloud.port)) as wire:
+        config = cloud.only(0).with_name("held.toml")
+        config.write_text(f'servers = ["127.0.0.1:{wire.port}"]\n')
+        cloud.spawn("export", "export", "--format", "csv", "--out", "export", "--config", config)
+        until(lambda: wire.is_holding or not received)
+        found = until(readers)
+        live.send(found) if victim == "reader" else cloud.kill(0)
+        wire.goes_on.set()
+        cloud.finish("export", codes=(0, 5) if not received else (5,))
 
 
 def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
@@ -218,11 +251,7 @@ def test_an_export_is_of_one_moment_and_appears_whole_or_not_at_all(tmp_path):
             assert {*pending} <= {"reserved", "unknown"} and len(pending) <= len(cloud.replicas)  # One a caller.
             assert len(names_in(first)) == len(vms)
             for victim, received in (("reader", 0), ("reader", 1), ("replica", 1)):
-                until(lambda: len(cloud.parts(0, "rollcall-store")) == 1)
-                cloud.spawn("export", "export", "--format", "csv", "--out", "export", "--config", cloud.only(0))
-                reader = reader_that_has_sent(cloud, received << 23)
-                reader.kill() if victim == "reader" else cloud.kill(0)
-                cloud.finish("export", codes=(0, 5) if not received else (5,))
+                export_with_a_kill(cloud, victim, received)
                 export = cloud.exported()
                 assert export == first or not received
                 assert len(names_in(export)) == len(vms)

@@ -62,9 +62,12 @@ class Wire:
             for end in (near, far):
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while (end := first_readable(near, far)) and self._whole.wait():
-                if not (data := end.recv(1 << 16)):
+                if not (data := self._take(end)):
                     return
                 (far if end is near else near).sendall(data)
+
+    def _take(self, end):
+        return end.recv(1 << 16)
 
 
 @contextlib.contextmanager
