@@ -146,3 +146,13 @@ def test_the_diff_and_its_owners_report_have_its_address_on_its_card(was_another
         assert pages == [*([each] for each in whole.differences), []]
     told = {each.project: [change.id for change in each.changes] for each in accounts.accounts(desk.world).accounts}
     assert IP in told["acme"]
+
+
+@pytest.mark.parametrize("was_anothers", [False, True])
+def test_the_diff_doubts_its_address_when_a_read_does(was_anothers):
+    desk, _, _ = reserve_and_build(listed(9, "gone", project="bolt") if was_anothers else {})
+    desk.cut("a")
+    assert [(each.id, each.state) for each in search.search(desk.world, IP)][:1] == [(IP, "unknown")]
+    whole = diff.diff(desk.world, "", 10)
+    assert [each.change for each in whole.differences if each.kind == "ip"] == ["unknown"]
+    assert whole.totals["ip"] == {"unknown": 1}

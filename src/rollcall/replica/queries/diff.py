@@ -254,8 +254,8 @@ def _of_reservations(world: World) -> dict[Key, Difference]:
         listed, port = world.backup.find("ips", key), cells.get("port")
         if port and all(old.port != port for old in listed):
             row, owner = make_row("ips", {"subnet": key[0], "ip": key[1], "port": port}), set_apart.project(world, key)
-            change: Change = "changed" if listed else "created"
-            found[key] = _difference("ips", owner, change, row, min(listed, default=None), hidden=False)
+            change: Change = "unknown" if cells["state"] == "unknown" else "changed" if listed else "created"
+            found[key] = _difference("ips", owner, change, row, min(listed, default=None), hidden=True)
     return found
 
 

@@ -72,8 +72,8 @@ def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
     """The first few things that it lacks, in words. If there are none, the rows to carry over."""
     lacks, carried = list[str](), dict[str, set[Row]]()
     guests = _Guests(facts)
-    of_guests = (each(facts, new, guests) for each in (_addresses, _unmatched))
-    for found in chain(*of_guests, *(each(facts, new) for each in (_volumes, _subnets, _columns, _held, _attachments))):
+    of_guests = (each(facts, new, guests) for each in (_addresses, _unmatched, _held))
+    for found in chain(*of_guests, *(each(facts, new) for each in (_volumes, _subnets, _columns, _attachments))):
         if not isinstance(found, str):
             carried.setdefault(found.table, set()).add(tuple(found.row))
         elif len(lacks := [*lacks, found]) == _SHOWN:
@@ -139,7 +139,7 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
         return
     if all(row.port != address.port for row in now) and _is_replaced(facts, new, address, vm):
         if not is_given and len(_of_its_family(new, address)) < len(_of_its_family(facts.backup.columns, address)):
-            yield from _hold(facts, new, address, address.port)
+            yield from _hold(facts, new, guests, address, address.port)
     elif is_listed or not _are_silent(claims.current("vms", (vm,)) + cards):
         whose = f"VM {vm}" if vm else f"port {address.port}"
         yield (
@@ -186,20 +186,21 @@ def _may_hide(facts: Facts, port: str) -> bool:
     return any("ips" in blanks.unseen(each.row) for each in facts.claims.current("ports", (port,)))
 
 
-def _hold(facts: Facts, new: Columns, address: IpRow, port: str) -> Iterator[_Carried]:
+def _hold(facts: Facts, new: Columns, guests: _Guests, address: IpRow, port: str) -> Iterator[_Carried]:
     """For as long as its port may use it unseen. It is no longer said to be that port's."""
     has_gone = facts.backup.find("subnets", address[:1]) and not new.find("subnets", address[:1])
-    if new.find("ports", (port,)) and not has_gone and (_may_hide(facts, port) or not _is_shown(facts, port)):
+    stands = new.find("ports", (port,)) or facts.claims.current("ports", (port,)) or guests.like("ports", port)
+    if stands and not has_gone and (_may_hide(facts, port) or not _is_shown(facts, port)):
         yield _Carried("ips", make_row("ips", {"subnet": address.subnet, "ip": address.ip, "held_for": port}))
 
 
-def _held(facts: Facts, new: Columns) -> Iterator[_Carried]:
+def _held(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried]:
     """Those that earlier nights have left so."""
     portless = within(_hashes(facts.backup.columns, "ips", "port"), hash_keys([("",)]))
     for address in _lost(facts, new, "ips", portless, _are_tied(facts, new)):
         is_restated = any(attribute(row, "held_for") for row in new.find("ips", address[:2]))
         if (port := attribute(address, "held_for")) and not is_restated:
-            yield from _hold(facts, new, address, port)
+            yield from _hold(facts, new, guests, address, port)
 
 
 def _attachments(facts: Facts, new: Columns) -> Iterator[_Carried]:
@@ -225,7 +226,7 @@ def _unmatched(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried
             elif not facts.claims.find(table, row[:1]):  # The heir's row may be the older one, from a stale dump.
                 for address in (each for port in ports for each in old.children("ips", port.port)):
                     if not any(IpRow._make(each).port for each in new.find("ips", address[:2])):
-                        yield from _hold(facts, new, address, heirs[0])
+                        yield from _hold(facts, new, guests, address, heirs[0])
 
 
 def _heirs(new: Columns, ports: list[PortRow]) -> list[str]:
