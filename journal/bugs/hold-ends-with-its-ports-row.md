@@ -12,4 +12,6 @@
 
 **Cost.** Such an address stays `reserved` until its card goes, or a backup gives it to another.
 
-**Test.** tests/standby/test_stale_dumps.py has four more dumps and a card under its own id. The tester's script is right with its controls.
+**Failed attempt.** Asking for a lookalike in every case held an address that was also carried over, so it had two rows.
+
+**Tests.** Four more dumps in tests/standby/test_stale_dumps.py, and one in test_backups_that_pass.py. The tester's script is right with its controls.

@@ -50,4 +50,4 @@ A further address that is really detached from a card that hides its addresses s
 
 **What is left.** A card that keeps one address of a family loses another if the dump gives that to a different port, or replaces it. An honest move or renumbering gives the same backup and the same reports.
 
-**Tests.** tests/standby/test_stale_dumps.py crosses five states of a guest with ten dumps. 24 of its first 34 cases failed before. It has the expected failure too.
+**Tests.** tests/standby/test_stale_dumps.py crosses four states of a guest with ten dumps. 24 of its first 34 cases failed before. It has the expected failure too.

@@ -30,6 +30,7 @@ from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.queries import readings
 from rollcall.replica.rules.world import World
+from rollcall.replica.store import going_back
 from rollcall_v04.ledger import entries as entries_2
 from rollcall_v04.v03.ledger import entries as entries_1
 from tests.api.scripted import make_site
@@ -198,3 +199,10 @@ def test_a_server_stops_at_a_format_that_it_lacks(tmp_path, later):
     assert ended.returncode == 1 and "Traceback" not in ended.stderr
     assert "99" in ended.stderr and "which this release of Rollcall does not read" in ended.stderr
     assert "unknown-format: " in ended.stderr
+
+
+@pytest.mark.parametrize("store", ["store-entries", "store-snapshot"])
+def test_a_snapshot_of_its_data_has_what_a_replica_would(files, store):
+    shutil.copytree(files / store, files / "copy")
+    _, saved = going_back.snapshot_of(RealFolder(files / "copy/log"))
+    assert going_back.state_of(saved) == open_store(files / store)[0].state

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.tables import row_fields
+from rollcall.replica.rules.grants import owners
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.plain import PLACES, guest, listed, refusal, uuid
 from tests.ledger.plain import SUBNET as PLAIN_SUBNET
@@ -361,3 +362,76 @@ def test_an_address_that_the_database_keeps_for_its_project_passes(change):
         listed_now = merged(listed_now, rows(ips=[{"subnet": PLAIN_SUBNET, "ip": "10.0.0.9", "port": "port-2"}]))
     desk.night(listed_now)
     assert desk.state.backup.id != good and len(desk.world.backup.find("ips", (PLAIN_SUBNET, "10.0.0.2"))) == 1
+
+
+@pytest.mark.parametrize("earlier", ["old", "web"])
+def test_an_address_that_was_once_seen_deleted_is_guarded_when_it_is_given_again(earlier):
+    desk = Nights(OTHERS, old := vm(earlier, "a", ip="10.0.0.2"))
+    desk.join("a", old)
+    desk.report("a", removed=old, why="deleted")
+    card = rows(ports=[{"port": "web-port", "host": "a", "vm": "web", "unseen": "ips"}])
+    desk.report("a", added=vm("web", "a") | card)
+    desk.nights(2, OTHERS, vm("web", "a", ip="10.0.0.2"))
+    good = desk.state.backup.id
+    desk.night(OTHERS, vm("web", "a"))
+    assert desk.state.backup.id == good
+
+
+@pytest.mark.parametrize("lost", ["its row", "its project"])
+def test_a_reported_volume_keeps_its_owner(lost):
+    def volume(name, project=""):
+        return rows(volumes=[{"volume": name, "host": "st", "project": project}])
+
+    rest = merged(rows(hosts=[host_row("st")]), volume("spare", "bolt"), volume("third", "bolt"))
+    desk = Nights(rest, volume("disk", "acme"))
+    desk.join("st", merged(*map(volume, ("disk", "spare", "third"))))
+    for night in range(3):
+        desk.nights(1, rest, volume("disk") if lost == "its project" else {}, vm(f"new-{night}", "a"))
+        desk.restart()
+        assert desk.world.backup.find("vms", (f"new-{night}",))
+        assert owners.of_volume(desk.world, "disk") == ["acme"]
+    desk.nights(1, rest, volume("disk", "heir"), vm("new-2", "a"))
+    assert owners.of_volume(desk.world, "disk") == ["heir"]
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("kept_back", "10.1.0.2"), ("allocation_pools", "10.1.0.2-10.1.0.9"), ("gateway_ip", "10.1.0.1")],
+)
+def test_a_reported_subnet_keeps_what_only_the_backup_says_of_it(name, value):
+    plain = {"subnet": "t", "network": "m", "cidr": "10.1.0.0/24", "registrar": "b"}
+    desk = Nights(OTHERS, rows(subnets=[plain | {name: value}]))
+    desk.join("b", told := merged(OTHERS, rows(subnets=[plain])))
+    for night in range(2):
+        desk.nights(1, OTHERS, vm(f"new-{night}", "a"))
+        assert desk.world.backup.find("vms", (f"new-{night}",))
+        assert [row_fields("subnets", row)[name] for row in desk.world.backup.find("subnets", ("t",))] == [value]
+    desk.report("b", removed={"subnets": told["subnets"]}, why="deleted")
+    desk.nights(1, OTHERS)
+    assert not desk.world.backup.find("subnets", ("t",))
+
+
+def test_a_vm_that_only_a_backup_named_is_carried_over_until_its_host_answers():
+    desk = Nights(OTHERS)
+    desk.join("a")
+    desk.cut("a")
+    desk.nights(1, OTHERS, vm("web", "a", ip="10.0.0.2"))
+    for night in range(2):
+        desk.nights(1, OTHERS, vm(f"new-{night}", "b"))
+        assert desk.world.backup.find("vms", (f"new-{night}",))
+        assert desk.world.backup.find("vms", ("web",)) and desk.world.backup.find("ips", ("s", "10.0.0.2"))
+    desk.connect("a")
+    desk.report("a")
+    desk.nights(1, OTHERS)
+    assert not desk.world.backup.find("vms", ("web",))
+
+
+def test_a_reported_card_keeps_a_further_address_that_a_dump_drops_with_its_port():
+    rest, card = merged(*(vm(f"vm-{n}", "b") for n in range(5))), {"port": "web-port", "host": "a", "vm": "web"}
+    desk = Nights(rest, web := vm("web", "a", ip="10.0.0.2"), addresses("10.0.0.3"))
+    desk.join("a", vm("web", "a") | rows(ports=[card | {"unseen": "ips"}]))
+    desk.nights(1, rest, web | {"ports": []})
+    assert not desk.world.backup.find("ports", ("web-port",))
+    assert [row_fields("ips", row)["held_for"] for row in desk.world.backup.find("ips", ("s", "10.0.0.3"))] == [
+        "web-port"
+    ]

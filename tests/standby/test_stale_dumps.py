@@ -24,7 +24,7 @@ def standing_by(state):
     own = listed(2, "102", name="i-2", uuid=uuid(2) * (state != "unmatched"))
     desk = Nights(REST, own, address(FURTHER, "port-2"), hosts=())
     desk.join("a", guest(1, "a"), made_up=True)
-    desk.join("b", running := guest(2, "b", interface="port-2" * (state == "under its own id")), made_up=True)
+    desk.join("b", running := guest(2, "b"), made_up=True)
     if state == "made anew":
         desk.report("b", removed=running, why="deleted", made_up=True)
         desk.report("b", guest(7, "b", card(2)), made_up=True)
@@ -59,7 +59,7 @@ DUMPS = {
 
 
 @pytest.mark.parametrize("dump", DUMPS)
-@pytest.mark.parametrize("state", ["joined", "unmatched", "made anew", "silent", "under its own id"])
+@pytest.mark.parametrize("state", ["joined", "unmatched", "made anew", "silent"])
 def test_a_guests_addresses_stay_held(state, dump):
     desk, own = standing_by(state)
     if state == "silent":

@@ -22,6 +22,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
+from rollcall.replica.formats.conversion import Conversion
 from rollcall.replica.log import revoked
 from rollcall.replica.log.begin_at import begin_at
 from rollcall.replica.log.core.configuration import Configuration
@@ -91,7 +92,7 @@ def snapshot_of(folder: Folder) -> tuple[str, bytes]:
     storage = Storage(folder, 0, 1, Tuning())
     try:
         stored = storage.open_a_copy()
-        *_, world = _replay(storage, stored)
+        world = _converted(storage, stored)
     except (Damaged, ValueError) as error:
         raise BadInput(f"that log cannot be read: {error}. Nothing was changed.", code="bad-snapshot") from error
     if stored.state.empty or not world.state.store:
@@ -102,13 +103,36 @@ def snapshot_of(folder: Folder) -> tuple[str, bytes]:
 
 def _replay(storage: Storage, stored: Stored) -> Iterator[World]:
     """Entries that may not be committed count too: a revocation or a generation too many does no harm."""
+    yield (world := load(saved) if (saved := _own_snapshot(storage, stored)) else World())
+    for entry in _entries(storage, stored, world.state.index):
+        follow(world, entry)
+
+
+def _converted(storage: Storage, stored: Stored) -> World:
+    """What a replica would make of this log, which may be an earlier release's."""
+    conversion, saved = Conversion(), _own_snapshot(storage, stored)
+    world = load(saved) if saved and not conversion.begins_with(io.BytesIO(saved), "of that log") else World()
+    for entry in _entries(storage, stored, conversion.index or world.state.index):
+        if not conversion.takes_entry(entry):
+            follow(world := _finish(conversion, world), entry)
+    return _finish(conversion, world)
+
+
+def _finish(conversion: Conversion, world: World) -> World:
+    return load(converted) if (converted := conversion.finish()) else world
+
+
+def _own_snapshot(storage: Storage, stored: Stored) -> bytes:
     own = stored.snapshot
-    yield (world := load(bytes(storage.perform(deque([ReadChunk(own, 0, own.size)]))[0])) if own else World())
-    last = world.state.index + len(stored.entries)
-    for first in range(world.state.index + 1, last + 1, _READ_AT_ONCE):
+    return bytes(storage.perform(deque([ReadChunk(own, 0, own.size)]))[0]) if own else b""
+
+
+def _entries(storage: Storage, stored: Stored, after: int) -> Iterator[log.Entry]:
+    last = after + len(stored.entries)
+    for first in range(after + 1, last + 1, _READ_AT_ONCE):
         records = storage.perform(deque([Read(first, min(first + _READ_AT_ONCE - 1, last))]))[0]
         for index, record in enumerate(records, first):
-            follow(world, log.Entry(index, term_of(record.stamp), record.kind, bytes(record.data)))
+            yield log.Entry(index, term_of(record.stamp), record.kind, bytes(record.data))
 
 
 def _with(known: entries.Restored, epoch: Epoch) -> entries.Restored:

@@ -1,8 +1,9 @@
-"""Whose a volume was by a standby's earlier backups. The next one rightly lacks its deleted VM, or its attachment."""
+"""Whose a volume was by a standby's earlier backups. The next one may lack its VM, its attachment or its own row."""
 
 import numpy as np
 
 from rollcall.model.rows import VolumeRow
+from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.facts import Facts
@@ -22,6 +23,11 @@ def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
     for volume, vm in uses:
         if projects := {row.project for row in facts.backup.find("vms", (vm,))} - {""}:
             found.setdefault(claims.names.own("volumes", (volume,))[0], set()).update(projects)
+    owned = [COLUMNS["volumes"].index(name) for name in ("volume", "project")]
+    changed = np.flatnonzero(~within(old.hashes("volumes", owned), new.hashes("volumes", owned)))
+    for row in map(VolumeRow._make, old.rows("volumes", changed)):
+        if row.project:
+            found[claims.names.own("volumes", row[:1])[0]] = {row.project}
 
     def is_needed(volume: str) -> bool:
         rows = [*map(VolumeRow._make, new.find("volumes", (volume,)))]

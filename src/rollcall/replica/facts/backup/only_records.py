@@ -91,10 +91,12 @@ def _standing(facts: Facts, new: Columns, table: str) -> Hashes:
     return np.concatenate([new.hashes(table, 0), reported])
 
 
-def _outdates(facts: Facts, claim: Claim) -> bool:
-    """A host may only have lost sight of what a later backup still has."""
+def _outdates(facts: Facts, table: str, row: Any, claim: Claim) -> bool:
+    """A host may only have lost sight of what a later backup still has. An address may have been given again."""
     end, arrivals = claim.ending, facts.state.standby.arrivals
-    return not end or bool(end.why) or end.log_index > (arrivals[-1] if arrivals else facts.state.backup).index
+    if not end or end.log_index > (arrivals[-1] if arrivals else facts.state.backup).index:
+        return True
+    return bool(end.why) and (table != "ips" or (claim.row.port == row.port and not _may_hide(facts, row.port)))
 
 
 def _dropped(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
@@ -108,7 +110,7 @@ def _dropped(facts: Facts, new: Columns, table: str, among: Flags, counting: Fla
 def _lost(facts: Facts, new: Columns, table: str, among: Flags, counting: Flags | slice = _ALL) -> Iterator[Any]:
     """Those that were not seen to end either."""
     for row in _dropped(facts, new, table, among, counting):
-        if not any(_outdates(facts, each) for each in facts.claims.find(table, row_key(table, row))):
+        if not any(_outdates(facts, table, row, each) for each in facts.claims.find(table, row_key(table, row))):
             yield row
 
 
@@ -131,7 +133,7 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
     is_hidden = _may_hide(facts, address.port) or (stands and bool(cards) and not _is_shown(facts, address.port))
     is_alike = bool(guests.like("ports", address.port))
     is_given = any(row.port != address.port and new.find("ports", (row.port,)) for row in now)
-    if not (stands or is_hidden or (is_alike and new.find("ports", port))):
+    if not (stands or is_hidden or (is_alike and new.find("ports", port)) or _is_out_of_sight(facts, vm)):
         return  # If the port itself is dropped, `_unmatched` decides.
     if now and not (is_hidden or is_alike) and (is_given or claims.find("ports", port)):
         return  # Its card has gone or shows its addresses, or nothing says that it has one.
@@ -139,7 +141,7 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
         return
     if all(row.port != address.port for row in now) and _is_replaced(facts, new, address, vm):
         if not is_given and len(_of_its_family(new, address)) < len(_of_its_family(facts.backup.columns, address)):
-            yield from _hold(facts, new, guests, address, address.port)
+            yield from _hold(facts, new, address, address.port)
     elif is_listed or not _are_silent(claims.current("vms", (vm,)) + cards):
         whose = f"VM {vm}" if vm else f"port {address.port}"
         yield (
@@ -152,6 +154,13 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
         for table, id in (("ports", address.port), ("vms", vm), ("subnets", address.subnet)):
             rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
             yield from (_Carried(table, row) for row in rows)
+
+
+def _is_out_of_sight(facts: Facts, vm: str) -> bool:
+    """Only backups have named it, and on a host that has gone silent."""
+    topology, hosts = facts.topology, {row.host for row in facts.backup.find("vms", (vm,))}
+    silent = (host for host in hosts if topology.sources.get(host) and not topology.answers(host))
+    return any(host not in topology.map.retired for host in silent) and not facts.claims.find("vms", (vm,))
 
 
 def _are_tied(facts: Facts, new: Columns) -> Flags:
@@ -186,10 +195,10 @@ def _may_hide(facts: Facts, port: str) -> bool:
     return any("ips" in blanks.unseen(each.row) for each in facts.claims.current("ports", (port,)))
 
 
-def _hold(facts: Facts, new: Columns, guests: _Guests, address: IpRow, port: str) -> Iterator[_Carried]:
+def _hold(facts: Facts, new: Columns, address: IpRow, port: str, is_alike: bool = False) -> Iterator[_Carried]:
     """For as long as its port may use it unseen. It is no longer said to be that port's."""
     has_gone = facts.backup.find("subnets", address[:1]) and not new.find("subnets", address[:1])
-    stands = new.find("ports", (port,)) or facts.claims.current("ports", (port,)) or guests.like("ports", port)
+    stands = is_alike or new.find("ports", (port,)) or facts.claims.current("ports", (port,))
     if stands and not has_gone and (_may_hide(facts, port) or not _is_shown(facts, port)):
         yield _Carried("ips", make_row("ips", {"subnet": address.subnet, "ip": address.ip, "held_for": port}))
 
@@ -200,7 +209,7 @@ def _held(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried]:
     for address in _lost(facts, new, "ips", portless, _are_tied(facts, new)):
         is_restated = any(attribute(row, "held_for") for row in new.find("ips", address[:2]))
         if (port := attribute(address, "held_for")) and not is_restated:
-            yield from _hold(facts, new, guests, address, port)
+            yield from _hold(facts, new, address, port, is_alike=bool(guests.like("ports", port)))
 
 
 def _attachments(facts: Facts, new: Columns) -> Iterator[_Carried]:
@@ -226,7 +235,7 @@ def _unmatched(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried
             elif not facts.claims.find(table, row[:1]):  # The heir's row may be the older one, from a stale dump.
                 for address in (each for port in ports for each in old.children("ips", port.port)):
                     if not any(IpRow._make(each).port for each in new.find("ips", address[:2])):
-                        yield from _hold(facts, new, guests, address, heirs[0])
+                        yield from _hold(facts, new, address, heirs[0])
 
 
 def _heirs(new: Columns, ports: list[PortRow]) -> list[str]:
@@ -312,6 +321,13 @@ def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
         uses = facts.claims.at("ips", facts.claims.addresses_in([row.subnet]).tolist())
         is_sure = len(new.scan("ips", 0, row.subnet)) or not _are_silent(uses)
         yield f"It lacks subnet {row.subnet}, which has addresses." if is_sure else _Carried("subnets", row)
+    guards = [has for (table, _), has in _GUARDS.items() if table == "subnets"]
+    old = facts.backup.columns
+    dropped = np.flatnonzero(~within(view(old.keys["subnets"]), view(new.keys["subnets"])))
+    for row in map(TYPED["subnets"], old.rows("subnets", dropped)):
+        told = [each.row for each in facts.claims.current("subnets", row[:1])]
+        if told and any(has(row) and not any(map(has, told)) for has in guards):  # Its registrar knows only some.
+            yield _Carried("subnets", row)
 
 
 def _columns(facts: Facts, new: Columns) -> Iterator[str]:

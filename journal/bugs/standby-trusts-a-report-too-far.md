@@ -1,0 +1,21 @@
+# A standby drops what only its backup knows, if a report touches the same key
+
+**Found by** an independent tester (a model), on real processes, in four shapes.
+
+**Promise.** A poorer nightly backup does not replace the only record. No address or volume goes to a second owner.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A dump lost a running VM's only address, which a deleted VM once had. A new VM got it | Any deletion under that key excused the loss, however old | One from before the last backup counts only for the same port, and not if its card hides addresses |
+| A dump lost a volume that its node lists with no project. Another project got it | A reported key was never checked | `former_owners` also keeps a volume's own project |
+| A dump lost a subnet that its registrar reports. Addresses that were kept back, or outside the pool, were given out | The same | The row is carried over if it has a gateway, pools or kept addresses and the report has none |
+| A dump lost a VM that was made while its host's agent was down. After a true `attest`, its address was given out | Only a reported VM counted as a silent host's | So does one that only backups have named |
+
+**An option that lost.** Carrying over the volume's row would keep its owner too, but `drift` would no longer call a leaked volume `orphaned`.
+
+**Cost.** A subnet that was really deleted stays until its registrar drops it. A VM that was really deleted on a silent host stays until that host answers, or is retired.
+A dump that lags two nights behind the removal of a VM's last address may need `--trust-backup`.
+
+**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM.
+
+**Tests.** Four near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.
