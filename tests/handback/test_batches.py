@@ -309,3 +309,31 @@ def test_a_watch_that_begins_just_before_a_tick_of_the_clock_is_not_cut_short():
     while desk.progress.batch:
         desk.run(0.05, obey=False)
     assert desk.now - began >= 2
+
+
+def crash(desk, host, down_s):
+    desk.dead.add(host)
+    desk.tell(host)
+    desk.work(down_s)
+    desk.dead.remove(host)
+    desk.tell(host)
+
+
+@pytest.mark.parametrize("down_s", [3, 30])
+def test_a_daemon_that_was_down_gets_a_whole_watch(down_s):
+    desk = Incident()
+    desk.hand_back(watch_s=20)
+    (host,) = desk.work_until(lambda progress: progress.watch_left_s).batch
+    crash(desk, host, down_s)
+    desk.work(19)
+    assert not passed(desk)
+    assert desk.finish().stage == "open"
+
+
+def test_a_daemon_that_keeps_ending_is_held_again():
+    desk = Incident()
+    desk.hand_back(watch_s=20)
+    for _ in range(batches.MOST_RESTARTS + 1):
+        (host,) = desk.work_until(lambda progress: progress.watch_left_s).batch
+        crash(desk, host, 2)
+    assert "keep ending" in desk.finish().stop.why and host in desk.held and not passed(desk)

@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from tests.handback.incident import SUBNET, Incident
-from tests.ledger.desk import host_row, merged, rows, vm
+from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.standby.nights import Nights
 from tests.standby.test_readiness import ask
 
@@ -72,3 +72,21 @@ def test_an_added_range_that_the_database_never_took_may_have_gone_to_another_us
     desk.stand_by(LISTED)
     desk.lose()
     assert desk.provision("late", subnet="extra").problem.code == "subnet-unknown"
+
+
+@pytest.mark.parametrize("attached", ["before", "later"])
+@pytest.mark.parametrize("said", ["in the incident", "in standby"])
+def test_a_vm_that_was_abandoned_keeps_the_volume_that_later_backups_give_it(desk, attached, said):
+    desk.tell("hv00", rows(volumes=[{"volume": "own", "host": "hv00"}]))
+    desk.tell("hv01", web := vm("web", "hv01", volume="own" * (attached == "before")))
+    if said == "in standby":
+        desk.stand_by(LISTED, web)
+    desk.tell("hv01", removed=web, why="migrated")
+    assert Desk.decide(desk, requests.Abandon(vm="web")).count
+    shelved = merged(LISTED, rows(volumes=[{"volume": "own", "host": "hv00"}]), vm("web", "", "stopped", volume="own"))
+    desk.night(shelved) if said == "in standby" else desk.stand_by(shelved)
+    desk.lose()
+    assert desk.read("attachment", "web", "own") == "reserved"
+    assert desk.provision("rival", volume="own").outcome == "refused"
+    desk.decide(requests.ReleaseVolumes(volumes=["own"]))
+    assert desk.provision("heir", volume="own").outcome == "created"

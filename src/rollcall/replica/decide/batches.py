@@ -19,6 +19,7 @@ from rollcall.replica.rules.world import World
 GROWTH, LARGEST = 4, 1024
 PATIENCE_S = 120.0  # For a daemon to start, and for a host to answer.
 HOLD_AGAIN_S = 5.0
+MOST_RESTARTS = 3  # Of one batch's watch.
 _TICK_S = 1.0  # A watch may have begun this long after the time that the clock then showed.
 MAX_EVIDENCE = 50
 # In a container, dnsmasq and keepalived may end with these. So only one network node's go at a time.
@@ -90,6 +91,10 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
         if due := [source for source in _idle(world, batch) if source.host not in batch.released]:
             return _order(world, due, holds=False)
         return _once(world, _not_running(world, batch), waited_s, effects.BatchRan())
+    if ended := _not_running(world, batch):
+        if batch.restarts >= MOST_RESTARTS:
+            return _stop(world, "the batch's daemons keep ending", ended)
+        return Ruling([effects.BatchInterrupted()])
     if not batch.called:
         return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s + _TICK_S else None
     asked = batch.watched or batch.hosts
@@ -97,9 +102,7 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
-    return _once(
-        world, silent or watch.passing() or _not_running(world, batch), waited_s, effects.BatchPassed(), record
-    )
+    return _once(world, silent or watch.passing(), waited_s, effects.BatchPassed(), record)
 
 
 def _once(world: World, lacking: list[str], waited_s: float, *then: Effect) -> Ruling | None:

@@ -415,6 +415,10 @@ class BatchRan(Message, frozen=True):
     """Its watch begins."""
 
 
+class BatchInterrupted(Message, frozen=True):
+    """A daemon has ended. The watch begins anew once all run again."""
+
+
 class BatchCalled(Message, frozen=True):
     hosts: list[str] | None
 
@@ -444,7 +448,7 @@ class IncidentEnded(Message, frozen=True):
     """Of what lasts for one incident, all that `HandedBack` and `StoodBy` do not end."""
 
 
-OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchCalled | BatchPassed
+OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
 OfReleases = ReleaseBegan | ReleaseStopped | ReleaseEnded
 OfReturns = HandedBack | JobsEnded | IncidentEnded
 OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfReturns

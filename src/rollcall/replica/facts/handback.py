@@ -16,6 +16,7 @@ class Batch(msgspec.Struct):
     failed: dict[str, str] = {}
     held_at: dict[str, float] = {}  # When each was last ordered to hold again.
     watched: list[str] = []  # With the other hosts on their machines.
+    restarts: int = 0  # Of its watch.
 
 
 class Release(msgspec.Struct):

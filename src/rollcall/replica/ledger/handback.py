@@ -63,6 +63,8 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
                 batch.held_at |= {source.host: now} if holds else {}
         case effects.BatchRan() if batch:
             batch.is_running, batch.since = True, now
+        case effects.BatchInterrupted() if batch:
+            batch.is_running, batch.called, batch.since, batch.restarts = False, 0, now, batch.restarts + 1
         case effects.BatchCalled(watched) if batch:
             batch.called, batch.since = state.index, now
             sessions.call(facts, watched)

@@ -20,12 +20,21 @@ from rollcall.replica.rules.world import World
 def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequence[AttachmentRow]) -> bool:
     """For an attachment that every host has been found to lack."""
     (volume, vm), claims, operator = key, world.claims, world.state.operator
-    if vm in operator.abandoned or operator.released_attachments.get((volume, vm), -1) > last_mention(rows):
+    if operator.released_attachments.get((volume, vm), -1) > last_mention(rows):
         return False
-    if not (_vanished(world, key) if claims.find("vms", (vm,)) else _was_never_seen(world, backup)):
+    if vm in operator.abandoned:
+        if not (backup and _is_newer_than(world, operator.abandoned[vm])) or claims.current("vms", (vm,)):
+            return False
+    elif not (_vanished(world, key) if claims.find("vms", (vm,)) else _was_never_seen(world, backup)):
         return False
     is_gone = not claims.current("volumes", (volume,)) and absences.anywhere(world, "volumes").whole()
     return not (is_gone or claims.current("attachments", (volume,)))
+
+
+def _is_newer_than(world: World, index: int) -> bool:
+    """Whether the backup came to a standby, or took the place of a standby's, after that log position."""
+    backup = world.state.backup
+    return index < backup.index and bool(backup.taken_at or world.state.standby.interrupted is not None)
 
 
 def _vanished(world: World, key: Key) -> bool:
