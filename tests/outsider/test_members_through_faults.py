@@ -58,9 +58,10 @@ def test_a_copy_of_data_and_the_authority_are_enough_after_replacements(tmp_path
         cloud.start(*cloud.replicas)
         cloud.ready()
         cloud.write(0, "decide", id="noted", what={"act": "revoke", "serials": ["abc"]}, why="before the copy")
-        until(lambda: "before the copy" in str(cloud.get(0, "audit")[1]))
+        log = cloud.site / "replica-0/data/log"  # Its store may apply an entry that only the others have written.
+        until(lambda: any(b"before the copy" in path.read_bytes() for path in log.glob("*.segment")))
         cloud.kill(0)
-        shutil.copytree(cloud.site / "replica-0/data/log", tmp_path / "copy/log")
+        shutil.copytree(log, tmp_path / "copy/log")
         cloud.start(0)
         cloud.ready()
         for old in (0, 1):
