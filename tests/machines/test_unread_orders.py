@@ -2,7 +2,6 @@
 
 import io
 import os
-import select
 import socket
 import struct
 import subprocess
@@ -14,6 +13,7 @@ import pytest
 
 from rollcall.agent.machines import legacy, processes
 from rollcall.model.machine import ActionFailed
+from tests.outsider.test_partitions import first_readable
 
 DAEMON = """
 import os, signal, socket
@@ -89,7 +89,7 @@ def test_an_order_that_came_during_a_hold_is_not_carried_out(tmp_path, monkeypat
         (held := legacy.Legacy([script.name])).hold()
         if has_order:
             order()
-            select.select([end], [], [])
+            first_readable(end)
             with pytest.raises(ActionFailed, match="may carry out an old order"):
                 held.unhold()
         else:
