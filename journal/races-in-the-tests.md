@@ -63,3 +63,11 @@ Holding the port by hand gave the same refusal. We have no record of the failed 
 
 On 2026.2 under Open vSwitch, a migrated VM's addresses read `unknown` in three runs of six. nova had ended the migration, and the lab lost its databases before neutron's agent had wired the port.
 So no machine showed its network, and `unknown` was right. The scene now waits for that agent.
+
+## A copy of a log that lacked an applied entry
+
+A model found this by reading test_members_through_faults. It saw a decision in replica 0's audit log, killed that replica and copied its log.
+But a store applies an entry once a majority has synced it, which need not include its own replica. With 1 s added to that replica's syncs, the copy lacked the decision in 3 runs of 3.
+The test now waits until the entry is in that log's files, and passes 3 of 3 with the same delay.
+
+test_unread_orders used `select` again. With 1,100 open files 8 of its 16 cases failed, and with `poll` none does.
