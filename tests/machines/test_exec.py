@@ -208,3 +208,13 @@ def test_a_poll_that_comes_long_after_it_was_due_has_lost_events(machine, monkey
     assert not host.scan().lost_events
     monkeypatch.setattr(time, "monotonic", lambda: clock() + 3600)
     assert host.scan().lost_events == is_lost
+
+
+@pytest.mark.parametrize("no", [False, "false"])
+@pytest.mark.parametrize("mark", ["leftover", "unstarted", "witness", "needs_witness", "unsure", "omits"])
+def test_a_mark_that_is_false_is_no_mark(machine, mark, no):
+    def tables(**more):
+        document = {"vms": [{"vm": "a", "power": "running"} | more], "hosts": [more]}
+        return machine(printing(document)).scan().whole
+
+    assert tables(**{mark: no}) == tables()

@@ -29,6 +29,8 @@ from rollcall.model.tables import COLUMNS, Row, Tables, first_part
 REFUSED_STATUS = 3  # How an acting script says that it changed nothing.
 FILLED = "tables-1"  # In the agent's state folder: an empty file for each table of each script.
 _THREE_NUMBERS = re.compile(r"(?<![\w.:])(\d+\.\d+\.)\d\w*(?![\w.:])")
+# Attributes that count by being there.
+_MARKS = frozenset({"unsure", "omits", "needs_witness", "leftover", "unstarted", "witness"})
 
 T = TypeVar("T")
 Record = dict[str, str | int | bool | None]
@@ -207,5 +209,5 @@ def _as_text(record: Record) -> Fields:
     return {
         name: value if isinstance(value, str) else str(value).lower()
         for name, value in record.items()
-        if value is not None and not (value is False and name in ("unsure", "omits"))
+        if value is not None and not (name in _MARKS and value in (False, "false"))
     }
