@@ -12,4 +12,4 @@
 
 **Cost.** Each crash costs up to one more watch. A daemon that ends and returns between two scans is still not seen.
 
-**Tests.** The last two in tests/handback/test_batches.py. The tester's script is right with its control.
+**Tests.** Two near the end of tests/handback/test_batches.py. The tester's script is right with its control.

@@ -337,3 +337,13 @@ def test_a_daemon_that_keeps_ending_is_held_again():
         (host,) = desk.work_until(lambda progress: progress.watch_left_s).batch
         crash(desk, host, 2)
     assert "keep ending" in desk.finish().stop.why and host in desk.held and not passed(desk)
+
+
+def test_a_link_that_was_down_for_a_moment_is_a_change():
+    desk = Incident()
+    host = in_second_batch(desk)[0]
+    port = {"port": f"on-{host}-port", "host": host, "vm": f"on-{host}"}
+    up, down = rows(ports=[port]), rows(ports=[port | {"link_down": "true"}])
+    desk.tell(host, down, up)
+    desk.tell(host, up, down)
+    assert "link_down" in desk.finish().stop.evidence[0] and host in desk.held

@@ -235,3 +235,25 @@ def test_so_do_subnets_that_come_and_go(small_bounds):
         return rows(subnets=[subnet], ips=[{"subnet": name, "ip": "10.1.0.2", "port": f"{name}-port", "host": host}])
 
     assert not containers.growing([sample for _, sample in churn(24, own_subnet)])
+
+
+@pytest.mark.parametrize("heard", ["before the backup comes", "after it", "in the incident"])
+def test_a_shelving_that_the_store_hears_of_late_may_be_older_than_the_backup(heard):
+    running = vm("web", "a", volume="data")
+    desk = cloud(running, on_a=running, on_b=VOLUME)
+    desk.cut("a")
+
+    def comes_back(when):
+        if when == heard:
+            desk.connect("a")
+            desk.report("a", removed=running, why="deleted")
+
+    desk.now += 3600
+    taken_at = desk.now - 60
+    comes_back("before the backup comes")
+    desk.nights(1, vm("web", "", "stopped", volume="data"), taken_at=taken_at)
+    comes_back("after it")
+    desk.rebuild()
+    comes_back("in the incident")
+    desk.roll_call()
+    assert desk.read("attachment", "web", "data") == "reserved"

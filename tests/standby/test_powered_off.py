@@ -14,6 +14,7 @@ def test_a_backup_that_is_newer_than_a_deletion_keeps_the_vms_volume(nights, sta
     desk = Nights(running := vm("v", "a", volume="d"), volume, hosts=("a", "st"))
     desk.join("a", running)
     desk.join("st", volume)
+    desk.roll_call()
     desk.report("a", removed=running, why="deleted")
     desk.nights(nights, vm("v", "a", "stopped", volume="d"), volume)
     desk.rebuild()

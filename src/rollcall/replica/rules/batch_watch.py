@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from rollcall.model.actions import LINK_DOWN
+from rollcall.model.made_up import attribute
 from rollcall.model.members import listed_members
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
 from rollcall.replica.columns.column import view
@@ -152,4 +154,5 @@ def _states(claims: list[Claim]) -> Iterator[Row | None]:
 
 
 def _columns(row: Row | None) -> Row | None:
-    return row and row[:-1]
+    """What counts at once. No starting daemon has reason to pull a card's cable."""
+    return row and (*row[:-1], attribute(row, LINK_DOWN))

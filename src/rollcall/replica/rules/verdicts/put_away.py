@@ -56,11 +56,8 @@ def outlives(world: World, ending: Ending) -> bool:
 
 
 def _may_precede_the_backup(world: World, ending: Ending) -> bool:
-    """One that a rebuild has put in the place of a standby's has no date, and may be newer than any report."""
-    backup = world.state.backup
-    if backup.taken_at:
-        return ending.at < backup.taken_at
-    return world.state.standby.interrupted is not None and ending.log_index < backup.index
+    """The store may have heard of it long afterwards. It knows only after which roll call the row left."""
+    return _is_newer_than(world, ending.after)
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:

@@ -1,0 +1,16 @@
+# A shelved VM loses its volume if the store hears of it late
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A VM was shelved while its agent was paused or down, or the store was out. The nightly backup rightly listed it with its volume. After the rebuild a new VM got that volume.
+
+**Promise.** A standby's backup that is newer than a deletion, and still has the VM, keeps its volumes reserved.
+
+**Cause.** The backup's date was compared with the time at which the store heard of the deletion.
+
+**Fix.** A deletion is surely later only if its host had answered a roll call since the backup came, and still had the VM.
+
+**Cost.** Each removal brings a roll call, but a backup does not. So in a quiet cloud, the first VM that is deleted after the last backup keeps its volumes until `volume release`.
+One case of tests/standby/test_powered_off.py had no roll call before its deletion, and now has one.
+
+**Test.** The last in tests/standby/test_ageing.py failed in all three cases without the fix. The tester's script is right in its three shapes.
