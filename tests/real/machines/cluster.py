@@ -62,6 +62,10 @@ class Site:
     def wait_until_covered(self):
         wait_for("every agent", lambda: self.ask("status")["hosts"].get("covered") == len(self.machines))
 
+    def seal(self):
+        """`seal --all` passes over a subnet that reaches a silent host, and a busy machine can silence any."""
+        wait_for("the seal", lambda: self.ask("seal", "--all")["count"])
+
     def client(self):
         return Client.from_file(self.layout.client_config(), timeout_s=60)
 

@@ -48,7 +48,7 @@ def sealed(node, backup, place="br-front", others=(), **settings):
     site = Site({node: {"kind": "hypervisor", "vcpus": 16, "sources": [source]}} | dict(others))
     write(site, {"subnets": [subnet("public")]} | backup)
     with site:
-        site.run("seal", "--all")
+        site.seal()
         wait_until_complete(site)
         yield site
 

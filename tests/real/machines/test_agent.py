@@ -211,8 +211,7 @@ def check_faults_under_load(hv1, hv2, proof):
     answers = {}
     with Site({hv1: machine, hv2: machine}) as site, site.client() as client, callers(6) as (pool, over):
         if proof == "sealed":
-            # Or the first new VM, which has no filter, would close the subnet to the rest. It needs both agents.
-            wait_for("the seal", lambda: site.ask("seal", "--all")["count"])
+            site.seal()  # Or the first new VM, which has no filter, would close the subnet to the rest.
 
         def provision(vm):
             request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET, template=template)

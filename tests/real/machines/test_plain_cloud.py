@@ -101,7 +101,7 @@ def test_from_a_csv_backup_to_the_lost_database(site, hv2):
     site.run("match", "--all")  # A newer VM might have its MAC.
     assert f"rollcall match {domain(UNLINKED)} 10{UNLINKED}" in site.run("queue")
     site.run("match", "--all", "--never-reused")
-    site.run("seal", "--all")
+    site.seal()
     site.run("release", "--all")
     wait_for("the cloud to be complete", lambda: site.ask("status")["cloud"] == "complete", 30)
 

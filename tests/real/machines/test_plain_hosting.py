@@ -36,7 +36,7 @@ def test_no_vm_is_placed_on_a_host_that_lacks_the_bridge(hv1, hv2):
     """One bundle gives every host the same `networks`. Placement spreads VMs, so hv2 gets its turn."""
     hv1.run("ip", "link", "add", "br-only", "up", "type", "bridge")
     with site_of((hv1, hv2), {"networks": {"br-only": NETWORK}}) as site:
-        site.run("seal", "--all")
+        site.seal()
         assert {provision(site) for _ in range(8)} == {"created"}
 
 
@@ -56,7 +56,7 @@ def test_a_libvirt_network_puts_a_new_vm_on_a_tagged_vlan(hv1):
     network = f"<network><name>vlan30</name><forward mode='bridge'/>{wiring}</network>"
     virsh(hv1, "net-create", "/dev/stdin", input=network)
     with site_of((hv1,), {"networks": {"vlan30": NETWORK}}) as site:
-        site.run("seal", "--all")
+        site.seal()
         assert provision(site) == "created"
     assert hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=30").count("tap") == 1
 
@@ -85,7 +85,7 @@ def test_a_new_vm_joins_a_vlan_on_the_operators_word_and_not_on_the_backups(hv1)
         machine.act("create", create_order("hv1", "new", "10.1.0.50"))
     networks = {"br-elsewhere:20": NETWORK, "br-trunk:20": NETWORK, "br-trunk:21": "other", "br-trunk": "untagged"}
     with site_of((hv1,), {"networks": networks}, vms=vms, ports=ports) as site:
-        site.run("seal", "--all")
+        site.seal()
         assert provision(site) == "created"
     assert len(hv1.run("ovs-vsctl", "--bare", "--columns=name", "find", "port", "tag=20").split()) == 2
     hv1.run("ovs-vsctl", "add-port", "br-trunk", "gw20", "tag=20", "--", "set", "interface", "gw20", "type=internal")

@@ -23,6 +23,6 @@ def test_an_address_is_live_in_the_subnet_that_is_there_now(hv1, bare, former_ra
         wait_for("the new subnet", lambda: site.ask("get", "subnet", "second")["state"] == "live")
         vm = plain.boot(hv1, 1, plain.card(1, IP))
         wait_for("the guest", lambda: site.ask("get", "vm", vm)["state"] == "live")
-        site.run("seal", "--all")
+        site.seal()
         found = state_and_exported_subnets(site)
     assert found == ("live", ["second"])

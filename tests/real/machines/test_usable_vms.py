@@ -36,7 +36,7 @@ def site(hypervisors):
     subnets = [{"subnet": f"{name}-v4", "network": name, "cidr": f"{start}.0/24"} for name, start in NETWORKS.items()]
     write(site, {"hosts": [{"host": node.name, "kind": "hypervisor", "rack": "r1"}], "subnets": subnets})
     with site:
-        site.run("seal", "--all")  # Its VMs have no filter.
+        site.seal()  # Its VMs have no filter.
         yield site
 
 
