@@ -24,6 +24,10 @@ class Assignments:
             for address in work.evidence.addresses
             if address.mac and address.subnet != ANY_SUBNET
         }
+        self._only_leased: dict[str, set[str]] = {}  # By MAC: what DHCP has given it, and no port claims.
+        for address in work.evidence.addresses:
+            if address.state == "reserved" and address.mac and not address.port:
+                self._only_leased.setdefault(address.mac, set()).add(address.ip)
 
     def is_leased(self, row: schema.Port, ip: str) -> bool:
         return self._leased.get((row.mac_address.lower(), ip)) == row.network_id
@@ -73,7 +77,17 @@ class Assignments:
             outdated = "metadata" if fact["owned_by"] in ("flows", "ovn") else ""
             seen = leases | {each.ip for each in claimed} | {ip for ip, _, at in _unclaimed(fact) if at != outdated}
             self._drop_stale(row, fact, (self._own(row) - before) | doubted, seen)
+            self._name_overruled(row, fact)
         return self._own(row) != before
+
+    def _name_overruled(self, row: schema.Port, fact: Fact) -> None:
+        """A running guest keeps what its firewall passes, but nothing tells whether DHCP was behind that or ahead."""
+        is_enforced = fact["owned_by"] == "flows" and self.work.evidence.is_in_use(fact)
+        for ip in sorted(self._only_leased.get(fact["mac"], ())) if is_enforced else ():
+            if self.is_leased(row, ip) and not self._passes(row, ip, ""):
+                why = f"lacks {ip}, which DHCP has given it, but its firewall does not pass"
+                remedy = "If the loss cut short a change of its addresses, make that again"
+                self.work.note(Topic.LOST, f"Port {row.id} of VM {fact['vm']} {why}. {remedy}.")
 
     def _follow_dhcp(self, row: schema.Port, fact: Fact) -> set[str]:
         """Neither nova's metadata nor an agent's memory shows a renumbering. Returns the leases that the port has."""
