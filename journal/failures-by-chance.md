@@ -63,7 +63,7 @@ It now does, but only for a create that no machine carried out, and for one on e
 ## A seal that sealed nothing
 
 test_faults_in_a_sealed_subnet once made 2 VMs where it needs 6, at a load of about 280 on 32 cores. Their proof was `roll-call`, so the subnet was not sealed, and the first unfiltered VM closed it.
-The logs show both agents without a gateway for 6 s at about the time of `seal --all`, which passes over a subnet with a silent host. That cause is inferred. The set-up now waits until the seal has taken.
+The logs show both agents without a gateway for 6 s at about the time of `seal --all`, which passes over a subnet with a silent host. That cause is inferred. The set-up now waits until the seal has taken, and so does every other lab's: `Site.seal`.
 
 ## A machine that ran out of memory
 
@@ -72,5 +72,12 @@ A draft of a test, run without its fix, looped until it had 105 GB. Every proces
 ## A loss before the switch had followed
 
 test_tenants_changes once found a newer port back on its first address after the repair. Turning its port security off, and renumbering it, are the last changes before the loss, and the set-up waited only for DHCP.
-If the hypervisor's agent has not yet followed, the flows still pass the first address alone, and the repair keeps what they show. That cause is inferred from the code, and was not reproduced.
-The set-up now waits for those flows to go.
+If the hypervisor's agent has not yet followed, the flows still pass the first address alone, and the repair keeps what they show.
+With that agent paused before those changes, the test failed in the same way, down to the eight VMs that the report warned of. With nothing paused, DHCP was ahead of the flows in 8 of 14 such changes, by up to 2.1 s.
+DHCP never went back to a former address in those, so a stale update of its host file was a wrong guess.
+The set-up now waits for those flows to go, and [the report names such a port](bugs/renumbering-cut-short-is-not-named.md).
+
+test_withheld_member had the same race. It changes three ports on hv2, and waited only for hv1 and DHCP before it cut hv2 off. With hv2's agent paused, the second repair gave the renumbered port both addresses.
+It now waits for hv2's flows too. test_groups_at_the_edges does not wait for hv2 either, but passed with that agent paused.
+
+A pause of 25 s is no way to delay that agent: it loses its connection to the switch, and then hangs in os-ken.

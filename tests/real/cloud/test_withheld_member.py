@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.outsider.small_cloud import setting_up
+from tests.real.cloud.scene import allowed_addresses, firewall
 from tests.real.cloud.test_groups_at_the_edges import Groups
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import LOST_DATABASES, together
@@ -31,6 +32,12 @@ def look(tenant):
     )
 
 
+def has_followed(tenant, node):
+    """Of the groups that hv2's ports have had, only `other` admits no TCP port."""
+    rules = [rule for label in ("leaver", "quitter") for _, rule in firewall(node, tenant.port(label)["id"])]
+    return any(ip == NEW for _, ip in allowed_addresses(node)) and not any("tp_dst=" in rule for rule in rules)
+
+
 @pytest.fixture(scope="module")
 def outcome(cloud, operator):
     with setting_up():
@@ -50,6 +57,7 @@ def outcome(cloud, operator):
         meant = {"198.51.100.51", "198.51.100.10", NEW}, {"198.51.100.53"}
         wait_for("the changes", lambda: (tenant.admitted("db", 5432), tenant.admitted("cache", 6379)) == meant)
         wait_for("DHCP", lambda: NEW in tenant.dhcp(tenant.blue, "host"))
+        wait_for("the ports' own host", lambda: has_followed(tenant, dark))
         before = look(tenant)
         dark.cut()
         cloud.lose_databases()
