@@ -16,7 +16,7 @@ So does a port of which the list has only some addresses, and any member under t
 
 **A rule that admits nobody.** Seed 216 then lost the default group's rule for IPv6 members, of which there were none. Agents did not report such a rule, so members that later got an IPv6 address would have been shut out, unnamed.
 Agents now report it as `memberless`, apart from `firewall`, whose readers take every rule for traffic that passes. No host tells which group it names.
-So the report names it as lost, and the oracle still fails seed 216 for the missing flow.
+So the report names it as [lost](newer-rule-for-an-empty-group-is-lost.md), and the oracle still fails seed 216 for the missing flow.
 At first the repair took the group that the port's rule for the same traffic names in the other version of IP, and seed 216 was clean. An independent tester (a model) showed that this admitted the wrong group's later members, so it was taken out.
 The same tester found such a rule unnamed beside any other for the same traffic. Now only a rule whose group has no listed member accounts for it. Two such rules for the same traffic still read as one.
 On a real cloud the tester's scenes are now named, if the agents start after the rule is made. With agents that were already running, two such rules, made half a minute before the repair was verified, were not.

@@ -11,6 +11,6 @@ No subnet pool gives out that range. `verify` still refuses if any port has an a
 
 **Rejected.** Guessing the network by the rows' order or by a neighbouring range could put it in another project.
 
-**Cost.** Its owner must create it again.
+**Cost.** [The subnet is lost](unused-newer-subnet-is-lost.md), and its owner must create it again.
 
-**Test.** tests/openstack/test_northbound.py. The expected failure asked for the subnet to be restored, which nothing can do, and this test replaces it.
+**Test.** tests/openstack/test_northbound.py.

@@ -243,6 +243,16 @@ def test_a_newer_rule_that_admits_nobody_is_named_and_never_guessed(complete, re
     assert (f"has no such address ({rule})" in report) == is_lost
 
 
+@pytest.mark.parametrize("members", ["one", bug("none", "newer-rule-for-an-empty-group-is-lost")])
+def test_a_newer_rule_returns_however_many_members_its_group_has(complete, repair, members):
+    port = complete.one("ports", vm=complete.vm("steady"))
+    if members == "one":
+        list_newer_members(complete, "steady")
+    else:
+        complete.change("ports", {"port": port["port"]}, memberless="ingress,4,6,22,22,@")
+    assert statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", "'IPv4'", "22")
+
+
 @pytest.mark.parametrize("is_shown", [False, True])
 def test_a_rule_of_the_dump_for_an_empty_group_is_named_unless_hosts_show_it(complete, repair, is_shown):
     complete.change("ports", {"owner": ""}, memberless="ingress,4,17,53,53,@" * is_shown)

@@ -10,6 +10,7 @@ from rollcall.backup.openstack.ovn.running import Running
 from rollcall.backup.openstack.repair.northbound.routers import _spans
 from rollcall.backup.openstack.repair.steps import TABLES
 from rollcall.model.errors import BadInput, Refused
+from tests.open_bugs import bug
 from tests.openstack.samples import locked, section
 from tests.openstack.tenants import DUMP, IDS, Tenants, dump_text
 from tests.openstack.test_routers import with_row
@@ -143,6 +144,17 @@ def test_a_newer_subnet_whose_network_nothing_tells_differs_only_if_a_port_may_b
     assert any(new in line for line in found) == is_used
     assert (f"Subnet {new} ({cidr}) is not added" in report) != is_used
     assert section(report, "Prefixes withheld") == [f"  {cidr} of subnet pool pool"]
+
+
+@pytest.mark.parametrize("user", ["a port", bug("none", "unused-newer-subnet-is-lost")])
+def test_a_newer_subnet_returns_whoever_uses_it(cloud, repair, user):
+    new, cidr = "11111111-2222-4333-8444-555555555555", "2001:db8:49::/64"
+    row = {"cidr": cidr, "options": ["map", [["server_id", "fa:16:3e:b6:c6:74"]]]}
+    cloud.add_to_ovn("DHCP_Options", row | {"external_ids": ["map", [["subnet_id", new]]]})
+    for each in cloud.port("spare")["external_ids"][1]:
+        each[1] += " 2001:db8:49::5/64" * (user == "a port" and each[0] == "neutron:cidrs")
+    cloud.save()
+    assert statements(repair(cloud, dump_text(), northbound=cloud.copy)[0], "INTO `neutron`.`subnets`", cidr)
 
 
 def test_a_subnet_that_was_made_anew_replaces_the_dumps(cloud, repair):
