@@ -303,3 +303,13 @@ def test_a_pair_that_a_departed_address_made_changes_no_verdict():
     before = everything(desk.world)
     desk.restart()
     assert everything(desk.world) == before
+
+
+def test_an_address_on_its_way_is_not_merely_reserved_under_an_overlapping_subnet():
+    idle = rows(ips=[{"subnet": "half", "ip": ip, "port": "old"} for ip in ("10.0.0.5", "10.0.0.6")])
+    desk = cloud(merged(described(WIDE, HALF), idle), a=(moving := guest("v", "a", "s", "10.0.0.5")))
+    desk.report("a", removed=moving, why="migrated")
+    desk.roll_call()
+    assert {desk.read("ip", "10.0.0.5", name) for name in ("s", "half")} == {"unknown moving"}
+    listed = lists.listing(desk.world, requests.Filter(kind="ip", state="reserved")).readings
+    assert [reading.id for reading in listed] == ["10.0.0.6"]

@@ -38,11 +38,23 @@ def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
     def state_in(name: str) -> str:
         return verdicts.judge(world, "ips", (name, ip)).state
 
-    def is_taken_in(name: str) -> bool:
-        rows = world.claims.find("ips", (name, ip)), world.backup.find("ips", (name, ip))
-        return states[name] != "absent" and spaces.may_share(subnet, name, *rows)
+    def may_share(name: str) -> bool:
+        return spaces.may_share(
+            subnet, name, world.claims.find("ips", (name, ip)), world.backup.find("ips", (name, ip))
+        )
 
-    if state_in(key[0]) != "absent":
+    def is_taken_in(name: str) -> bool:
+        return states[name] != "absent" and may_share(name)
+
+    def is_moving_in(name: str) -> bool:
+        return (
+            bool(world.claims.find("ips", (name, ip))) and verdicts.judge(world, "ips", (name, ip)).reason == "moving"
+        )
+
+    if (own := state_in(key[0])) == "reserved":
+        near = spaces.possible_neighbours(subnet, Sample(("moving", ip), is_moving_in), ip)
+        return next((each.name for each in near if is_moving_in(each.name) and may_share(each.name)), key[0]), ip
+    if own != "absent":
         return key
     near = spaces.possible_neighbours(subnet, Sample(("state", ip), state_in), ip)
     states = {each.name: state_in(each.name) for each in near}
