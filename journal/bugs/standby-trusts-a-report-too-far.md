@@ -1,6 +1,6 @@
 # A standby drops what only its backup knows, if a report touches the same key
 
-**Found by** an independent tester (a model), on real processes, in four shapes.
+**Found by** an independent tester (a model), on real processes, in five shapes.
 
 **Promise.** A poorer nightly backup does not replace the only record. No address or volume goes to a second owner.
 
@@ -8,6 +8,7 @@
 | --- | --- | --- |
 | A dump lost a running VM's only address, which a deleted VM once had. A new VM got it | Any deletion under that key excused the loss, however old | One from before the last backup counts only for the same port, and not if its card hides addresses |
 | A dump lost a volume that its node lists with no project. Another project got it | A reported key was never checked | `former_owners` also keeps a volume's own project |
+| A dump lost a volume's `backend_id`, with the same result | The first fix kept the owner only under the volume's own id | It is kept under the backend's too |
 | A dump lost a subnet that its registrar reports. Addresses that were kept back, or outside the pool, were given out | The same | The row is carried over if it has a gateway, pools or kept addresses and the report has none |
 | A dump lost a VM that was made while its host's agent was down. After a true `attest`, its address was given out | Only a reported VM counted as a silent host's | So does one that only backups have named |
 
@@ -18,4 +19,4 @@ A dump that lags two nights behind the removal of a VM's last address may need `
 
 **What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM.
 
-**Tests.** Four near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.
+**Tests.** Five near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.

@@ -435,3 +435,17 @@ def test_a_reported_card_keeps_a_further_address_that_a_dump_drops_with_its_port
     assert [row_fields("ips", row)["held_for"] for row in desk.world.backup.find("ips", ("s", "10.0.0.3"))] == [
         "web-port"
     ]
+
+
+@pytest.mark.parametrize("lost", ["its row", "its backend_id"])
+def test_a_volume_that_its_node_has_under_another_id_keeps_its_owner(lost):
+    def volume(name, **more):
+        return rows(volumes=[{"volume": name, "host": "st"} | more])
+
+    rest = merged(rows(hosts=[host_row("st")]), volume("spare", project="bolt"), volume("third", project="bolt"))
+    desk = Nights(rest, volume("disk", project="acme", backend_id="moved"))
+    desk.join("st", merged(*map(volume, ("moved", "spare", "third"))))
+    for night in range(2):
+        desk.nights(1, rest, volume("disk", project="acme") if lost != "its row" else {}, vm(f"new-{night}", "a"))
+        assert desk.world.backup.find("vms", (f"new-{night}",))
+        assert owners.of_volume(desk.world, "moved") == ["acme"]

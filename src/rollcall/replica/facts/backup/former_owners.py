@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from rollcall.model.made_up import attribute
 from rollcall.model.rows import VolumeRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
@@ -24,10 +25,11 @@ def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
         if projects := {row.project for row in facts.backup.find("vms", (vm,))} - {""}:
             found.setdefault(claims.names.own("volumes", (volume,))[0], set()).update(projects)
     owned = [COLUMNS["volumes"].index(name) for name in ("volume", "project")]
-    changed = np.flatnonzero(~within(old.hashes("volumes", owned), new.hashes("volumes", owned)))
-    for row in map(VolumeRow._make, old.rows("volumes", changed)):
-        if row.project:
-            found[claims.names.own("volumes", row[:1])[0]] = {row.project}
+    for row in _changed_volumes(old, new, owned):
+        found[claims.names.own("volumes", row[:1])[0]] = {row.project}
+    for row in _changed_volumes(old, new, [*owned, len(COLUMNS["volumes"])]):
+        if stored_as := attribute(row, "backend_id"):
+            found[stored_as] = {row.project}
 
     def is_needed(volume: str) -> bool:
         rows = [*map(VolumeRow._make, new.find("volumes", (volume,)))]
@@ -36,3 +38,9 @@ def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
 
     known = facts.state.backup.former_owners | {volume: sorted(projects) for volume, projects in found.items()}
     return {volume: known[volume] for volume in sorted(known) if is_needed(volume)}
+
+
+def _changed_volumes(old: Columns, new: Columns, columns: list[int]) -> list[VolumeRow]:
+    """The old rows that have a project, and that no new row equals in these columns."""
+    changed = np.flatnonzero(~within(old.hashes("volumes", columns), new.hashes("volumes", columns)))
+    return [row for row in map(VolumeRow._make, sorted(old.rows("volumes", changed))) if row.project]
