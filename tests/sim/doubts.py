@@ -3,9 +3,11 @@
 Only a fault that struck that very create excuses one. Any other must end with no human.
 """
 
+from collections import Counter
 from contextlib import contextmanager
 
 from rollcall.model import requests
+from rollcall.model.request_ids import era_name, era_of
 from rollcall.replica.facts.requests.state import Phase
 from tests.sim.recovery import Recovery
 
@@ -56,12 +58,26 @@ class Excuses:
 class AttendedRecovery(Recovery):
     def _provision_once_more(self):
         """The operator first vouches for each host that the queue names, if it has indeed lost a disk."""
-        sim = self.sim
-        for item in (item for item in sim.reader().queue() if item.cause == "forgetful-hosts"):
-            for host in filter(sim.forgetting.may_have_forgotten, (each.split()[2] for each in item.commands)):
-                sim.counts["abandoned, a forgetful host"] += 1
-                sim.decide(requests.Abandon(vm=host))
+        for host in self._forgetful(self.sim.reader()):
+            self.sim.counts["abandoned, a forgetful host"] += 1
+            self.sim.decide(requests.Abandon(vm=host))
         super()._provision_once_more()
+
+    def _forgetful(self, reader):
+        commands = (each for item in reader.queue() if item.cause == "forgetful-hosts" for each in item.commands)
+        return list(filter(self.sim.forgetting.may_have_forgotten, (each.split()[2] for each in commands)))
+
+    def _under_way(self, reader):
+        """Requests that a forgotten create could serve wait for that word too. All else must come right before it."""
+        sim, waiting = self.sim, super()._under_way(reader)
+        older = [id for id in sim.clients.waiting if era_of(id) != era_name(sim.promises.history.era)]
+        held = Counter(older + ["a provision"] * len(reader.of_ended_eras()))
+        if waiting and Counter(waiting) <= held:
+            creators = list(filter(sim.forgetting.may_queue_a_create, self._forgetful(reader)))
+            for host in creators if creators and not self.discrepancies(reader) else ():
+                sim.counts["abandoned, a forgetful host"] += 1
+                self.operator.decide(requests.Abandon(vm=host))
+        return waiting
 
 
 @contextmanager

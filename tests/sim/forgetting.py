@@ -41,13 +41,23 @@ class Forgetting:
         was_cold = history.parent or sum(entry.kind == "cold" for entry in history.log.values()) > 1
         return host in self._losses and bool(was_cold)
 
+    def may_queue_a_create(self, host):
+        """Under libvirt it ends with its program."""
+        box = self.sim.truth.boxes[host]
+        return box.kind == "hypervisor" and not _overlaps(box)
+
+    def _creators(self):
+        return [host for host in self.sim.truth.boxes if self.may_queue_a_create(host) and self.has_forgotten(host)]
+
+    def may_take_any_vm_id(self):
+        return bool(self._creators())
+
     def may_take_any_address(self, subnet):
-        """A forgotten bind may. With no registrar so may a forgotten create, unless it ended with its program."""
+        """A forgotten bind may. With no registrar so may a forgotten create."""
         truth = self.sim.truth
         if registrar := truth.registrar(subnet):
             return self.has_forgotten(registrar.host)
-        boxes = (box for box in truth.boxes.values() if box.kind == "hypervisor" and truth.reaches(subnet, box))
-        return any(self.has_forgotten(box.host) and not _overlaps(box) for box in boxes)
+        return any(truth.reaches(subnet, truth.boxes[host]) for host in self._creators())
 
 
 def _overlaps(box):

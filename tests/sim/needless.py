@@ -3,7 +3,7 @@ they are no breach one by one. Their shares have ceilings, or a rule that refuse
 
 from math import inf
 
-from rollcall.model.request_ids import era_of
+from rollcall.model.request_ids import era_of, has_derived_vm
 from tests.sim.truth import may_be_given
 
 # Each figure, and what it is a share of.
@@ -18,7 +18,7 @@ FIGURES = {
     # No safe store can answer these at once, since a VM that it cannot know of may be in the air.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
-    # Nor these until a person speaks, since a forgotten step may take any address. They count in no other figure.
+    # Nor these until a person speaks, since a forgotten step may take any address or VM id. No other figure has them.
     "requests not granted beside a forgetful host": "requests beside a forgetful host",
     # Nor can any serve these once a history may be lost. They count as plain requests, but not as not granted.
     "chosen ids left uncertain": "plain requests with a chosen id",
@@ -61,6 +61,11 @@ class Needless:
         is_unbound = request.subnet in self.truth.subnets and not self.truth.registrar(request.subnet)
         return is_unbound and self._is_within_a_gap(request.subnet)
 
+    def _meets_a_forgetful_host(self, request):
+        forgetting = self.sim.forgetting
+        has_own_id = not has_derived_vm(request)
+        return forgetting.may_take_any_address(request.subnet) or (has_own_id and forgetting.may_take_any_vm_id())
+
     def sending(self, request):
         self._sent_in_a_gap.setdefault(request.request, self._meets_a_gap(request))
 
@@ -68,7 +73,7 @@ class Needless:
         """For the first time in this history."""
         receipts = self.sim.promises.receipts
         is_plain = len(receipts.told[request.request]) == 1 and self._is_plain(request)
-        if is_plain and self.sim.forgetting.may_take_any_address(request.subnet):
+        if is_plain and self._meets_a_forgetful_host(request):
             self._count("requests not granted beside a forgetful host", answer.outcome != "created")
         elif is_plain:
             waits = self._sent_in_a_gap[request.request] or self._meets_a_gap(request)

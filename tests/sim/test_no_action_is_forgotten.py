@@ -13,7 +13,6 @@ from rollcall.model.protocol import agent as wire
 from rollcall.model.requests import Goal, Ref
 from rollcall.model.signed import FRESH_FOR_S, ON_DAEMONS, Action
 from rollcall.replica.queries import handback, provisions
-from tests.open_bugs import bug
 from tests.sim.agents import OLD_MEMORY, change_of
 from tests.sim.estates import guest
 from tests.sim.restores import SUBNETS, copy_of_store, roll_back
@@ -131,7 +130,7 @@ def told(sim, rival):
         return "no steps"
     if isinstance(rival, Goal):
         return ending(sim, rival)
-    answer = sim.provision(**rival)
+    answer = sim.provision("", **rival)  # A VM id of the caller's could be refused first, and hide the rest.
     return answer.problem.message if answer.problem else "done"
 
 
@@ -184,7 +183,7 @@ def test_that_doubt_names_its_remedy_and_spares_other_requests(action):
         [f"rollcall abandon {host}"]
     ]
     spared = "wide" if action == "create" else "flat"
-    answer = ending(sim, rival) if rival is LEFTOVERS else sim.provision(**rival).problem.next_step
+    answer = ending(sim, rival) if rival is LEFTOVERS else sim.provision("", **rival).problem.next_step
     assert f"rollcall abandon {host}" in answer and told(sim, {"subnet": spared}) == "done"
     sim.decide(requests.Abandon(vm=host))
     assert told(sim, rival) == "done"
@@ -204,7 +203,7 @@ def test_nor_a_create_that_has_left_no_binding_or_export(monkeypatch, rival):
 
 
 def held_back(sim):
-    answers = {subnet: sim.provision(subnet=subnet, vcpus=1, ram_mb=1).problem for subnet in SUBNETS}
+    answers = {subnet: sim.provision("", subnet=subnet, vcpus=1, ram_mb=1).problem for subnet in SUBNETS}
     assert all("rollcall abandon" in problem.next_step for problem in answers.values() if problem), answers
     return {subnet for subnet, problem in answers.items() if problem}
 
@@ -292,11 +291,62 @@ def test_the_doubt_of_a_record_ends_for_good(action, end):
     assert (refusal(sim, **case.rivals[0][0]) == "created") != is_taken
 
 
-@pytest.mark.parametrize("asked", [bug(each, "forgotten-create-lapses") for each in ("its request", "its VM's id")])
-def test_a_forgotten_create_keeps_its_ids_in_doubt(asked):
-    sim = wholly_forgotten("create")
-    (request,) = (sent.request for sent in sim.promises.receipts.sent.values())
-    if asked == "its request":
-        assert provisions.to_tell(sim.world, request).outcome == "uncertain"
-    else:
-        assert sim.provision(request.vm, subnet="wide", host="hv2").outcome == "refused"
+def forgotten_create(vm, copied_when):
+    """Its order is queued on hv1, and every record of that is lost."""
+    sim, copy = copied()
+    acts = stall(sim, host="hv1")
+    sim.agents["hv1"].actuator = "fails"
+    request = sim.clients.provision(vm, host="hv1", subnet="wide")
+    if copied_when == "it waited":
+        sim.cut("hv1")
+        sim.wait("the job", lambda: sim.world.state.requests.jobs, step=0.001)
+        sim.clock.run(0.1)
+        copy = copy_of_store(sim)
+        sim.network.heal()
+    sim.wait("the action", lambda: acts, step=0.001)
+    sim.clock.run(2)
+    sim.agents["hv1"].swap_disk(None)
+    restart(sim, "hv1")
+    restore(sim, copy)
+    sim.agents["hv1"].actuator = ""
+    sim.clock.run(20)
+    assert bool(sim.reader().of_ended_eras()) == (copied_when == "it waited")
+    return sim, request
+
+
+VM_IDS = pytest.mark.parametrize("vm", [None, "", "web-7"], ids=["random", "derived", "thought of"])
+COPIES = pytest.mark.parametrize("copied_when", ["it had not come", "it waited"])
+
+
+@VM_IDS
+@COPIES
+def test_the_request_of_a_forgotten_create_lapses_only_at_the_operators_word(vm, copied_when):
+    sim, request = forgotten_create(vm, copied_when)
+    answer = provisions.to_tell(sim.world, request)
+    assert answer.outcome == "uncertain" and "rollcall abandon hv1" in answer.problem.next_step
+    sim.decide(requests.Abandon(vm="hv1"))
+    sim.clock.run(2)
+    assert provisions.to_tell(sim.world, request).outcome == "lapsed" and not sim.reader().of_ended_eras()
+
+
+@VM_IDS
+def test_nor_is_its_vms_id_given_again_before_that(vm):
+    sim, request = forgotten_create(vm, "it had not come")
+    terms = {"subnet": "wide", "host": "hv2"}
+    problem = sim.provision(request.vm, **terms).problem
+    assert problem and problem.code == "vm-id-unproven" and "rollcall abandon hv1" in problem.next_step
+    assert refusal(sim, "", **terms) == "created"
+    sim.decide(requests.Abandon(vm="hv1"))
+    assert refusal(sim, request.vm, **terms) == "created"
+
+
+@pytest.mark.parametrize("host", ["sw1", "st1"])
+def test_a_host_that_creates_no_vm_keeps_no_id_in_doubt(host):
+    sim, copy = copied()
+    request = sim.clients.provision(subnet="no such")
+    sim.wait("its refusal", lambda: sim.clients.answers)
+    sim.agents[host].swap_disk(None)
+    restart(sim, host)
+    restore(sim, copy)
+    assert sim.world.state.gaps.forgetful == {host}
+    assert provisions.to_tell(sim.world, request).outcome == "lapsed" and refusal(sim, request.vm) == "created"

@@ -14,7 +14,8 @@ _ADVICE = [
     "You can do the same for the address of a binding, or the volume of an export.",
 ]
 _OF_THE_FORGETFUL = [
-    "No address or volume that such a step could take is given out, and no plan runs that it could spoil.",
+    "No address, volume or VM id that such a step could take is given out, and no plan runs that it could spoil.",
+    "A request that it could serve stays uncertain.",
     "Once you know that nothing is queued on a host, `abandon` it.",
 ]
 

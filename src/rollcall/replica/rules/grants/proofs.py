@@ -411,6 +411,9 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
     vm = job.request.vm
     if has_derived_vm(job.request):
         return None
+    if host := forgotten.creator(world):
+        next_step = f"Leave its id out, and give this as its name. {forgotten.remedy(host)}."
+        return Obstacle("vm-id-unproven", forgotten.doubt(host, f"create a VM with id {vm}"), next_step)
     next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
     is_random = _RANDOM_UUID.fullmatch(vm)
     if is_random and not (found := majority.count(world.state)).is_told:

@@ -7,11 +7,11 @@ does not know, because a history that is lost may have served it.
 from rollcall.model.commands import command
 from rollcall.model.request_ids import era_of, made_with, mark_in
 from rollcall.replica.facts.fleet import pending
-from rollcall.replica.facts.requests import released, terms
+from rollcall.replica.facts.requests import outcomes, released, terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import made, novelty, proofs
+from rollcall.replica.rules.grants import forgotten, made, novelty, proofs
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
@@ -58,7 +58,7 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
     if is_reused(world, job):
         return Obstacle(CODE, "Its id has made a VM with other terms", "Send those again.")
-    return _may_yet_be_made(world, vm) or _unanswered(world)
+    return _may_yet_be_made(world, vm) or _unanswered(world) or _may_be_forgotten(world, job)
 
 
 def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
@@ -67,6 +67,14 @@ def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
             next_step = f"Once you know that it will not, run `{command('abandon', vm)}`."
             return Obstacle(CODE, f"{each.row[1]} has begun to create VM {vm}, and may yet finish", next_step)
     return None
+
+
+def _may_be_forgotten(world: World, job: Job) -> Obstacle | None:
+    """No lost history has served an id of the present era."""
+    is_new = era_of(job.ids[0]) and not outcomes.is_of_another_era(world.state, job.request)
+    if is_new or not (host := forgotten.creator(world)):
+        return None
+    return Obstacle(CODE, forgotten.doubt(host, f"create VM {job.request.vm}"), f"{forgotten.remedy(host)}.")
 
 
 def _unanswered(world: World) -> Obstacle | None:
