@@ -1,28 +1,32 @@
 """See journal/bugs/forgotten-create-lapses.md."""
 
 import json
+import re
 import shutil
 import uuid
 
 import pytest
 
-from tests.outsider.cloud import until
+from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import provision, request_id, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
-from tests.outsider.test_traceless_create_lapses import Failing
 
 
-class Queueing(Failing):
-    """Only the script of host `a` fails, and leaves its order behind."""
+class Queueing(Cloud):
+    """The script of host `a` only queues its order."""
 
     def start_agent(self, host, source=None):
-        (super() if host.startswith("a") else super(Failing, self)).start_agent(host, source)
+        if host.startswith("a"):
+            path = self.folder / f"agents/{host}/agent.toml"
+            act = json.dumps(["sh", "-c", f"cat > {self.folder}/order.json"])
+            path.write_text(re.sub(r"act = \[[^]]*]", f"act = {act}", path.read_text()))
+        super().start_agent(host, source)
 
     def queued(self, host):
-        """A request whose create has failed. On a busy machine one may be refused first, for a brief silence."""
+        """A request whose create has ended uncertain. On a busy machine one may be refused first, for a brief silence."""
         wish = {"request": request_id(self), "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1}
         wish |= {"subnet": "s", "host": host}
-        return wish if self.answer(wish, "would not create")["outcome"] == "uncertain" else None
+        return wish if self.answer(wish, "Nobody knows whether")["outcome"] == "uncertain" else None
 
     def answer(self, wish, words):
         """The first that is final, or has these words."""
