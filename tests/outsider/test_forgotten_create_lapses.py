@@ -23,7 +23,7 @@ class Queueing(Cloud):
         super().start_agent(host, source)
 
     def queued(self, host):
-        """A request whose create has ended uncertain. On a busy machine one may be refused first, for a brief silence."""
+        """A request whose create has ended uncertain. On a busy machine a brief silence may refuse one first."""
         wish = {"request": request_id(self), "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1}
         wish |= {"subnet": "s", "host": host}
         return wish if self.answer(wish, "Nobody knows whether")["outcome"] == "uncertain" else None
