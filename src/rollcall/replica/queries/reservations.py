@@ -10,7 +10,7 @@ from rollcall.model.views import Cancellation, Problem, Provisioned, Reservation
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Reservation
-from rollcall.replica.rules.grants import novelty, reservations
+from rollcall.replica.rules.grants import novelty, repeats, reservations
 from rollcall.replica.rules.world import World
 
 HELD = "ips", "attachments"  # One of these that a reservation holds reads `reserved` in place of `absent`.
@@ -144,11 +144,12 @@ def cancellation(world: World, id: str) -> Cancellation:
         because = f"{problem.message} The store holds nothing for it any more. A VM that was built keeps what it took."
         return Cancellation(request=id, outcome="cancelled", because=because)
     gaps = world.state.gaps
-    if era_of(id) != gaps.era and not gaps.is_first_to_serve and novelty.searched(world) <= gaps.cold:
+    may_be_lost = era_of(id) != gaps.era and not gaps.is_first_to_serve
+    if may_be_lost and (novelty.searched(world) <= gaps.cold or repeats.unheard_keepers(world)):
         raise Refused(
             f"The store knows no reservation of request {id}, but a host that has yet to answer may have a copy.",
             code="reservation-may-exist",
-            next_step="Cancel again once every hypervisor has answered, or `rollcall reservation list` shows it.",
+            next_step="Cancel again once every host has answered, or `rollcall reservation list` shows it.",
         )
     next_step = "If that request had no outcome, send it again until it has one."
     raise Refused(f"Request {id} has no reservation.", code="no-such-reservation", next_step=next_step)

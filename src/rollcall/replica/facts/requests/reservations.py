@@ -14,6 +14,9 @@ from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import given, notes, outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase, Reservation
 
+# Outcomes that a request gets for want of news of it. A copy of its reservation is such news.
+_GIVEN_UP = outcomes.LAPSED.code, outcomes.LOST, outcomes.ABANDONED
+
 
 def make(facts: Facts, job: Job, project: str) -> None:
     state = facts.state
@@ -90,13 +93,18 @@ def _recover(facts: Facts, host: str, id: str, note: str) -> None:
     if not (held := notes.read_reservation(id, note)):
         return
     state, known, request = facts.state, facts.state.requests, held.request
-    is_over = id in known.created_terms or id in known.refused or terms.is_forgotten(state, request)
+    problem = known.refused.get(id)
+    is_given_up = problem and problem.code in _GIVEN_UP and facts.entry_format == entries.FORMAT
+    is_over = id in known.created_terms or (problem and not is_given_up) or terms.is_forgotten(state, request)
     if is_over or len(facts.reserved.copies_on(host)) >= 2 * MAX_NOTES:
         return
     for job in [job for job in known.jobs.values() if id in job.ids] if id in known.open_terms else ():
         if job.phase not in (Phase.WAITING, Phase.ENDED):
             return
         outcomes.dismiss(facts, job)
+    if is_given_up:
+        del known.refused[id]
+        known.refused_terms.pop(id, None)
     state.raise_barrier()
     if host not in (held.host, *held.keepers):  # Its agent has been enrolled under another name.
         held.host = host

@@ -58,7 +58,8 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
             return Obstacle(CODE, message, next_step, verdict.waiting_for)
     if is_reused(world, job):
         return Obstacle(CODE, "Its id has made a VM with other terms", "Send those again.")
-    return _may_yet_be_made(world, vm) or _unanswered(world) or _may_be_forgotten(world, job)
+    obstacle = _may_yet_be_made(world, vm) or _unanswered(world)
+    return obstacle or _may_be_forgotten(world, job) or _may_be_reserved(world, job)
 
 
 def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
@@ -75,6 +76,25 @@ def _may_be_forgotten(world: World, job: Job) -> Obstacle | None:
     if is_new or not (host := forgotten.creator(world)):
         return None
     return Obstacle(CODE, forgotten.doubt(host, f"create VM {job.request.vm}"), f"{forgotten.remedy(host)}.")
+
+
+def unheard_keepers(world: World) -> tuple[str, ...]:
+    """Any host may keep a copy of a lost reservation, which comes with its first report after the cold start."""
+
+    def has_reported(host: str) -> bool:
+        reports = (source.last_report for source in world.topology.sources.get(host, ()))
+        return any(each and each.log_index > world.state.gaps.cold for each in reports)
+
+    everyone = world.cover.everyone()
+    return tuple(host for host in dict.fromkeys(everyone.missing + everyone.fresh) if not has_reported(host))
+
+
+def _may_be_reserved(world: World, job: Job) -> Obstacle | None:
+    may_lapse = job.host or outcomes.is_of_another_era(world.state, job.request)
+    if not (job.request.reserve and may_lapse and (silent := unheard_keepers(world))):
+        return None
+    message = "A host that could keep a copy of its reservation has not answered since the store's last cold start"
+    return Obstacle(CODE, message, "Restore those hosts, or `rollcall attest` that they are off.", silent)
 
 
 def _unanswered(world: World) -> Obstacle | None:
