@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from rollcall.backup.exported import is_exported
 from rollcall.backup.limits import with_limits
 from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, join, number, text_bytes
@@ -81,7 +82,7 @@ def _empty(rows: int) -> pa.DictionaryArray:
 def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
     column = pc.dictionary_encode(part[name].combine_chunks()) if name in part.column_names else _empty(len(part))
     rule = CANONICAL.get(name) if name in COLUMNS[piece.sheet.table] else None
-    if piece.sheet.table == "subnets" and name in GATEWAYS:
+    if piece.sheet.table == "subnets" and name in GATEWAYS and not is_exported(piece.sheet):
         rule = _check_gateways
     if (doubtful := _doubtful(column.dictionary, name if rule else "")) is None:
         return column
@@ -101,7 +102,9 @@ def _column(piece: Piece, part: pa.Table, name: str) -> pa.DictionaryArray:
 
 
 def _check_gateways(text: str) -> str:
-    """The store skips a word that is no address. That is right for `none`, but not for a slip."""
+    """The store skips a word that is no address. That is right for `none`, but not for a slip.
+
+    An export has what agents told, and may be the only backup."""
     for word in address_words(text):
         if any(map(str.isdigit, word)):
             canonical_ip(word.partition("/")[0])

@@ -1,14 +1,16 @@
 """What a backup's tables hold that must not reach the store: verdicts, totals and unfinished work."""
 
 import re
+from urllib.parse import unquote
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from rollcall.backup.columns import without_point
 from rollcall.backup.exported import is_exact, is_exported
-from rollcall.backup.sheet import COUNTS, Piece
+from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, text
+from rollcall.model.export_marks import KEPT_FOR
 from rollcall.model.tables import COLUMNS
 
 VERDICT = ("state", "reason", "source")
@@ -40,6 +42,19 @@ def strip_verdicts(piece: Piece) -> None:
         # Who saw an address is provenance too, unless it may be in use there and no port says so.
         has_port = pc.not_equal(present["port"], EMPTY) if "port" in piece.names else False
         piece.replace("host", pc.or_(pc.equal(present["state"], text("reserved")), has_port), "")
+    if piece.sheet.table == "ips" and {"port", KEPT_FOR} <= set(piece.names):
+        _add_keepers(piece)
+
+
+def _add_keepers(piece: Piece) -> None:
+    """A row for each further port that may use an address. They come first, since the store shows the last row."""
+    marked, added = pc.not_equal(piece.cells[KEPT_FOR], EMPTY), []
+    for row in piece.cells.filter(marked).to_pylist():
+        own = {name: cell if name in ("subnet", "ip", "shared", ORIGIN) else "" for name, cell in row.items()}
+        words = (word for word in row[KEPT_FOR].split() if unquote(word) != row["port"])
+        added += [own | {"port": unquote(word), KEPT_FOR: word} for word in words]
+    piece.replace(KEPT_FOR, marked, "")
+    piece.cells = pa.concat_tables([pa.Table.from_pylist(added, piece.cells.schema), piece.cells])
 
 
 def strip_total(piece: Piece) -> None:

@@ -5,6 +5,7 @@ Such a column stays an attribute, and its addresses are added to the one that th
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
@@ -12,10 +13,11 @@ import pyarrow as pa
 from rollcall.backup.exported import is_exported
 from rollcall.backup.header import plain
 from rollcall.backup.sheet import ORIGIN, Piece
-from rollcall.model.addresses import GATEWAYS, address_words
+from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip
 from rollcall.model.errors import BadInput
 from rollcall.model.gateways import GATEWAY_NAME, like_addresses, read_gateways
 from rollcall.model.pools import NO_POOL, read_kept_back, read_pools, respell
+from rollcall.model.tables import MAX_FIELD_BYTES
 
 _POOLS = "allocation_pools"
 _EVERYTHING = ["0.0.0.0-255.255.255.255", "::-" + ":".join(["ffff"] * 8)]
@@ -41,10 +43,11 @@ def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
         return part
     found: dict[str, list[str]] = {GATEWAYS[0]: [], _POOLS: []}
     whole, halves = partial(_pools, piece, _NUMBER_RANGE), partial(_pools, piece, _END_NUMBER)
+    named = _readable_gateways if is_exported(piece.sheet) else read_gateways
     for row in part.to_pylist():
         try:
             own = row.get(GATEWAYS[0], "")
-            more = [word for word in _read(row, gateways, read_gateways) if word not in address_words(own)]
+            more = [word for word in _read(row, gateways, named) if word not in address_words(own)]
             found[GATEWAYS[0]].append(" ".join(filter(None, (own, *more))))
             found[_POOLS].append(row.get(_POOLS) or " ".join(_read(row, pools, whole) or _read(row, ends, halves)))
         except BadInput as error:
@@ -53,6 +56,15 @@ def with_limits(piece: Piece, part: pa.Table) -> pa.Table:
         part = part.drop_columns([name] if name in part.column_names else [])
         part = part.append_column(name, pa.array(values, pa.string()))
     return part
+
+
+def _readable_gateways(text: str) -> list[str]:
+    """An export is never refused: an agent's attribute may only look like a gateway, as a firmware's version does."""
+    found = []
+    for word in like_addresses(text):
+        with suppress(BadInput):
+            found.append(canonical_ip(word))
+    return found
 
 
 def check_pools(piece: Piece) -> None:
@@ -80,7 +92,11 @@ def _allowed(piece: Piece, text: str) -> list[str]:
         return [text]
     if text.strip().lower() in NO_POOL and not is_exported(piece.sheet):
         raise BadInput("write `none` if no address may be given out, or nothing if any may")
-    return _pools(piece, _ANY_NUMBER, text)
+    pools = _pools(piece, _ANY_NUMBER, text)
+    if is_exported(piece.sheet) and len(spelled := " ".join(pools)) > MAX_FIELD_BYTES:
+        piece.remarks[f"{piece.sheet.path.name}:", "of its pools are too many, and so only the first count"] += 1
+        return spelled[:MAX_FIELD_BYTES].split()[:-1] or [NO_POOL[0]]
+    return pools
 
 
 def _kept_back(piece: Piece, text: str) -> list[str]:

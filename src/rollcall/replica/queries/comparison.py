@@ -3,11 +3,13 @@
 import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 import msgspec
 import numpy as np
 
 from rollcall.model import blocks
+from rollcall.model.export_marks import KEPT_FOR
 from rollcall.model.made_up import FROM_REQUEST, attribute
 from rollcall.model.protocol import log
 from rollcall.model.requests import Kind, Provision, Ref
@@ -237,11 +239,17 @@ def _ports_for(world: World, held: Reservation, key: Key) -> set[str]:
     return set() if world.claims.current("vms", (held.request.vm,)) else {_ANY_PORT}
 
 
+def _stated(copy: World, table: str, key: Key) -> list[Any]:
+    """The database's rows, without those that reading an export adds."""
+    rows = copy.backup.find(table, key)
+    return [row for row in rows if not attribute(row, KEPT_FOR)] or rows
+
+
 def _reassigned(
     copy: World, holders: dict[Key, set[str]], attached: set[tuple[str, Key]], shared: set[Key]
 ) -> Iterator[Difference]:
     for key, ports in sorted(holders.items()):
-        rows = copy.backup.find("ips", key)
+        rows = _stated(copy, "ips", key)
         named = {row.port for row in rows} - {""}
         if (others := named - ports) and _ANY_PORT not in ports:
             yield _doubt("ips", key, f"the store holds it reserved, but not for port {min(others)}")
@@ -406,7 +414,7 @@ def _further_rows(copy: World) -> Iterator[Difference]:
         numbers = np.arange(len(columns.keys[table]))
         repeated = columns.rows(table, numbers[columns.index[table].before(numbers) >= 0])
         for key in sorted({row_key(table, row) for row in repeated}):
-            rows, shown = copy.backup.find(table, key), [claim.row for claim in copy.claims.current(table, key)]
+            rows, shown = _stated(copy, table, key), [claim.row for claim in copy.claims.current(table, key)]
             odd = [old for old in rows if all(diff.differing(table, row, old) for row in shown or rows[:1])]
             is_shared = table == "ips" and all(row.shared == "true" for row in rows)
             if len(rows) > 1 and odd and (shown or not is_shared):

@@ -7,6 +7,7 @@ from rollcall.model import made_up
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
+from rollcall.model.export_marks import KEPT_FOR, SHARING_UNPROVEN
 from rollcall.model.requests import Kind, Ref
 from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
@@ -52,6 +53,7 @@ _MARKS = frozenset(
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", "memberless", LINK_DOWN}
+    | {KEPT_FOR, SHARING_UNPROVEN}
     | made_up.MARKS
 )
 

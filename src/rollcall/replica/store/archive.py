@@ -23,7 +23,17 @@ from numpy.typing import NDArray
 
 from rollcall.common import heap
 from rollcall.export.threads import map_ahead
-from rollcall.model.tables import COLUMNS, KEY_WIDTH, gathered, pack_attributes, row_fields, spread, unpack_attributes
+from rollcall.model.export_marks import KEPT_FOR, SHARING_UNPROVEN
+from rollcall.model.tables import (
+    COLUMNS,
+    KEY_WIDTH,
+    MAX_FIELD_BYTES,
+    gathered,
+    pack_attributes,
+    row_fields,
+    spread,
+    unpack_attributes,
+)
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
 from rollcall.replica.facts.backup import blanks, contradictions
@@ -33,7 +43,7 @@ from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.facts.rows.volume_names import BY_VOLUME
-from rollcall.replica.queries import census, holders, readings, set_apart, sides, withheld
+from rollcall.replica.queries import carried_doubts, census, holders, readings, set_apart, sides, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
 from rollcall.replica.queries.scopes import Scopes
@@ -237,6 +247,10 @@ class _Resources:
     def __init__(self, world: World) -> None:
         self._world, self._grounds = world, Grounds(world)
         self._disputes = _disputes(world)
+        self._keepers: dict[int, str] = {}
+        self._unproven = set(carried_doubts.unproven_sharers(world))
+        users = ((vm, claim) for volume, vm in self._unproven for claim in world.claims.find("attachments", (volume,)))
+        self._unproven_rows = [claim.number for vm, claim in users if claim.row.vm == vm]
         self._labels = cells.from_rows(census.LABELS, 2)
         reports = sorted(world.claims.notes.reports.items())
         self._report_numbers = np.array([number for number, _ in reports], np.int64)
@@ -250,9 +264,12 @@ class _Resources:
         if table == "ips":
             holders.Shared(self._world, found).show_each()
             _leave_out_earlier_holders(self._world, found)
+            self._keepers = carried_doubts.unnamed_keepers(self._world, _slices(found, SLICE_ROWS))
         if table == "volumes":
             _prefer_unshared(self._world, found)
-        slices, measured, names = self._cut(found, SLICE_ROWS)
+        marks = [self._marks_of(table, row) for row in bare]
+        bare = [row | more for row, more in zip(bare, marks, strict=True)]
+        slices, measured, names = self._cut(found, SLICE_ROWS, set(chain(*marks)))
         columns = (*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)
         top = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
         commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
@@ -263,18 +280,36 @@ class _Resources:
             rows=len(bare) + sum(len(extras.kind) for extras, _ in measured),
         )
 
+    def _marks_of(self, table: str, row: dict[str, str]) -> dict[str, str]:
+        """For a row that is in no slice."""
+        key = tuple(row[name] for name in COLUMNS[table][: KEY_WIDTH[table]])
+        if table == "ips" and (ports := carried_doubts.keepers(self._world, key) - {row.get("port", "")}):
+            return {KEPT_FOR: carried_doubts.spell(ports)}
+        return {SHARING_UNPROVEN: "true"} if table == "attachments" and key in self._unproven else {}
+
+    def _with_marks(self, part: census.Census, extras: _Extras) -> _Extras:
+        if part.table == "ips" and self._keepers:
+            keys, found = carried_doubts.address_hashes(self._world, part), [""] * len(part.claim)
+            for at in np.flatnonzero(within(keys, np.fromiter(self._keepers, np.uint64))).tolist():
+                found[at] = self._keepers[int(keys[at])]
+            return _with_column(extras, KEPT_FOR, found)
+        if part.table == "attachments" and self._unproven_rows and part.claim[0] >= 0:
+            flags = np.where(np.isin(part.claim, self._unproven_rows), "true", "")
+            return _with_column(extras, SHARING_UNPROVEN, flags.tolist())
+        return extras
+
     def _cut(
-        self, found: census.Survey, size: int
+        self, found: census.Survey, size: int, further: set[str]
     ) -> tuple[list[Callable[[], census.Census]], list[tuple[_Extras, int]], dict[str, int]]:
         """Slices, their measures, and the places of the last columns. Many rare attributes need shorter slices."""
         slices = _slices(found, size)
         heap.trim()
         with suppress(TooSparse):
             measured = list(map_ahead(lambda part: self._measure(part()), slices, THREADS))
-            names = sorted({name for extras, _ in measured for name in extras.fields} - {"from_backup"})
+            names = sorted(further.union(*(extras.fields for extras, _ in measured)) - {"from_backup"})
             if size == 1 or size * len(names) <= MOST_CELLS:
                 return slices, measured, {name: at for at, name in enumerate(["from_backup", *names])}
-        return self._cut(found, max(size // 4, 1))
+        return self._cut(found, max(size // 4, 1), further)
 
     def _origin(self, part: census.Census) -> Numbers:
         if part.claim[0] < 0:
@@ -283,7 +318,7 @@ class _Resources:
 
     def _measure(self, part: census.Census) -> tuple[_Extras, int]:
         """The size leaves out the columns that only other slices have."""
-        extras = _extras(self._world, part)
+        extras = self._with_marks(part, _extras(self._world, part))
         if part.table == "volumes":
             extras = _with_owners(self._world, part, extras)
         if part.table == "vms" and self._disputes:
@@ -346,6 +381,10 @@ def _limits(world: World, shown: dict[str, str]) -> dict[str, str]:
         kept = gathered(shown, "kept_back")
         if more := set(gathered(unpack_attributes(listed.attributes), "kept_back")).difference(kept):
             limits |= spread("kept_back", " ".join([*kept, *sorted(more)]))
+    if len(limits.get("allocation_pools", "")) > MAX_FIELD_BYTES:  # The row's `kept_back` says the same as those gaps.
+        gaps = map(ranges.pool, gathered(shown | limits, "kept_back"))
+        whole = ranges.common([range(spans[0].start, spans[-1].stop)], [*spans, *gaps])
+        limits["allocation_pools"] = contradictions.spell_pools(whole)
     return limits
 
 

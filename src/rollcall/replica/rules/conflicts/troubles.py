@@ -371,7 +371,7 @@ class Troubles:
             may_be_shared = kind == "multi" or (
                 kind == "unknown"
                 and volume_kinds.is_listed_as_multi(listed)
-                and users <= {row.vm for row in self._backup.find("attachments", key)}
+                and users <= volume_kinds.listed_users(self._backup.find("attachments", key))
             )
             if not (may_be_shared or volume_kinds.disks_may_share(served, disks)):
                 root = self._second_attachment(key, attached) if len(attached) > 1 else None

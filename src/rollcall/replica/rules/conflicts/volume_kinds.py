@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Literal
 
+from rollcall.model.export_marks import SHARING_UNPROVEN
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import AttachmentRow, VolumeRow
 from rollcall.replica.facts.backup import blanks
@@ -39,6 +40,11 @@ def disks_may_share(served: Sequence[VolumeRow], attached: Sequence[AttachmentRo
 
 def is_listed_as_multi(listed: Sequence[VolumeRow]) -> bool:
     return bool(listed) and all(row.multiattach == "true" for row in listed)
+
+
+def listed_users(listed: Sequence[AttachmentRow]) -> set[str]:
+    """The VMs that had it while the backup's flag was true. An export may have later ones."""
+    return {row.vm for row in listed if not attribute(row, SHARING_UNPROVEN)}
 
 
 def kind(
