@@ -8,10 +8,12 @@ from rollcall.backup import read_backup
 from rollcall.model import blocks, requests
 from rollcall.model.tables import MAX_FIELD_BYTES, spread
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.queries import conflicts
 from rollcall.replica.queries.comparison import compare
+from rollcall.replica.queries.lookups import Lookups
 from tests.export.test_second_loss import export, from_its_export
 from tests.ledger.desk import host_row, merged, rows, vm
-from tests.ledger.plain import PLACES, SUBNET, cloud, exported, refusal
+from tests.ledger.plain import PLACES, SUBNET, cloud, exported, fields, refusal
 
 IP = "10.0.0.5"
 OTHER = vm("other", "b", ip=IP, subnet=SUBNET)
@@ -160,3 +162,46 @@ def test_an_export_with_more_pools_than_a_field_holds_allows_the_first(tmp_path)
     spans = allocatable(cloud(blocks.decode(read_backup([out]).blocks), places={}))
     assert ranges.size(spans) > MAX_FIELD_BYTES // 32
     assert not ranges.without(spans, list(map(ranges.pool, SCATTERED.split())))
+
+
+def kept_sides(desk, like, rule):
+    desk.run(2 * conflicts.LASTING_S)
+    (cause,) = (each for each in conflicts.lasting(Lookups(desk.world)) if each.like == like)
+    return conflicts.kept_by(desk.world, cause, rule)
+
+
+@pytest.mark.parametrize("is_cut_off", [False, True])
+@pytest.mark.parametrize(
+    ("like", "stray", "side"),
+    [("duplicate-vms", vm("web", "b", ip=IP, subnet=SUBNET), "a"), ("duplicate-addresses", OTHER, "web-port")],
+    ids=["vm", "address"],
+)
+def test_the_side_that_an_export_shows_is_not_the_backups(tmp_path, like, stray, side, is_cut_off):
+    web = vm("web", "a", ip=IP, subnet=SUBNET)
+    export(desk := cloud(web, a=web), tmp_path / "before")
+    desk.report("b", stray)
+    assert kept_sides(desk, like, "backup") == side
+    if is_cut_off:
+        desk.cut("a")
+    again = from_its_export(desk, tmp_path / "during", a=web, b=stray)
+    assert [kept_sides(again, like, rule) for rule in ("backup", "other")] == [None, None]
+    earlier = cloud(blocks.decode(read_backup([tmp_path / "before"]).blocks), places={}, a=web, b=stray)
+    assert kept_sides(earlier, like, "backup") == side
+
+
+@pytest.mark.parametrize("node", [{"st": NODE}, {}], ids=["reported", "listed"])
+def test_a_volume_does_not_read_as_its_former_owners(tmp_path, node):
+    def user(project):
+        return ONE | rows(vms=[{"vm": "one", "host": "c", "project": project}])
+
+    desk = from_its_export(cloud({}, c=user("old"), st=NODE), tmp_path / "out", c=user("new"), **node)
+    assert "old" not in fields(desk, "volume", "data").values()
+    assert exported(desk, "volumes")[0]["last_project"] == "new"
+
+
+def test_what_an_agent_no_longer_tells_does_not_come_back_from_an_export(tmp_path):
+    told = rows(volumes=[VOLUME | {"snapshots": "s,1"}])
+    desk = cloud(rows(hosts=[host_row("st") | {"unheld": "cinder-volume"}]), st=told)
+    desk = from_its_export(desk, tmp_path / "out", st=NODE)
+    assert "snapshots" not in fields(desk, "volume", "data")
+    assert "unheld" not in fields(desk, "host", "st")

@@ -10,7 +10,7 @@ from rollcall.backup.columns import without_point
 from rollcall.backup.exported import is_exact, is_exported
 from rollcall.backup.sheet import COUNTS, ORIGIN, Piece
 from rollcall.backup.text import EMPTY, text
-from rollcall.model.export_marks import KEPT_FOR
+from rollcall.model.export_marks import KEPT_FOR, ONE_SIDE
 from rollcall.model.tables import COLUMNS
 
 VERDICT = ("state", "reason", "source")
@@ -42,8 +42,22 @@ def strip_verdicts(piece: Piece) -> None:
         # Who saw an address is provenance too, unless it may be in use there and no port says so.
         has_port = pc.not_equal(present["port"], EMPTY) if "port" in piece.names else False
         piece.replace("host", pc.or_(pc.equal(present["state"], text("reserved")), has_port), "")
+    if piece.sheet.table in ("vms", "ports", "ips"):
+        _mark_sides(piece, present)
     if piece.sheet.table == "ips" and {"port", KEPT_FOR} <= set(piece.names):
         _add_keepers(piece)
+
+
+def _mark_sides(piece: Piece, present: pa.Table) -> None:
+    """A silent host hides a conflict, and only VMs have the column that tells of it."""
+    reasons = ["conflict", "moving", *["unreachable"] * (piece.sheet.table != "vms")]
+    flags = pc.is_in(present["reason"], pa.array(reasons, pa.string()))
+    if "disputed" in present.column_names:
+        flags = pc.or_(flags, pc.not_equal(present["disputed"], EMPTY))
+    if ONE_SIDE in piece.names:
+        piece.replace(ONE_SIDE, flags, "true")
+    elif pc.any(flags).as_py():
+        piece.cells = piece.cells.add_column(0, ONE_SIDE, pc.if_else(flags, text("true"), EMPTY))
 
 
 def _add_keepers(piece: Piece) -> None:

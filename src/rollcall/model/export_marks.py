@@ -4,3 +4,5 @@
 KEPT_FOR = "kept_for"
 # Of an attachment: only the backup calls its volume multi-attach, and that did not list this VM.
 SHARING_UNPROVEN = "sharing_unproven"
+# Of a VM, port or address, once the export is read: its row may be just one side of a conflict or a move.
+ONE_SIDE = "one_side"

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
+from rollcall.model.export_marks import ONE_SIDE
+from rollcall.model.made_up import attribute
 from rollcall.model.requests import Like
 from rollcall.model.tables import Key
 from rollcall.replica.facts import clock
@@ -152,7 +154,8 @@ def _in_the_backup(world: World, cause: Cause) -> list[str]:
         named = {row[1 if by_vm else 2] for row in rows}
     else:
         column = 2 if cause.table == "ips" else HOST_COLUMN[cause.table]
-        named = {row[column] for row in world.backup.find(cause.table, cause.key)}
+        listed = world.backup.find(cause.table, cause.key)
+        named = set() if any(attribute(row, ONE_SIDE) for row in listed) else {row[column] for row in listed}
     return [side for side in cause.sides if side in named]
 
 

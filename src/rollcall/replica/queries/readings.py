@@ -7,7 +7,7 @@ from rollcall.model import made_up
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
-from rollcall.model.export_marks import KEPT_FOR, SHARING_UNPROVEN
+from rollcall.model.export_marks import KEPT_FOR, ONE_SIDE, SHARING_UNPROVEN
 from rollcall.model.requests import Kind, Ref
 from rollcall.model.rows import IpRow
 from rollcall.model.tables import KINDS, Key, Row, first_part, row_fields, unpack_attributes
@@ -23,6 +23,7 @@ from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.conflicts.troubles import is_leftover, rows_for_holder
 from rollcall.replica.rules.grants.holders import volume_kind
+from rollcall.replica.rules.grants.owners import LAST_PROJECT
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
 
@@ -53,7 +54,7 @@ _MARKS = frozenset(
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", "memberless", LINK_DOWN}
-    | {KEPT_FOR, SHARING_UNPROVEN}
+    | {"unheld", "snapshots", KEPT_FOR, LAST_PROJECT, ONE_SIDE, SHARING_UNPROVEN}
     | made_up.MARKS
 )
 
@@ -214,6 +215,8 @@ def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Cl
     reading.fields = filled(table, row, backup)[0]
     if table in BY_VOLUME:
         (reading.fields["volume"],) = world.claims.names.own(table, row[:1])
+    if table == "volumes":
+        reading.fields.pop(LAST_PROJECT, None)  # An export's word. Another project's VM may have had it since.
     if table == "volumes" and (flag := declared_multiattach(world, reading.fields["volume"])):
         reading.fields["multiattach"] = flag
     if table == "vms" and reading.state == "live" and is_leftover(row[-1]):  # No other host has it.
