@@ -52,13 +52,20 @@ def unshown(world: World, table: str, further: Set[Key] = frozenset()) -> dict[K
     for key in (*reservations.promised(world, table), *sorted(further)):
         verdict = verdicts.judge(world, table, key)
         port = _unseen_port(world, key, verdict) if table == "ips" and key not in further else ""
-        if port or verdict.state == "absent" or not verdict.row:
+        if port or ((verdict.state == "absent" or not verdict.row) and not _is_live_nearby(world, table, key)):
             verdict = _doubt_nearby(world, table, key) or verdict
             state = "reserved" if verdict.state == "absent" else verdict.state
             found[key] = dict(zip(COLUMNS[table], key, strict=False)) | ({"port": port} if port else {})
             found[key] |= {"state": state, "reason": verdict.reason}
             found[key]["source"] = holder(world, table, key) if port or state == "reserved" else ""
     return found
+
+
+def _is_live_nearby(world: World, table: str, key: Key) -> bool:
+    """A read answers with an overlapping subnet's row, so the address needs no other."""
+    if table != "ips" or not any(claim.role == "claim" for claim in world.spaces.rivals(key)):
+        return False
+    return verdicts.judge(world, table, identity.locate(world, table, key)).state == "live"
 
 
 def _doubt_nearby(world: World, table: str, key: Key) -> verdicts.Verdict | None:
