@@ -10,7 +10,9 @@
 
 **Fix.** A deletion is surely later only if its host had answered a roll call since the backup came, and still had the VM.
 
-**Cost.** Each removal brings a roll call, but a backup does not. So in a quiet cloud, the first VM that is deleted after the last backup keeps its volumes until `volume release`.
-One case of tests/standby/test_powered_off.py had no roll call before its deletion, and now has one.
+**A regression.** A second tester (a model) showed that a backup with the very same rows keeps its log position, so the first fix took it for the old one. The standby's last arrival now counts, also for an `abandon`.
 
-**Test.** The last in tests/standby/test_ageing.py failed in all three cases without the fix. The tester's script is right in its three shapes.
+**Cost.** Each removal brings a roll call, but a backup does not. So in a quiet cloud, the first VM that is deleted after the last backup keeps its volumes until `volume release`.
+One case of tests/standby/test_powered_off.py shows that: it expected `absent`, and now does so only after a roll call. On real processes a tester did not meet this cost.
+
+**Test.** The last two in tests/standby/test_ageing.py failed without the fix. The tester's script is right in its three shapes.

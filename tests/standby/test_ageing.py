@@ -257,3 +257,16 @@ def test_a_shelving_that_the_store_hears_of_late_may_be_older_than_the_backup(he
     comes_back("in the incident")
     desk.roll_call()
     assert desk.read("attachment", "web", "data") == "reserved"
+
+
+@pytest.mark.parametrize("why", ["deleted", "migrated"])
+def test_a_later_backup_with_the_very_same_rows_is_later_too(why):
+    running = vm("web", "a", volume="data")
+    desk = cloud(running, on_a=running, on_b=VOLUME)
+    desk.roll_call()
+    desk.report("a", removed=running, why=why)
+    if why == "migrated":
+        desk.decide(requests.Abandon(vm="web"))
+    desk.nights(1, running)
+    desk.rebuild()
+    assert desk.read("attachment", "web", "data") == "reserved"

@@ -401,7 +401,8 @@ def test_a_reported_volume_keeps_its_owner(lost):
 def test_a_reported_subnet_keeps_what_only_the_backup_says_of_it(name, value):
     plain = {"subnet": "t", "network": "m", "cidr": "10.1.0.0/24", "registrar": "b"}
     desk = Nights(OTHERS, rows(subnets=[plain | {name: value}]))
-    desk.join("b", told := merged(OTHERS, rows(subnets=[plain])))
+    some = {"kept_back": "10.1.0.7"} if name == "kept_back" else {}
+    desk.join("b", told := merged(OTHERS, rows(subnets=[plain | some])))
     for night in range(2):
         desk.nights(1, OTHERS, vm(f"new-{night}", "a"))
         assert desk.world.backup.find("vms", (f"new-{night}",))
@@ -449,3 +450,43 @@ def test_a_volume_that_its_node_has_under_another_id_keeps_its_owner(lost):
         desk.nights(1, rest, volume("disk", project="acme") if lost != "its row" else {}, vm(f"new-{night}", "a"))
         assert desk.world.backup.find("vms", (f"new-{night}",))
         assert owners.of_volume(desk.world, "moved") == ["acme"]
+
+
+def test_what_is_carried_over_for_a_silent_host_makes_no_honest_backup_look_small():
+    def of(day):
+        return merged(*(vm(f"{day}-{n}", "a", ip=f"10.0.{day}.{n + 1}") for n in range(12)))
+
+    desk = Nights(lasting := merged(*(vm(f"b-{n}", "b", ip=f"10.0.0.{n + 1}") for n in range(12))))
+    desk.join("a")
+    desk.join("b", lasting)
+    desk.cut("a")
+    for day in range(1, 8):
+        desk.nights(1, lasting, of(day))
+        assert desk.world.backup.find("vms", (f"{day}-0",)) and desk.world.backup.find("ips", ("s", "10.0.1.1"))
+
+
+def test_a_volumes_last_project_outranks_an_earlier_user():
+    def volume(name, project=""):
+        return rows(volumes=[{"volume": name, "host": "st", "project": project}])
+
+    user = rows(vms=[{"vm": "user", "host": "a", "project": "seller"}])
+    use = rows(attachments=[{"volume": "disk", "vm": "user", "host": "a"}])
+    rest = merged(rows(hosts=[host_row("st")]), volume("spare", "bolt"), volume("third", "bolt"), user)
+    desk = Nights(rest, volume("disk", "buyer"))
+    desk.join("st", merged(*map(volume, ("disk", "spare", "third"))))
+    desk.join("a", user, use)
+    desk.report("a", removed=use, why="deleted")
+    desk.night(rest)
+    assert not desk.world.backup.find("volumes", ("disk",)) and owners.of_volume(desk.world, "disk") == ["buyer"]
+
+
+@pytest.mark.parametrize("ip", ["10.0.0.2", ""])
+def test_a_vm_that_only_a_backup_named_keeps_its_volume_too(ip):
+    desk = Nights(rest := merged(OTHERS, DISK, vm("user", "b", volume="spare")))
+    desk.join("a")
+    desk.cut("a")
+    desk.nights(1, rest, vm("web", "a", ip=ip, volume="disk"))
+    for night in range(2):
+        desk.nights(1, rest, vm(f"new-{night}", "b"))
+        assert desk.world.backup.find("vms", (f"new-{night}",)) and len(desk.world.backup.find("vms", ("web",))) == 1
+        assert [row.vm for row in desk.world.backup.find("attachments", ("disk",))] == ["web"]

@@ -8,13 +8,17 @@ from tests.ledger.desk import rows, vm
 from tests.standby.nights import Nights
 
 
-@pytest.mark.parametrize(("nights", "state"), [(0, "absent"), (1, "reserved"), (4, "reserved")])
-def test_a_backup_that_is_newer_than_a_deletion_keeps_the_vms_volume(nights, state):
+@pytest.mark.parametrize("was_called", [True, False])
+@pytest.mark.parametrize("nights", [0, 1, 4])
+def test_a_backup_that_is_newer_than_a_deletion_keeps_the_vms_volume(nights, was_called):
+    """Only a roll call since the backup shows that the deletion is the newer."""
+    state = "absent" if was_called and not nights else "reserved"
     volume = rows(volumes=[{"volume": "d", "host": "st"}])
     desk = Nights(running := vm("v", "a", volume="d"), volume, hosts=("a", "st"))
     desk.join("a", running)
     desk.join("st", volume)
-    desk.roll_call()
+    if was_called:
+        desk.roll_call()
     desk.report("a", removed=running, why="deleted")
     desk.nights(nights, vm("v", "a", "stopped", volume="d"), volume)
     desk.rebuild()

@@ -86,6 +86,7 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
         if coming.lacks:
             return
         state.backup.former_owners = former_owners.after(facts, whole.columns)
+        state.backup.former_projects = former_owners.projects_after(facts, whole.columns)
         state.backup.may_be_older = _drops_a_reported_vm(facts, whole.columns)
         record(facts, effects.BackupDropped([], {}))
         facts.backup.go_on_from(whole)

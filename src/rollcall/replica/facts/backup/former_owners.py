@@ -8,7 +8,7 @@ from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.rows.chains import within
+from rollcall.replica.facts.rows.chains import Flags, within
 
 
 def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
@@ -24,23 +24,29 @@ def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
     for volume, vm in uses:
         if projects := {row.project for row in facts.backup.find("vms", (vm,))} - {""}:
             found.setdefault(claims.names.own("volumes", (volume,))[0], set()).update(projects)
-    owned = [COLUMNS["volumes"].index(name) for name in ("volume", "project")]
-    for row in _changed_volumes(old, new, owned):
-        found[claims.names.own("volumes", row[:1])[0]] = {row.project}
-    for row in _changed_volumes(old, new, [*owned, len(COLUMNS["volumes"])]):
-        if stored_as := attribute(row, "backend_id"):
-            found[stored_as] = {row.project}
-
-    def is_needed(volume: str) -> bool:
-        rows = [*map(VolumeRow._make, new.find("volumes", (volume,)))]
-        rows += (each.row for each in claims.current("volumes", (volume,)))
-        return bool(rows) and not any(row.project for row in rows)
-
     known = facts.state.backup.former_owners | {volume: sorted(projects) for volume, projects in found.items()}
-    return {volume: known[volume] for volume in sorted(known) if is_needed(volume)}
+    return {volume: known[volume] for volume in sorted(known) if _is_needed(facts, new, volume)}
 
 
-def _changed_volumes(old: Columns, new: Columns, columns: list[int]) -> list[VolumeRow]:
-    """The old rows that have a project, and that no new row equals in these columns."""
-    changed = np.flatnonzero(~within(old.hashes("volumes", columns), new.hashes("volumes", columns)))
-    return [row for row in map(VolumeRow._make, sorted(old.rows("volumes", changed))) if row.project]
+def projects_after(facts: Facts, new: Columns) -> dict[str, str]:
+    """Likewise, the projects that the volumes' own rows gave, under each id that a node may have for one."""
+    old, known = facts.backup.columns, dict(facts.state.backup.former_projects)
+    owned, attributes = [COLUMNS["volumes"].index(name) for name in ("volume", "project")], len(COLUMNS["volumes"])
+
+    def changed(columns: list[int], among: Flags) -> list[VolumeRow]:
+        numbers = np.flatnonzero(among & ~within(old.hashes("volumes", columns), new.hashes("volumes", columns)))
+        return [row for row in map(VolumeRow._make, sorted(old.rows("volumes", numbers))) if row.project]
+
+    texts, places = old.values("volumes", attributes)
+    is_moved = np.array(["backend_id" in text for text in texts], np.bool_)[places]
+    for row in changed(owned, np.ones_like(is_moved)):
+        known[facts.claims.names.own("volumes", row[:1])[0]] = row.project
+    for row in changed([*owned, attributes], is_moved):
+        known[attribute(row, "backend_id") or row.volume] = row.project
+    return {volume: known[volume] for volume in sorted(known) if _is_needed(facts, new, volume)}
+
+
+def _is_needed(facts: Facts, new: Columns, volume: str) -> bool:
+    rows = [*map(VolumeRow._make, new.find("volumes", (volume,)))]
+    rows += (each.row for each in facts.claims.current("volumes", (volume,)))
+    return bool(rows) and not any(row.project for row in rows)

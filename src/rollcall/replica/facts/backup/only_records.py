@@ -30,7 +30,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import CURRENT
 
 _SHOWN, _ALL = 5, slice(None)
-_UNLISTED = "unlisted"  # The attribute of a carried volume that nothing has attached.
+_UNLISTED = "unlisted"  # The attribute of a carried row that no report has named.
 # What guards a customer's data or addresses, by table and name.
 _GUARDS: dict[tuple[str, str], Callable[[Any], object]] = {
     ("vms", "project"): attrgetter("project"),
@@ -72,7 +72,7 @@ def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
     """The first few things that it lacks, in words. If there are none, the rows to carry over."""
     lacks, carried = list[str](), dict[str, set[Row]]()
     guests = _Guests(facts)
-    of_guests = (each(facts, new, guests) for each in (_addresses, _unmatched, _held))
+    of_guests = (each(facts, new, guests) for each in (_addresses, _unmatched, _held, _volumes_out_of_sight))
     for found in chain(*of_guests, *(each(facts, new) for each in (_volumes, _subnets, _columns, _attachments))):
         if not isinstance(found, str):
             carried.setdefault(found.table, set()).add(tuple(found.row))
@@ -150,10 +150,21 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
             else f"It lacks address {address.ip} of {whose}."
         )
     else:
-        yield from [_Carried("ips", address)] * (tuple(address) not in now)
+        carried = [_Carried("ips", address)] * (tuple(address) not in now)
         for table, id in (("ports", address.port), ("vms", vm), ("subnets", address.subnet)):
             rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
-            yield from (_Carried(table, row) for row in rows)
+            carried += (_Carried(table, row) for row in rows)
+        yield from map(_marked, carried) if _is_out_of_sight(facts, vm) and not is_alike else carried
+
+
+def _marked(carried: _Carried) -> _Carried:
+    """So that the rows of a silent host's short-lived VMs make no later backup look small."""
+    table, row = carried
+    return (
+        carried
+        if table == "subnets"
+        else _Carried(table, make_row(table, row_fields(table, row) | {_UNLISTED: "true"}))
+    )
 
 
 def _is_out_of_sight(facts: Facts, vm: str) -> bool:
@@ -161,6 +172,16 @@ def _is_out_of_sight(facts: Facts, vm: str) -> bool:
     topology, hosts = facts.topology, {row.host for row in facts.backup.find("vms", (vm,))}
     silent = (host for host in hosts if topology.sources.get(host) and not topology.answers(host))
     return any(host not in topology.map.retired for host in silent) and not facts.claims.find("vms", (vm,))
+
+
+def _volumes_out_of_sight(facts: Facts, new: Columns, guests: _Guests) -> Iterator[_Carried]:
+    """Such a VM's attachments, unless another VM is listed with the volume."""
+    old = facts.backup
+    for row in _dropped(facts, new, "vms", np.ones(len(old.columns.keys["vms"]), np.bool_)):
+        if _is_out_of_sight(facts, row.vm) and not guests.like("vms", row.vm):
+            for use in old.children("attachments", row.vm):
+                if not new.find("attachments", (use.volume,)):
+                    yield from map(_marked, (_Carried("vms", row), _Carried("attachments", use)))
 
 
 def _are_tied(facts: Facts, new: Columns) -> Flags:
@@ -309,8 +330,6 @@ def _as_unlisted(volume: VolumeRow) -> Row:
 
 def are_unlisted(backup: Columns, table: str) -> Flags:
     """The rows that the database had dropped already."""
-    if table != "volumes":
-        return np.zeros(len(backup.keys[table]), np.bool_)
     texts, places = backup.values(table, len(COLUMNS[table]))
     return np.array([_UNLISTED in unpack_attributes(text) for text in texts], np.bool_)[places]
 
@@ -325,8 +344,7 @@ def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
     old = facts.backup.columns
     dropped = np.flatnonzero(~within(view(old.keys["subnets"]), view(new.keys["subnets"])))
     for row in map(TYPED["subnets"], old.rows("subnets", dropped)):
-        told = [each.row for each in facts.claims.current("subnets", row[:1])]
-        if told and any(has(row) and not any(map(has, told)) for has in guards):  # Its registrar knows only some.
+        if facts.claims.current("subnets", row[:1]) and any(has(row) for has in guards):  # Reports may lack some.
             yield _Carried("subnets", row)
 
 

@@ -38,6 +38,7 @@ class BackupState(msgspec.Struct):
     next: Next | None = None
     may_be_older: bool = False  # Than the one before, which had a reported VM that it lacks.
     former_owners: dict[str, list[str]] = {}  # By volume. See `former_owners`.
+    former_projects: dict[str, str] = {}  # Likewise.
 
     @property
     def is_in(self) -> bool:

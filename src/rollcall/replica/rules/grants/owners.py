@@ -46,6 +46,8 @@ def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
     key = facts.claims.names.own("volumes", (volume,))
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
+    if former := facts.state.backup.former_projects.get(key[0]):
+        return [former]
     if use := _last_use(facts, [each for each in facts.claims.find("attachments", key) if each.row.vm != but_for]):
         return sorted(_project_behind(facts, use))
     exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())

@@ -33,8 +33,10 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
 
 def _is_newer_than(world: World, index: int) -> bool:
     """Whether the backup came to a standby, or took the place of a standby's, after that log position."""
-    backup = world.state.backup
-    return index < backup.index and bool(backup.taken_at or world.state.standby.interrupted is not None)
+    backup, standby = world.state.backup, world.state.standby
+    arrivals = standby.arrivals or (standby.interrupted[2] if standby.interrupted else [])
+    came = max(backup.index, arrivals[-1].index if arrivals else 0)  # The same rows may have come again.
+    return index < came and bool(backup.taken_at or standby.interrupted)
 
 
 def _vanished(world: World, key: Key) -> bool:
@@ -57,7 +59,7 @@ def outlives(world: World, ending: Ending) -> bool:
 
 def _may_precede_the_backup(world: World, ending: Ending) -> bool:
     """The store may have heard of it long afterwards. It knows only after which roll call the row left."""
-    return _is_newer_than(world, ending.after)
+    return ending.at < world.state.backup.taken_at or _is_newer_than(world, ending.after)
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
