@@ -5,7 +5,6 @@
 
 from collections.abc import Callable
 from functools import cache, partial
-from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -103,9 +102,7 @@ def unreported(world: World, stretch: slice = ALL) -> Numbers:
 
 def vanished_lately(world: World) -> set[str]:
     """The VMs that left a host with no cause after some witness last answered."""
-    heard, endings = traces.heard_until(world), world.claims.notes.endings["vms"]
-    late = takewhile(lambda each: each[1].log_index >= heard, reversed(endings.items()))
-    numbers = [number for number, ending in late if ending.why in NO_CAUSE]
+    numbers = [number for number, ending in traces.unheard_ends(world) if ending.why in NO_CAUSE]
     return {claim.row.vm for claim in world.claims.at("vms", numbers)}
 
 

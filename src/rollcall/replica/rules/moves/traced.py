@@ -77,6 +77,5 @@ def _of_the_backup(world: World, vms: Hashes) -> dict[str, Hashes]:
 
 def _left_lately(world: World) -> set[str]:
     """The VMs that left a host, other than by deletion, after some witness last answered."""
-    heard, endings = traces.heard_until(world), world.claims.notes.endings["vms"]
-    numbers = [n for n, ending in endings.items() if ending.log_index >= heard and traces.is_in_doubt(ending)]
+    numbers = [number for number, ending in traces.unheard_ends(world) if traces.is_in_doubt(ending)]
     return {claim.row.vm for claim in world.claims.at("vms", numbers)}

@@ -6,7 +6,7 @@ It and all that it had then stay unknown.
 A registrar or storage node that has not answered since the VM left may have such a trace, so the VM waits for it.
 """
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 from rollcall.model.rows import AttachmentRow, ExportRow, VmRow
 from rollcall.model.tables import Key, Row, row_key
@@ -67,6 +67,12 @@ def heard_until(world: World) -> int:
         return 0
     windows = world.cover.kinds("", *_NO_VMS)
     return min([windows.round, *(last_call(world, host) for host in windows.missing + windows.attested)])
+
+
+def unheard_ends(world: World) -> Iterator[tuple[int, Ending]]:
+    """The VMs' rows, by number, that ended or ceased to be held after some witness last answered."""
+    heard, endings = heard_until(world), world.claims.notes.endings["vms"]
+    return ((number, end) for number, end in endings.items() if (end.held or end.log_index) >= heard)
 
 
 def last_call(world: World, host: str) -> int:
