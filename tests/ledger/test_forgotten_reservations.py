@@ -8,11 +8,14 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.ledger.order import give_up_the_generation
 from rollcall.replica.queries import reservations
 from tests.ledger import test_reserved_on_plain_libvirt as plain
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_reservations import FRONT, RIVALS, cancel, cloud, cold_start, is_held, notes_due, reserve, told
+from tests.ledger.test_restored_from_observing import greet, obeyed
 from tests.ledger.test_several_parts import HOSTS
 
 
@@ -186,3 +189,26 @@ def test_a_new_store_that_only_observes_has_no_copy_erased():
     desk.join("a", notes={id: json.dumps([number, held | {"keepers": []}])}, obeys=False)
     desk.join(keeper, notes=lost.copies[keeper], obeys=False)
     assert not notes_due(desk, keeper)
+
+
+@pytest.mark.parametrize(("generation", "store"), [(100, ""), (200, ""), (50, "earlier"), (200, "later")])
+def test_a_former_store_has_no_copy_erased_on_a_host_that_has_obeyed_another_since(generation, store):
+    """It cannot even read this note."""
+    give_up_the_generation((desk := four_racks()).world)
+    greet(desk, "c", obeyed(desk, generation, store))
+    desk.report("c", notes={"theirs": "[3,{}]"}, obeys=False)
+    assert notes_due(desk, "c") == ({} if store == "later" else {"theirs": ""})
+
+
+def test_an_erasure_that_was_due_earlier_waits_for_the_sessions_first_report():
+    """Its host may have obeyed another store meanwhile."""
+
+    def sent():
+        return sessions.standing(desk.state, sessions.connection_of(desk.state, desk.source("c"))).notes
+
+    (desk := four_racks()).report("c", notes={"theirs": "[3,{}]"})
+    desk.cut("c")
+    desk.connect("c")
+    assert not sent()
+    desk.report("c", notes={"theirs": "[3,{}]"})
+    assert sent() == {"theirs": ""}

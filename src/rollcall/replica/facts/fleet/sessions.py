@@ -387,7 +387,7 @@ def standing(state: State, connection: Connection) -> Standing:
         orders,
         heard=source.heard_version,
         quiet=connection.quiet,
-        notes=state.requests.to_note.get(source.id, {}),
+        notes=state.requests.to_note.get(source.id, {}) if source.baseline else {},  # That report renews them.
     )
 
 

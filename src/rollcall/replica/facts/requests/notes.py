@@ -16,6 +16,7 @@ from rollcall.model.protocol.agent import MAX_NOTES
 from rollcall.model.rows import VmRow
 from rollcall.model.tables import check_text, make_row
 from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.fleet.sessions import connection_of
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests.state import Given, Reservation
 
@@ -104,13 +105,21 @@ def _due(facts: Facts, source: Source) -> Iterator[tuple[str, Reservation | Give
                 yield name, said[0]
 
 
+def _may_erase(facts: Facts, source: Source) -> bool:
+    """Another store may need the note, if this one has never had a generation or the agent has obeyed another since."""
+    state, epoch = facts.state, facts.state.epoch
+    if epoch.signed or not epoch.last_generation:
+        return bool(epoch.signed)
+    hello = connection.hello if (connection := connection_of(state, source)) else None
+    return not hello or hello.store in ("", state.store) or hello.generation <= epoch.last_generation
+
+
 def send(facts: Facts, *hosts: str) -> None:
-    """A store that has never had a generation has nothing erased. It may be a trial, and another may need the note."""
-    known, epoch = facts.state.requests, facts.state.epoch
+    known = facts.state.requests
     for source in (each for host in hosts for each in facts.topology.sources.get(host, ())):
         kept, due = set(known.noted.get(source.id, ())), dict(islice(_due(facts, source), MAX_NOTES))
         known.to_note.pop(source.id, None)
-        if changes := sorted(kept ^ due.keys() if epoch.signed or epoch.last_generation else due.keys() - kept):
+        if changes := sorted(kept ^ due.keys() if _may_erase(facts, source) else due.keys() - kept):
             notes = {id: msgspec.json.encode((2, due[id])).decode() if id in due else "" for id in changes}
             known.to_note[source.id] = notes
         facts.notify(source.gateway, source.connection)
