@@ -17,15 +17,27 @@ class Count(NamedTuple):
     is_asked: bool = True  # Enough have said what they remember of another.
 
 
+def _listed(state: State) -> list[str]:
+    rows = (state.map.backup_hosts or state.map.roster_hosts).values()
+    return [row.host for row in rows if row.kind == "hypervisor"] or [row.host for row in rows if not row.kind]
+
+
 def count(state: State) -> Count:
     if (obeyed := state.gaps.obeyed) is None:
         return Count()
-    rows = (state.map.backup_hosts or state.map.roster_hosts).values()
-    listed = [row.host for row in rows if row.kind == "hypervisor"] or [row.host for row in rows if not row.kind]
+    listed = _listed(state)
     if not (lacking := tuple(host for host in listed if host not in obeyed)):
         return Count()
     spare = len(listed) - 2 * len(lacking)
     return Count(lacking, spare >= 0, spare > 0 or not state.gaps.inquiry)
+
+
+def has_answered(state: State) -> bool:
+    """More than half of a list, in a count that has not ended."""
+    if (obeyed := state.gaps.obeyed) is None:
+        return False
+    listed = _listed(state)
+    return 2 * len(obeyed.intersection(listed)) > len(listed)
 
 
 def begin(state: State) -> None:

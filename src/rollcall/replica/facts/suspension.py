@@ -4,26 +4,31 @@ A lost history may have taken that host back and given it an address, which nobo
 back gets no VM until every reachable agent has synced a later position, and one of the `witnesses` is among them. No
 such history is lost, then, if each witness, and half of all agents, remember a position from before the cold start and
 accept the store. Otherwise the operator must speak again.
+
+A copy from before the rebuild has no witnesses. Its words are suspended at the order, and its retirements count again
+once a `majority` has obeyed and remembers no other rebuild.
 """
 
 from rollcall.model.protocol.agent import Hello
-from rollcall.replica.facts import entries, witnesses
+from rollcall.replica.facts import entries, majority, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.gaps import Suspension
 from rollcall.replica.facts.state import State
 
 _ANY_POSITION = 1 << 62
+_A_MAJORITY = 1 << 62  # As `needed`: no number of witnesses will do.
 
 
 def begin(facts: Facts) -> None:
     """One that is still undecided goes on, and each witness must vouch anew."""
     state, gaps = facts.state, facts.state.gaps
-    if (old := gaps.suspension) and _is_superseded(state, old):
+    if (old := gaps.suspension) and (_awaits_a_majority(state) or _is_superseded(state, old)):
         gaps.suspension = None
     heard = {each.host for each in state.fleet.sources.values() if _may_witness(state, each)}
     pending = gaps.suspension or Suspension(dict.fromkeys(sorted(heard), _ANY_POSITION), (len(heard) + 1) // 2)
     if not (pending.witnesses or state.epoch.signed):  # See `note_advance`.
+        gaps.suspension = Suspension({}, _A_MAJORITY) if state.operator.roster or _has_old_retirements(state) else None
         return
     known = {*pending.witnesses, *pending.awaited}
     pending.witnesses = {host: min(index, state.index) for host, index in pending.witnesses.items()}
@@ -34,6 +39,14 @@ def begin(facts: Facts) -> None:
     pending.vouched, pending.of_the_list = set(), pending.of_the_list or not gaps.list_in_doubt
     pending.attested |= _suspend(facts)
     gaps.suspension = pending if pending.attested or gaps.list_in_doubt else None
+
+
+def _awaits_a_majority(state: State) -> bool:
+    return state.gaps.suspension is not None and state.gaps.suspension.needed == _A_MAJORITY
+
+
+def _has_old_retirements(state: State) -> bool:
+    return any(at < state.gaps.cold for each in (state.map.retired, state.map.retired_racks) for at in each.values())
 
 
 def note_entry(facts: Facts) -> None:
@@ -97,18 +110,34 @@ def note_advance(facts: Facts) -> None:
 
     Nor can any vouch for a cold start that came before the rebuild, since none had a position."""
     state = facts.state
-    if not state.epoch.signed and facts.entry_format == entries.FORMAT:
-        _undo_attestations(facts, state.gaps.cold)
     if state.gaps.rolled_back or any(
         each.lapse and not each.blind for each in state.fleet.sources.values() if _may_witness(state, each)
     ):
         _suspend(facts)
+    if not state.epoch.signed and facts.entry_format == entries.FORMAT:
+        _undo_attestations(facts, state.gaps.cold)
+        if _awaits_a_majority(state) and _suspend_at_the_order(state):
+            return
     state.gaps.suspension = None
+
+
+def _suspend_at_the_order(state: State) -> bool:
+    """Returns whether a majority can end that. It cannot for a roster, since a new host does not wait for one."""
+    gaps, is_final = state.gaps, state.gaps.list_in_doubt or state.operator.roster
+    gaps.retired_in_doubt |= _has_old_retirements(state)
+    gaps.list_in_doubt |= state.operator.roster or gaps.retired_in_doubt
+    return gaps.list_in_doubt and not is_final
+
+
+def ask_the_majority(state: State) -> None:
+    """One that remembered a lost rebuild has made the doubt final before it obeyed."""
+    if _awaits_a_majority(state) and majority.has_answered(state):
+        believe_the_list(state)
 
 
 def note_hello(state: State, hello: Hello) -> None:
     """An agent that has lost its memory accepts any history, and so does one whose first position was of this era."""
-    if not (pending := state.gaps.suspension):
+    if not (pending := state.gaps.suspension) or _awaits_a_majority(state):
         return
     pending.attested.discard(hello.host)
     if (
@@ -149,6 +178,8 @@ def _lift(facts: Facts, pending: Suspension) -> None:
 
 def believe_the_list(state: State) -> None:
     state.gaps.list_in_doubt = state.gaps.retired_in_doubt = False
+    if _awaits_a_majority(state):
+        state.gaps.suspension = None
 
 
 def note_return(state: State, host: str) -> None:

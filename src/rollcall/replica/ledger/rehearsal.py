@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from rollcall.model.machine import UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.signed import Signed
-from rollcall.replica.facts import effects
+from rollcall.replica.facts import effects, entries, majority
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Connection
@@ -35,7 +35,7 @@ def rebuild(facts: Facts, declining: Collection[str]) -> None:
     """Each other reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
     state, unproven = facts.state, set(with_a_wrong_clock(facts))
     answering = [source for source in state.fleet.sources.values() if source.reachable and source.host not in declining]
-    state.index += 1
+    state.index, facts.entry_format = state.index + 1, entries.FORMAT
     standby = replace(state.standby)
     order.record(facts, effects.Advanced(0, Signed(b"", b""), b""))
     state.standby = replace(standby, since=0)  # Drift still goes by its cut.
@@ -46,6 +46,7 @@ def rebuild(facts: Facts, declining: Collection[str]) -> None:
         source.session, source.baseline = state.index - 1, state.index
         source.obeys = not source.unfit and source.host not in unproven
         source.legacy = attribute(row, UNHOLDABLE).split() if row else []
+        majority.note_report(state, source)
         facts.changed(source)
     state.index += 1
     sessions.call(facts, None)

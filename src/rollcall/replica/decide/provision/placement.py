@@ -17,7 +17,7 @@ from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, repeats, room
+from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, repeats, room, taken_back
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -126,6 +126,10 @@ def _would_refuse(world: World, host: str, subnets: list[Subnet], request: Provi
     lacks_one = any(name and name not in gathered(about, kind) for name, kind in stock)
     unwired = networks != ANY_NETWORK and any(f" {each.row.network} " not in f" {networks} " for each in subnets)
     return lacks_one or unwired
+
+
+def _check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obstacle | None:
+    return proofs.check_host(world, subnets, host, job) or taken_back.check(world, host)
 
 
 def _racks(subnets: list[Subnet]) -> tuple[str, ...]:
@@ -304,9 +308,9 @@ class Placement:
     ) -> str | Obstacle:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
-            obstacle = proofs.check_host(world, subnets, fixed, job)
+            obstacle = _check_host(world, subnets, fixed, job)
             return obstacle or proofs.ready_for(world, job, fixed) or fixed
-        draft.hosts = [host for host in draft.hosts if not proofs.check_host(world, subnets, host, job)]
+        draft.hosts = [host for host in draft.hosts if not _check_host(world, subnets, host, job)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
             draft.hosts += self._choose_host(world, subnets, job, draft.hosts)
@@ -337,7 +341,7 @@ class Placement:
                 rank = _BUSY if self._is_busy(host, subnets[0].name) else _READY
                 rank = _REFUSES if _would_refuse(world, host, subnets, job.request) else rank
                 rank = _REFUSES if rank < best and dhcp_ranges.leave_none(world, subnets, job, host) else rank
-                if rank < best and host not in tried and not proofs.check_host(world, subnets, host, job):
+                if rank < best and host not in tried and not _check_host(world, subnets, host, job):
                     if rank == _READY:
                         return [host]
                     found, best = [host], rank

@@ -52,6 +52,7 @@ def keep_leases(facts: Facts, holders: Holders) -> None:
             expire(facts, name)
         elif stale := holders.stale.get(name if name in holders.dates else UNNAMED):
             _silence(facts, gateway, list(gateway.connections) if EVERY_CONNECTION in stale else stale)
+    suspension.ask_the_majority(state)
     witnesses.tick(facts)
 
 
@@ -395,6 +396,7 @@ def call(facts: Facts, hosts: list[str] | None) -> None:
     """Call a round, numbered by the current index, of these hosts or of everyone."""
     if hosts is None:
         facts.state.fleet.round, facts.effects.everyone = facts.state.index, True
+        suspension.ask_the_majority(facts.state)  # No proof that this round gives need wait for the next tick.
     for host in hosts or ():
         for source in facts.topology.sources.get(host, ()):
             source.called = facts.state.index
