@@ -136,7 +136,7 @@ def test_a_keeper_is_in_another_rack_and_drops_its_copy_with_the_reservation():
 
 
 @pytest.mark.parametrize("silent", [0, 1, 2, 3])
-def test_the_caller_waits_for_a_second_copy_but_for_no_silent_host(silent):
+def test_the_caller_waits_for_a_second_copy_but_for_no_silent_keeper(silent):
     desk = cloud()
     desk.keep_copies = lambda: None
     request = reserve(desk, subnet="t", ip="", ports=(), volume="")
@@ -146,7 +146,21 @@ def test_the_caller_waits_for_a_second_copy_but_for_no_silent_host(silent):
         desk.cut(host)
     del desk.keep_copies
     desk.run(2)
-    assert held.is_noted and any(desk.copies.values()) == (silent < 3)
+    assert held.is_noted == any(desk.copies.values()) == (silent < 3)
+
+
+def test_with_every_other_host_silent_it_waits_for_the_first_to_return():
+    desk = cloud()
+    desk.keep_copies = lambda: None
+    request = reserve(desk, subnet="t", ip="", ports=(), volume="")
+    for host in HOSTS.keys() - {"a"}:
+        desk.cut(host)
+    del desk.keep_copies
+    desk.run(2)
+    assert told(desk, request) == "uncertain unanswered"
+    come_back(desk, "b")
+    desk.run(2)
+    assert desk.copies["b"][request.request] and desk.state.requests.reservations[request.request].is_noted
 
 
 def built_on_plain_libvirt():

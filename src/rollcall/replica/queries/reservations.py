@@ -74,7 +74,7 @@ def _doubt(world: World, held: Reservation) -> Problem | None:
     if is_closed(world):
         return Problem(code="closed", message="It is still held, but provisioning is closed.", next_step=anew)
     if not held.is_noted:
-        message = f"{held.host} has yet to save its copy."
+        message = f"{held.host}, or a second host, has yet to save its copy."
         return Problem(code="unanswered", message=message, next_step="Send the same request again later.")
     if why := reservations.objection(world, held):
         return Problem(code="reservation-in-doubt", message=f"It is still held. {why}.", next_step=anew)

@@ -72,10 +72,15 @@ def _needed_keepers(facts: Facts, held: Reservation) -> list[str]:
     return [host for host in held.keepers if _rack(facts, host) in reach] or held.keepers
 
 
+def _needs_a_keeper(facts: Facts, held: Reservation) -> bool:
+    """Also while none can be chosen, unless its host is the only one with an agent."""
+    return bool(held.era) and any(host != held.host and own for host, own in facts.topology.sources.items())
+
+
 def has_lost_its_keepers(facts: Facts, held: Reservation) -> bool:
     needed = _needed_keepers(facts, held)
     sources = (each for host in needed for each in facts.topology.sources.get(host, ()))
-    return bool(needed) and not any(_can_keep(facts, each) for each in sources)
+    return (bool(needed) or _needs_a_keeper(facts, held)) and not any(_can_keep(facts, each) for each in sources)
 
 
 def is_saved(facts: Facts, held: Reservation) -> bool:
@@ -83,8 +88,7 @@ def is_saved(facts: Facts, held: Reservation) -> bool:
         sources = facts.topology.sources.get(host, ())
         return any(held.request.request in facts.state.requests.noted.get(each.id, ()) for each in sources)
 
-    needed = _needed_keepers(facts, held)
-    return is_on(held.host) and (not needed or any(map(is_on, needed)))
+    return is_on(held.host) and (any(map(is_on, _needed_keepers(facts, held))) or not _needs_a_keeper(facts, held))
 
 
 def _is_only_record(facts: Facts, vm: VmRow) -> bool:

@@ -75,7 +75,7 @@ def tick(facts: Facts) -> None:
             former, held.keepers = held.keepers, notes.choose_keepers(facts, held)
             facts.reserved.add(held)
             notes.send(facts, *former, *held.keepers)
-            _confirm_if_saved(facts, held)
+        _confirm_if_saved(facts, held)
 
 
 def _recover_owner(facts: Facts, host: str, vm: str, note: str) -> None:
