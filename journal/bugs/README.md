@@ -31,11 +31,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
 - [every-record-of-a-step-is-lost](every-record-of-a-step-is-lost.md)
 - [first-witnesses-are-not-awaited](first-witnesses-are-not-awaited.md)
+- [forgetful-host-is-missed](forgetful-host-is-missed.md)
 - [forgotten-create-lapses](forgotten-create-lapses.md)
 - [generation-file-falls-behind](generation-file-falls-behind.md)
 - [half-made-vm-is-created](half-made-vm-is-created.md)
 - [hand-back-loses-its-signature](hand-back-loses-its-signature.md)
 - [host-named-late-after-a-restore](host-named-late-after-a-restore.md)
+- [lapse-erases-a-reservation](lapse-erases-a-reservation.md)
 - [lapse-hides-its-binding](lapse-hides-its-binding.md)
 - [lapsed-request-makes-its-vm](lapsed-request-makes-its-vm.md)
 - [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
@@ -66,6 +68,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [refused-after-its-vm-was-deleted](refused-after-its-vm-was-deleted.md)
 - [requests-outlive-their-era](requests-outlive-their-era.md)
 - [reservation-copy-erased-with-memory](reservation-copy-erased-with-memory.md)
+- [reservation-has-one-copy](reservation-has-one-copy.md)
 - [reservation-in-a-lost-subnet](reservation-in-a-lost-subnet.md)
 - [reservation-lost-with-its-host](reservation-lost-with-its-host.md)
 - [restore-credits-another-request](restore-credits-another-request.md)
@@ -253,6 +256,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [dnsmasq-binds-cards](dnsmasq-binds-cards.md)
 - [domain-made-anew-loses-its-address](domain-made-anew-loses-its-address.md)
 - [export-ends-a-likeness](export-ends-a-likeness.md)
+- [export-has-an-address-twice](export-has-an-address-twice.md)
 - [held-address-absent-under-an-overlap](held-address-absent-under-an-overlap.md)
 - [held-address-reads-absent](held-address-reads-absent.md)
 - [hold-hides-an-addresses-port](hold-hides-an-addresses-port.md)
@@ -269,6 +273,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [one-address-under-two-ids](one-address-under-two-ids.md)
 - [one-card-two-ports](one-card-two-ports.md)
 - [other-uuid-ends-a-likeness](other-uuid-ends-a-likeness.md)
+- [overlap-hides-a-move](overlap-hides-a-move.md)
 - [overlap-list-differs-from-get](overlap-list-differs-from-get.md)
 - [overlap-scope-complete](overlap-scope-complete.md)
 - [ovn-binds-another-mac](ovn-binds-another-mac.md)
@@ -392,6 +397,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [running-data-file](running-data-file.md)
 - [script-prints-a-table-twice](script-prints-a-table-twice.md)
 - [scripts-autostart-fails-a-stop](scripts-autostart-fails-a-stop.md)
+- [scripts-false-counts-as-true](scripts-false-counts-as-true.md)
 - [scripts-gateway-is-given-out](scripts-gateway-is-given-out.md)
 - [scripts-kept-back-is-dropped](scripts-kept-back-is-dropped.md)
 - [second-dhcp-server-leases-it](second-dhcp-server-leases-it.md)
@@ -440,8 +446,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [deleted-members-range-returns](deleted-members-range-returns.md)
 - [deleted-rule-for-an-empty-group-returns](deleted-rule-for-an-empty-group-returns.md)
 - [detached-volume-returns](detached-volume-returns.md)
-- [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [dhcp-comes-back](dhcp-comes-back.md)
+- [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [ephemeral-disk-loses-its-base](ephemeral-disk-loses-its-base.md)
 - [every-host-forgot-a-member](every-host-forgot-a-member.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
@@ -464,6 +470,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [newer-hypervisor-is-cut-off](newer-hypervisor-is-cut-off.md)
 - [newer-routers](newer-routers.md)
 - [newer-rule-admits-a-deleted-range](newer-rule-admits-a-deleted-range.md)
+- [newer-rule-for-an-empty-group-is-lost](newer-rule-for-an-empty-group-is-lost.md)
 - [newer-subnet-loses-its-settings](newer-subnet-loses-its-settings.md)
 - [newer-vm-loses-its-topology](newer-vm-loses-its-topology.md)
 - [old-rebuild-passes-for-new](old-rebuild-passes-for-new.md)
@@ -478,6 +485,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rebuilt-vm-keeps-ide](rebuilt-vm-keeps-ide.md)
 - [recovered-vm-takes-no-snapshot](recovered-vm-takes-no-snapshot.md)
 - [removed-pair-returns](removed-pair-returns.md)
+- [renumbering-cut-short-is-not-named](renumbering-cut-short-is-not-named.md)
 - [repair-calls-it-gone](repair-calls-it-gone.md)
 - [repair-changes-firewalls](repair-changes-firewalls.md)
 - [repair-disables-router-port](repair-disables-router-port.md)
@@ -533,6 +541,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
 - [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
 - [unseen-vms-network-is-deleted](unseen-vms-network-is-deleted.md)
+- [unused-newer-subnet-is-lost](unused-newer-subnet-is-lost.md)
 - [unused-newer-subnet-stops-verify](unused-newer-subnet-stops-verify.md)
 - [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)
 - [verify-passes-a-started-vm](verify-passes-a-started-vm.md)
@@ -570,6 +579,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [created-vm-never-changes](created-vm-never-changes.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
 - [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
+- [diff-is-sure-of-a-doubted-address](diff-is-sure-of-a-doubted-address.md)
 - [diff-lacks-a-reserved-address](diff-lacks-a-reserved-address.md)
 - [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
 - [dump-with-sequence-is-refused](dump-with-sequence-is-refused.md)
@@ -580,18 +590,24 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [earlier-user-outranks-former-owner](earlier-user-outranks-former-owner.md)
 - [export-as-backup-beats-report](export-as-backup-beats-report.md)
 - [export-as-the-next-backup](export-as-the-next-backup.md)
+- [export-changes-the-backups-side](export-changes-the-backups-side.md)
 - [export-complete-with-unknown](export-complete-with-unknown.md)
 - [export-cut-in-a-header](export-cut-in-a-header.md)
 - [export-destroys-last-good](export-destroys-last-good.md)
+- [export-ends-a-conflict](export-ends-a-conflict.md)
 - [export-forgets-a-volumes-owner](export-forgets-a-volumes-owner.md)
 - [export-frees-pending-provision](export-frees-pending-provision.md)
+- [export-is-refused-as-a-backup](export-is-refused-as-a-backup.md)
 - [export-loses-kept-back](export-loses-kept-back.md)
 - [export-loses-volume-paths](export-loses-volume-paths.md)
+- [export-unties-a-running-guests-address](export-unties-a-running-guests-address.md)
 - [feed-deletion-loses-its-addresses](feed-deletion-loses-its-addresses.md)
 - [feed-gives-an-address-to-two-vms](feed-gives-an-address-to-two-vms.md)
 - [first-backup-drops-reserved-addresses](first-backup-drops-reserved-addresses.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
 - [formula-after-a-semicolon](formula-after-a-semicolon.md)
+- [get-names-a-volumes-former-owner](get-names-a-volumes-former-owner.md)
+- [hold-ends-with-its-ports-row](hold-ends-with-its-ports-row.md)
 - [kept-back-misspelt](kept-back-misspelt.md)
 - [late-unexport-cuts-off-a-new-vm](late-unexport-cuts-off-a-new-vm.md)
 - [left-host-stays-held](left-host-stays-held.md)
@@ -632,11 +648,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [standby-refuses-what-was-handed-back](standby-refuses-what-was-handed-back.md)
 - [standby-takes-backup-without-addresses](standby-takes-backup-without-addresses.md)
 - [standby-takes-backup-without-subnets](standby-takes-backup-without-subnets.md)
+- [standby-trusts-a-report-too-far](standby-trusts-a-report-too-far.md)
 - [tgt-unexport-while-logged-in](tgt-unexport-while-logged-in.md)
 - [verify-fails-on-stored-routines](verify-fails-on-stored-routines.md)
 
 ## A check or decision was applied at the wrong time
 
+- [abandon-outlives-its-incident](abandon-outlives-its-incident.md)
 - [abandoned-repeat-taints-later-steps](abandoned-repeat-taints-later-steps.md)
 - [approval-outlives-a-change-and-back](approval-outlives-a-change-and-back.md)
 - [callers-hold-up-the-hand-back](callers-hold-up-the-hand-back.md)
@@ -670,6 +688,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-hand-back-wipes-drift](late-hand-back-wipes-drift.md)
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
+- [late-word-of-a-shelving](late-word-of-a-shelving.md)
 - [leads-about-a-new-key](leads-about-a-new-key.md)
 - [leftovers-plan-can-never-run](leftovers-plan-can-never-run.md)
 - [lying-agent](lying-agent.md)
@@ -727,7 +746,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unheard-revocation](unheard-revocation.md)
 - [unsure-vm-after-the-answer](unsure-vm-after-the-answer.md)
 - [waiting-order-outlasts-a-namesake](waiting-order-outlasts-a-namesake.md)
+- [watch-counts-a-dead-daemon](watch-counts-a-dead-daemon.md)
 - [watch-misses-a-second-role](watch-misses-a-second-role.md)
+- [watch-passes-a-cut-link](watch-passes-a-cut-link.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
 - [wrong-database-acts-before-the-watch](wrong-database-acts-before-the-watch.md)
 
@@ -741,6 +762,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [old-approve-drops-kept](old-approve-drops-kept.md)
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
+- [snapshot-of-old-data-is-not-converted](snapshot-of-old-data-is-not-converted.md)
 - [upgrade-after-a-renewal](upgrade-after-a-renewal.md)
 - [upgrade-awaits-a-retired-witness](upgrade-awaits-a-retired-witness.md)
 - [upgrade-during-an-action](upgrade-during-an-action.md)
@@ -867,6 +889,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [doctor-misses-a-damaged-log](doctor-misses-a-damaged-log.md)
 - [doctor-reads-unloaded-certificate](doctor-reads-unloaded-certificate.md)
 - [drill-kills-a-stranger](drill-kills-a-stranger.md)
+- [export-ends-before-its-kill](export-ends-before-its-kill.md)
+- [feed-loses-what-waits-in-a-pipe](feed-loses-what-waits-in-a-pipe.md)
 - [follow-quits-in-an-outage](follow-quits-in-an-outage.md)
 - [group-of-newer-members-is-not-known](group-of-newer-members-is-not-known.md)
 - [lab-privsep-deadlock](lab-privsep-deadlock.md)
