@@ -34,8 +34,7 @@ under the host names `a` and `b`, for which every other test's new agents then w
 
 - An estate's events have fixed times, and expect an answer a few seconds later. A stall that long fails them.
 - So does a stall that makes a host silent just before a read that expects `live`.
-- Two tests must strike while a backup is read or sent. On a busy machine `test_early_order` had 0.62, 0.72 and 1.04 s to do so.
-  `test_bulk`'s command ended 1.7 s after its fault.
+- `test_bulk` must strike while a backup is sent, which takes 1.1 to 1.7 s. `test_early_order` had only 0.62 to 1.04 s, so its command is now paused during each look at the store.
 - Other clouds' labs may lose their databases while one of neutron's agents is at work. We know of no sign that they are all idle.
 
 ## Three failures of one commit

@@ -24,6 +24,6 @@ A silent host's VM was carried over without its attachments.
 **Cost.** A subnet that was really deleted stays until its registrar drops it. A VM that was really deleted on a silent host stays until that host answers, or is retired.
 A dump that lags two nights behind the removal of a VM's last address may need `--trust-backup`.
 
-**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM.
+**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM. The last test in the file below is an expected failure for that.
 
 **Tests.** Eight near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.

@@ -83,6 +83,18 @@ def provision(cloud, replica, subnet, ip, request=""):
     return cloud.post(replica, "provision", **wish)[1]
 
 
+def pause_at_the_order(cloud, leader):
+    """The command runs only between two looks, so a slow look cannot let it finish its reading."""
+
+    def is_ordered():
+        cloud.signal("rebuild", signal.SIGSTOP)
+        if not (generation := cloud.get(leader, "status")[1].get("generation")):
+            cloud.signal("rebuild", signal.SIGCONT)
+        return generation
+
+    until(is_ordered)
+
+
 def break_off(cloud, _):
     cloud.kill("rebuild")
 
@@ -124,8 +136,7 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
             vms.write_bytes(sound + b"last,a,,p,many,1,running\r\n")
         with Tempter(cloud) as tempter:
             cloud.spawn("rebuild", "rebuild", *ORDER)
-            until(lambda: cloud.get(leader, "status")[1].get("generation"))
-            cloud.signal("rebuild", signal.SIGSTOP)
+            pause_at_the_order(cloud, leader)
             assert "Read the backup" not in cloud.log("rebuild"), "the order was not early"
             fault(cloud, leader)
             cloud.ready()

@@ -9,6 +9,7 @@ from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.plain import PLACES, guest, listed, refusal, uuid
 from tests.ledger.plain import SUBNET as PLAIN_SUBNET
 from tests.ledger.test_made_up_ids import match
+from tests.open_bugs import bug
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
 
@@ -490,3 +491,15 @@ def test_a_vm_that_only_a_backup_named_keeps_its_volume_too(ip):
         desk.nights(1, rest, vm(f"new-{night}", "b"))
         assert desk.world.backup.find("vms", (f"new-{night}",)) and len(desk.world.backup.find("vms", ("web",))) == 1
         assert [row.vm for row in desk.world.backup.find("attachments", ("disk",))] == ["web"]
+
+
+@pytest.mark.parametrize("had_an_agent", [True, bug(False, "standby-trusts-a-report-too-far")])
+def test_a_dump_alone_drops_no_vm_of_a_host_that_nobody_hears(had_an_agent):
+    desk = Nights(OTHERS, vm("web", "a", ip="10.0.0.2"))
+    if had_an_agent:
+        desk.join("a")
+        desk.cut("a")
+    desk.nights(1, OTHERS, vm("new", "b"))
+    if not desk.world.backup.find("vms", ("new",)):
+        raise RuntimeError("the backup was to be taken")
+    assert desk.world.backup.find("ips", ("s", "10.0.0.2"))
