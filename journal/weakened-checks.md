@@ -33,3 +33,8 @@ looked each up in the code, and narrowed those that could be. The numbers are th
 | `restores` 510252 | A deleted VM stayed `moving`, since its destination had lost the stay | The new ground of K107 |
 | `losses` 510287 | A VM went to another host and back between two reports, with no id, and was deleted. It stays `moving` | Open, and it fails at adcd19ab too. It looks like [a round trip](bugs/round-trip-of-a-duplicate.md), and was given no excuse |
 | `long` 520070 | A rack was `complete` without a twin on a falsely retired host | A mistake in the first version for K108, which owed every copy once one was reported |
+
+## Beside a forgetful hypervisor
+
+A request with its own VM id is [now refused there](bugs/forgotten-create-lapses.md). tests/sim/needless.py counts those in a figure with no ceiling, and no longer among all plain requests that are not granted.
+A second reader (a model) called that looser. The ceilings also held without it, when the fix was made.

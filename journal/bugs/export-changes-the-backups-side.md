@@ -1,6 +1,6 @@
 # With an export as the backup, `--keep backup` deletes the original
 
-**Found by** an independent tester (a model). Fixed.
+**Found by** an independent tester (a model). Fixed, but for one shape.
 
 **How it showed.** The backup had a VM on host a, and a copy appeared on b. The plan deleted the copy. In a store that was rebuilt from the export, it deleted the one on a.
 
@@ -12,5 +12,7 @@
 so unreachable ports and addresses are marked too. Such a row names no side, and the plan leaves the conflict out. This holds for exports of earlier releases as well.
 
 **Cost.** Each of those conflicts needs its own `resolve`, or another rule.
+
+**What is left.** A second tester (a model) found that a copy is exported as plainly `live` if the original's host has never answered. It then still passes for the backup's side. The export would have to say where its own backup had the VM. That has not been tried, and has an expected failure.
 
 **Test.** `test_the_side_that_an_export_shows_is_not_the_backups` in tests/export/test_no_surer.py.

@@ -19,3 +19,6 @@ and where the guest's host had not answered yet.
 **Cost.** An export makes one more pass over its addresses, by columns: 14 of 197 ms of CPU for 200,000. An export of an earlier release has no such column, and cannot be mended.
 
 **Test.** The first three in tests/export/test_no_surer.py.
+
+**A regression,** found by a second tester (a model). Each seen holder of a shared address names every unseen one, so 500 of each gave the next store 250,500 rows, and its export took 59 s instead of 2.
+Reading now makes one row for each port. The file itself still grows with the square: it had 9 MB.

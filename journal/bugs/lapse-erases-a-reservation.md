@@ -19,4 +19,6 @@ To keep `lapsed` beside the recovered reservation lost on paper: the caller woul
 **Cost.** While a switch or a storage node is silent after a cold start, earlier requests to reserve stay `uncertain`, and open ones keep their parts.
 If a keeper that was attested or retired comes back, `lapsed` turns into `uncertain`.
 
+**What is left.** A second tester (a model) found that a cancel of a lapsed request is answered but not recorded. If such a keeper then returns, the reservation is held again until a second cancel. Nothing is given twice. It has an expected failure.
+
 **Tests.** tests/ledger/test_lapsed_reservations.py, for each kind of keeper and for copies with and without the request.

@@ -9,6 +9,9 @@ While the VM was between hosts, it read `reserved` under the old id, with the de
 
 **Fix.** A `reserved` address also gives way to one that is `moving`.
 
+**A regression.** Lists and exports leave out a row if a read answers with another subnet's. So a second tester (a model) lost a running guest's unseen address from an export, while another VM with that address was moving.
+The same had always happened while that other VM ran. Such a row now stays, so the export has the address under both subnets.
+
 **Cost.** One more look-up for each reserved address of an overlapping subnet. It was not timed.
 
-**Test.** The last in tests/ledger/test_addresses.py failed without the fix. The tester's script is right.
+**Test.** The last two in tests/ledger/test_addresses.py failed without the fix. The tester's script is right.

@@ -10,6 +10,9 @@
 
 **Fix.** While another host has an agent, the caller waits for a second copy, and the store goes on looking for a keeper.
 
+**It fell short,** as a second tester (a model) showed. The host's own copy does not name keepers that were chosen later, so a store that recovered it from there erased theirs.
+A host whose own copy names it as a keeper now becomes one again. Of more than four, the first is dropped.
+
 **Cost.** With every other host silent, a reservation is `uncertain` until one returns. The old test's case of three silent hosts now expects that.
 
-**Test.** `test_with_every_other_host_silent_it_waits_for_the_first_to_return` in tests/ledger/test_forgotten_reservations.py.
+**Tests.** `test_with_every_other_host_silent_it_waits_for_the_first_to_return` and the last in tests/ledger/test_forgotten_reservations.py.

@@ -28,6 +28,7 @@ In turn, a host that was once retired, or stands in a retired rack, gets no VM u
 
 **Cost.** The operator repeats an attestation or a roster. A standby with a retirement and a later cold start needs `roster confirm` if half of its hypervisors stay dark, or if another cold start or an advance comes before enough have obeyed.
 While under half have obeyed, a host that was only attested waits too: the state keeps no more than the last word on each host. If half never obey, a backup without the lost hosts ends that wait.
+A second tester (a model) met this with one of two equal racks dark: the other's subnet was blocked until `roster confirm`, and each refusal took 10 s.
 
 **Bound.** Two rebuilds with different lists of hosts may still miss each other, as may two whose common agents have all lost their memory. A new `roster confirm` is believed.
 

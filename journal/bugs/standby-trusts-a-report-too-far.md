@@ -17,6 +17,9 @@
 **Three fixes were incomplete,** as that tester showed too. A subnet was not carried over if its registrar kept back any address at all. An earlier user of a volume outranked its last project.
 A silent host's VM was carried over without its attachments.
 
+**Two more regressions,** found by a third tester (a model). Putting the last project first let it outrank a later user for good. Now both count, so neither project gets the volume until a backup names one.
+Subnets that were carried over added up too, and are now marked as well.
+
 **Replay.** These checks run again when a log is replayed, so a stricter build can refuse a backup that an unreleased one took. The logs of 0.5.0 are not checked. A release that changes them must convert the log.
 
 **An option that lost.** Carrying over the volume's row would keep its owner too, but `drift` would no longer call a leaked volume `orphaned`.
@@ -24,6 +27,6 @@ A silent host's VM was carried over without its attachments.
 **Cost.** A subnet that was really deleted stays until its registrar drops it. A VM that was really deleted on a silent host stays until that host answers, or is retired.
 A dump that lags two nights behind the removal of a VM's last address may need `--trust-backup`.
 
-**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM. The last test in the file below is an expected failure for that.
+**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM. The file below has an expected failure for that.
 
-**Tests.** Eight near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.
+**Tests.** Those near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.

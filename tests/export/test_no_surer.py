@@ -14,6 +14,7 @@ from rollcall.replica.queries.lookups import Lookups
 from tests.export.test_second_loss import export, from_its_export
 from tests.ledger.desk import host_row, merged, rows, vm
 from tests.ledger.plain import PLACES, SUBNET, cloud, exported, fields, refusal
+from tests.open_bugs import bug
 
 IP = "10.0.0.5"
 OTHER = vm("other", "b", ip=IP, subnet=SUBNET)
@@ -205,3 +206,23 @@ def test_what_an_agent_no_longer_tells_does_not_come_back_from_an_export(tmp_pat
     desk = from_its_export(desk, tmp_path / "out", st=NODE)
     assert "snapshots" not in fields(desk, "volume", "data")
     assert "unheld" not in fields(desk, "host", "st")
+
+
+@pytest.mark.parametrize("had_answered", [True, bug(False, "export-changes-the-backups-side")])
+def test_a_stray_copy_is_not_the_backups_side_while_the_original_is_dark(tmp_path, had_answered):
+    web, stray = vm("web", "c"), vm("web", "b")
+    desk = cloud(merged(web, rows(hosts=[host_row("c")])), **{"c": web} if had_answered else {}, b=stray)
+    again = from_its_export(desk, tmp_path / "out", c=web, b=stray)
+    assert kept_sides(again, "duplicate-vms", "backup") != "b"
+
+
+def test_each_unseen_holder_of_a_shared_address_gets_one_row(tmp_path):
+    seen = [vm(f"seen-{n}", "b") | address(f"seen-{n}-port", host="b", shared="true") for n in range(3)]
+    desk = cloud(merged(guest(), address("web port", shared="true"), *seen), c=guest(), b=merged(*seen))
+    export(desk, tmp_path / "out")
+    assert [row[2] for row in blocks.decode(read_backup([tmp_path / "out"]).blocks)["ips"]].count("web port") == 1
+
+
+def test_a_standbys_mark_does_not_show_on_a_reported_vm():
+    desk = cloud(rows(vms=[{"vm": "web", "host": "a", "unlisted": "true"}]), a=vm("web", "a"))
+    assert "unlisted" not in fields(desk, "vm", "web")

@@ -13,6 +13,7 @@ from rollcall.replica.queries import lists, plans, queue
 from rollcall.replica.rules.grants import proofs
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, merged, rows
+from tests.ledger.plain import exported
 from tests.ledger.test_model import everything
 
 WIDE = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -313,3 +314,14 @@ def test_an_address_on_its_way_is_not_merely_reserved_under_an_overlapping_subne
     assert {desk.read("ip", "10.0.0.5", name) for name in ("s", "half")} == {"unknown moving"}
     listed = lists.listing(desk.world, requests.Filter(kind="ip", state="reserved")).readings
     assert [reading.id for reading in listed] == ["10.0.0.6"]
+
+
+@pytest.mark.parametrize("rival", ["runs", "moves"])
+def test_an_export_keeps_a_guests_unseen_address_beside_a_rival_in_an_overlapping_subnet(rival):
+    listed, other = guest("web", "b", "half", "10.0.0.5"), guest("v", "a", "s", "10.0.0.5")
+    card = rows(ports=[{"port": "web-port", "host": "b", "vm": "web", "network": "n", "unseen": "ips"}], ips=[])
+    desk = cloud(merged(described(WIDE, HALF), listed), a=other, b=listed | card)
+    if rival == "moves":
+        desk.report("a", removed=other, why="migrated")
+    desk.roll_call()
+    assert ("half", "web-port") in {(row["subnet"], row["port"]) for row in exported(desk, "ips")}

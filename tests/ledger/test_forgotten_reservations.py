@@ -226,3 +226,19 @@ def test_an_erasure_that_was_due_earlier_waits_for_the_sessions_first_report():
     assert not sent()
     desk.report("c", notes={"theirs": "[3,{}]"})
     assert sent() == {"theirs": ""}
+
+
+def test_a_keeper_that_its_hosts_copy_does_not_name_keeps_its_own():
+    lost = cloud()
+    lost.keep_copies = lambda: None
+    id = reserve(lost, subnet="t", ip="", ports=(), volume="").request
+    for host in (first := lost.state.requests.reservations[id].keepers):
+        lost.cut(host)
+    del lost.keep_copies
+    lost.run(2)
+    (late,) = HOSTS.keys() - {"a", *first}
+    new_term(desk := cloud(), "cold")
+    for host, copies in (("a", lost.notes), (late, lost.copies[late])):
+        desk.connect(host)
+        desk.report(host, notes=copies)
+    assert late in desk.state.requests.reservations[id].keepers and not notes_due(desk, late)

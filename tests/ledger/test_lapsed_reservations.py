@@ -9,6 +9,7 @@ from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries import reservations
 from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_reservations import RIVALS, cancel, cloud, is_held, notes_due, reserve, told
+from tests.open_bugs import bug
 
 
 def restored(knows_the_request, silent):
@@ -70,4 +71,15 @@ def test_a_copy_that_comes_after_it_was_given_up_is_kept_until_a_cancel(end):
     assert notes_due(desk, "st").get(request.request) != ""
     assert cancel(desk, request) == "cancelled"
     comes_back(desk, "st", notes)
+    assert not reservations.listing(desk.world)
+
+
+@pytest.mark.parametrize("has_a_copy", [False, bug(True, "lapse-erases-a-reservation")])
+def test_a_cancel_after_the_lapse_is_the_last_word(has_a_copy):
+    desk, request, notes = restored(True, "st")
+    desk.decide(requests.Attest(hosts=["st"]))
+    desk.run(20)
+    if cancel(desk, request) != "cancelled":
+        raise RuntimeError("the cancel was to be confirmed")
+    comes_back(desk, "st", notes if has_a_copy else {})
     assert not reservations.listing(desk.world)

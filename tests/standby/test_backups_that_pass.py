@@ -466,7 +466,7 @@ def test_what_is_carried_over_for_a_silent_host_makes_no_honest_backup_look_smal
         assert desk.world.backup.find("vms", (f"{day}-0",)) and desk.world.backup.find("ips", ("s", "10.0.1.1"))
 
 
-def test_a_volumes_last_project_outranks_an_earlier_user():
+def test_a_volumes_last_project_and_its_last_user_both_count():
     def volume(name, project=""):
         return rows(volumes=[{"volume": name, "host": "st", "project": project}])
 
@@ -478,7 +478,8 @@ def test_a_volumes_last_project_outranks_an_earlier_user():
     desk.join("a", user, use)
     desk.report("a", removed=use, why="deleted")
     desk.night(rest)
-    assert not desk.world.backup.find("volumes", ("disk",)) and owners.of_volume(desk.world, "disk") == ["buyer"]
+    assert not desk.world.backup.find("volumes", ("disk",))
+    assert owners.of_volume(desk.world, "disk") == ["buyer", "seller"]
 
 
 @pytest.mark.parametrize("ip", ["10.0.0.2", ""])
@@ -503,3 +504,17 @@ def test_a_dump_alone_drops_no_vm_of_a_host_that_nobody_hears(had_an_agent):
     if not desk.world.backup.find("vms", ("new",)):
         raise RuntimeError("the backup was to be taken")
     assert desk.world.backup.find("ips", ("s", "10.0.0.2"))
+
+
+def test_subnets_that_are_carried_over_make_no_honest_backup_look_small():
+    def subnets(count):
+        plain = ({"subnet": f"t{n}", "network": f"m{n}", "cidr": f"10.2.{n}.0/24"} for n in range(count))
+        return rows(subnets=[each | {"registrar": "b", "gateway_ip": each["cidr"][:-4] + "1"} for each in plain])
+
+    desk = Nights(OTHERS, subnets(40))
+    desk.join("b", OTHERS, subnets(40))
+    for count in (30, 23, 17, 13):
+        desk.nights(1, OTHERS, subnets(count), vm(f"new-{count}", "a"))
+        assert (
+            desk.world.backup.find("vms", (f"new-{count}",)) and len(desk.world.backup.find("subnets", ("t39",))) == 1
+        )

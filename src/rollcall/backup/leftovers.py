@@ -62,13 +62,15 @@ def _mark_sides(piece: Piece, present: pa.Table) -> None:
 
 def _add_keepers(piece: Piece) -> None:
     """A row for each further port that may use an address. They come first, since the store shows the last row."""
-    marked, added = pc.not_equal(piece.cells[KEPT_FOR], EMPTY), []
+    marked, added = pc.not_equal(piece.cells[KEPT_FOR], EMPTY), {}
     for row in piece.cells.filter(marked).to_pylist():
         own = {name: cell if name in ("subnet", "ip", "shared", ORIGIN) else "" for name, cell in row.items()}
         words = (word for word in row[KEPT_FOR].split() if unquote(word) != row["port"])
-        added += [own | {"port": unquote(word), KEPT_FOR: word} for word in words]
+        added |= {
+            (own.get("subnet"), own.get("ip"), word): own | {"port": unquote(word), KEPT_FOR: word} for word in words
+        }
     piece.replace(KEPT_FOR, marked, "")
-    piece.cells = pa.concat_tables([pa.Table.from_pylist(added, piece.cells.schema), piece.cells])
+    piece.cells = pa.concat_tables([pa.Table.from_pylist(list(added.values()), piece.cells.schema), piece.cells])
 
 
 def strip_total(piece: Piece) -> None:

@@ -21,6 +21,7 @@ from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED, FORGOT
 from rollcall.replica.queries import pairs
 from rollcall.replica.queries.likeness import Grounds, Likeness
 from rollcall.replica.queries.pairs import Bytes
+from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.conflicts.troubles import Trouble
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
@@ -139,7 +140,8 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
 
 
 def to_show(world: World, table: str, grounds: Grounds) -> Survey:
-    """For lists and exports. An address has no entry under one subnet's id if a read answers with another's."""
+    """For lists and exports. An address has no entry under one subnet's id if a read answers with another's,
+    unless a card may use it unseen under the first."""
     found = survey(world, table, grounds)
     if table == "ips" and (overlapping := [hash_texts((name,)) for name in _overlapping(world)]):
         rest, kept = found.rest, np.ones(len(found.rest.label), np.bool_)
@@ -147,7 +149,8 @@ def to_show(world: World, table: str, grounds: Grounds) -> Survey:
         for entry in np.flatnonzero(doubtful).tolist():
             key, is_idle = rest.key(world, entry), rest.label[entry] in (ABSENT, RESERVED)
             is_taken = is_idle and any(claim.role == "claim" for claim in world.spaces.rivals(key))
-            kept[entry] = not is_taken and identity.locate(world, table, key) == key
+            may_be_in_use = unseen.is_still_kept(world, world.claims.find("ips", key), world.backup.find("ips", key))
+            kept[entry] = may_be_in_use or (not is_taken and identity.locate(world, table, key) == key)
         found.rest = rest.only(kept)
     return found
 

@@ -54,7 +54,7 @@ _MARKS = frozenset(
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", "memberless", LINK_DOWN}
-    | {"unheld", "snapshots", KEPT_FOR, LAST_PROJECT, ONE_SIDE, SHARING_UNPROVEN}
+    | {"unheld", "snapshots", "unlisted", KEPT_FOR, LAST_PROJECT, ONE_SIDE, SHARING_UNPROVEN}
     | made_up.MARKS
 )
 

@@ -78,7 +78,7 @@ def compare(facts: Facts, new: Columns) -> tuple[list[str], Tables]:
             carried.setdefault(found.table, set()).add(tuple(found.row))
         elif len(lacks := [*lacks, found]) == _SHOWN:
             break
-    return lacks, {table: sorted(rows) for table, rows in carried.items()}
+    return lacks, {table: _once_each(table, rows) for table, rows in carried.items()}
 
 
 def _hashes(columns: Columns, table: str, *names: str) -> Hashes:
@@ -154,17 +154,19 @@ def _address(facts: Facts, new: Columns, guests: _Guests, address: IpRow) -> Ite
         for table, id in (("ports", address.port), ("vms", vm), ("subnets", address.subnet)):
             rows = () if new.find(table, (id,)) else facts.backup.find(table, (id,))
             carried += (_Carried(table, row) for row in rows)
-        yield from map(_marked, carried) if _is_out_of_sight(facts, vm) and not is_alike else carried
+        yield from map(_marked, carried) if _is_out_of_sight(facts, vm) else carried
 
 
 def _marked(carried: _Carried) -> _Carried:
-    """So that the rows of a silent host's short-lived VMs make no later backup look small."""
+    """So that rows which add up, night after night, make no later backup look small."""
     table, row = carried
-    return (
-        carried
-        if table == "subnets"
-        else _Carried(table, make_row(table, row_fields(table, row) | {_UNLISTED: "true"}))
-    )
+    return _Carried(table, make_row(table, row_fields(table, row) | {_UNLISTED: "true"}))
+
+
+def _once_each(table: str, rows: set[Row]) -> list[Row]:
+    """Of a row that is carried over both with and without its mark, the latter."""
+    plain = (row for row in rows if not attribute(row, _UNLISTED))
+    return sorted(rows.difference(_marked(_Carried(table, row)).row for row in plain))
 
 
 def _is_out_of_sight(facts: Facts, vm: str) -> bool:
@@ -345,7 +347,7 @@ def _subnets(facts: Facts, new: Columns) -> Iterator[_Finding]:
     dropped = np.flatnonzero(~within(view(old.keys["subnets"]), view(new.keys["subnets"])))
     for row in map(TYPED["subnets"], old.rows("subnets", dropped)):
         if facts.claims.current("subnets", row[:1]) and any(has(row) for has in guards):  # Reports may lack some.
-            yield _Carried("subnets", row)
+            yield _marked(_Carried("subnets", row))
 
 
 def _columns(facts: Facts, new: Columns) -> Iterator[str]:

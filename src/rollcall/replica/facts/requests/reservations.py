@@ -55,9 +55,21 @@ def take_notes(facts: Facts, source: Source, report: Report) -> None:
             _recover_owner(facts, host, id.removeprefix(notes.OF_A_VM), report.notes[id])
         elif id not in known.reservations:
             _recover(facts, host, id, report.notes[id])
+        else:
+            _add_late_keeper(facts, known.reservations[id], host, report.notes[id])
         if held := known.reservations.get(id):
             _confirm_if_saved(facts, held)
     notes.send(facts, host)
+
+
+def _add_late_keeper(facts: Facts, held: Reservation, host: str, note: str) -> None:
+    """The copy from which it was recovered may be from before this keeper was chosen."""
+    if held.era or host in (held.host, *held.keepers):
+        return
+    if (told := notes.read_reservation(held.request.request, note)) and host in told.keepers:
+        facts.reserved.remove(held)
+        held.keepers = [*held.keepers, host][-2 * notes.KEEPERS :]
+        facts.reserved.add(held)
 
 
 def _confirm_if_saved(facts: Facts, held: Reservation) -> None:

@@ -5,6 +5,7 @@ from urllib.parse import quote, unquote
 from rollcall.model.made_up import attribute
 from rollcall.model.requests import Provision
 from rollcall.model.rows import VmRow
+from rollcall.model.tables import Key
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import pending
@@ -46,8 +47,11 @@ def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
     key = facts.claims.names.own("volumes", (volume,))
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
-    if former := facts.state.backup.former_projects.get(key[0]):
-        return [former]
+    former = facts.state.backup.former_projects.get(key[0])  # Nothing says whether that or its last use is the later.
+    return sorted({*_by_its_users(facts, key, but_for), *filter(None, [former])})
+
+
+def _by_its_users(facts: Facts, key: Key, but_for: str) -> list[str]:
     if use := _last_use(facts, [each for each in facts.claims.find("attachments", key) if each.row.vm != but_for]):
         return sorted(_project_behind(facts, use))
     exported = (word for row in facts.backup.find("volumes", key) for word in attribute(row, LAST_PROJECT).split())
