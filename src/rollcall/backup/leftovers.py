@@ -62,7 +62,7 @@ def _mark_sides(piece: Piece, present: pa.Table) -> None:
 
 def _add_keepers(piece: Piece) -> None:
     """A row for each further port that may use an address. They come first, since the store shows the last row."""
-    marked, added = pc.not_equal(piece.cells[KEPT_FOR], EMPTY), {}
+    marked, added = pc.not_equal(piece.cells[KEPT_FOR], EMPTY), dict[tuple[str | None, ...], dict[str, str]]()
     for row in piece.cells.filter(marked).to_pylist():
         own = {name: cell if name in ("subnet", "ip", "shared", ORIGIN) else "" for name, cell in row.items()}
         words = (word for word in row[KEPT_FOR].split() if unquote(word) != row["port"])
