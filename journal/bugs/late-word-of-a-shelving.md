@@ -13,6 +13,7 @@
 **A regression.** A second tester (a model) showed that a backup with the very same rows keeps its log position, so the first fix took it for the old one. The standby's last arrival now counts, also for an `abandon`.
 
 **Cost.** Each removal brings a roll call, but a backup does not. So in a quiet cloud, the first VM that is deleted after the last backup keeps its volumes until `volume release`.
-One case of tests/standby/test_powered_off.py shows that: it expected `absent`, and now does so only after a roll call. On real processes a tester did not meet this cost.
+One case of tests/standby/test_powered_off.py shows that: it expected `absent`, and now does so only after a roll call. A tester who deleted a VM 20 s after the backup did not meet this cost.
+tests/outsider/test_earlier_user_outranks_former_owner.py did, six times of six: it deleted its VM within a second of the backup, which no report can tell from a shelving just before. It now has a roll call between the two, and the same assertion.
 
 **Test.** The last two in tests/standby/test_ageing.py failed without the fix. The tester's script is right in its three shapes.

@@ -32,6 +32,7 @@ def test_a_volume_is_its_last_users(tmp_path, has_another_night):
             tables.update(second, changes=[{"remove": {"attachments": first["attachments"]}, "why": "detached"}])
         roll_call(cloud)
         assert night(cloud, REST | in_backup(guests("pq", "q", are_named=True)))
+        roll_call(cloud)  # Or the deletion may be older than that backup, and the VM shelved.
         with cloud.editing("a") as tables:
             deleted = {table: rows[-1:] for table, rows in second.items()}
             tables.update(guests("p", ""), changes=[{"remove": deleted, "why": "deleted"}])
