@@ -16,14 +16,14 @@ from pathlib import Path
 
 import psutil
 
-from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
-from rollcall.backup.openstack.repair.steps import SCRIPT
-from rollcall.backup.openstack.verify.scratch import scratch_server
+from rollcall.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.openstack.repair.steps import SCRIPT
+from rollcall.openstack.verify.scratch import scratch_server
 
 WRITE = """
 import sys
 from pathlib import Path
-from rollcall.backup.openstack import write_repair
+from rollcall.openstack.repair.steps import write_repair
 inputs, out = map(Path, sys.argv[1:])
 write_repair(inputs / "export", [inputs / "backup.sql.gz"], out, northbound=next(inputs.glob("northbound.db"), None))
 """

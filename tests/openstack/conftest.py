@@ -1,8 +1,8 @@
 import pytest
 
-from rollcall.backup.openstack import write_repair
 from rollcall.backup.openstack.dump import workers
-from rollcall.backup.openstack.repair import sets
+from rollcall.openstack.repair import sets
+from rollcall.openstack.repair.steps import write_repair
 from tests.openstack.samples import Export, dump_text
 
 

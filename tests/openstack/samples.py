@@ -7,7 +7,7 @@ import re
 import shutil
 from pathlib import Path
 
-from rollcall.backup.openstack import write_repair
+from rollcall.openstack.repair.steps import write_repair
 
 DATA = Path(__file__).with_name("data")
 DUMP = DATA / "zed.sql.gz"

@@ -6,7 +6,7 @@ import json
 import uuid
 from functools import cache
 
-from rollcall.backup.openstack.ovn.running import Running
+from rollcall.openstack.ovn.running import Running
 from tests.openstack.samples import DATA, Export
 
 DUMP = DATA / "tenants.sql.gz"

@@ -9,11 +9,11 @@ from pathlib import Path
 import psutil
 import pytest
 
-from rollcall.backup.openstack import write_repair
 from rollcall.backup.openstack.dump import aside
 from rollcall.backup.openstack.dump.statements import Statement
-from rollcall.backup.openstack.ovn.running import range_of
 from rollcall.model.errors import BadInput
+from rollcall.openstack.ovn.running import range_of
+from rollcall.openstack.repair.steps import write_repair
 from tests.openstack.tenants import DUMP, Tenants
 
 

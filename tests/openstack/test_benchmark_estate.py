@@ -15,11 +15,11 @@ from rollcall.agent.machines.network.southbound import as_binding
 from rollcall.backup.openstack import convert
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
-from rollcall.backup.openstack.ovn.recorded import Recorded
-from rollcall.backup.openstack.ovn.running import Running
-from rollcall.backup.openstack.ovn.wiring import Wiring, differences
-from rollcall.backup.openstack.repair.steps import TABLES
 from rollcall.model.northbound import plain_row
+from rollcall.openstack.ovn.recorded import Recorded
+from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.ovn.wiring import Wiring, differences
+from rollcall.openstack.repair.steps import TABLES
 from tests.machines.samples import find
 from tests.openstack.samples import read_table
 from tests.openstack.tenants import Tenants

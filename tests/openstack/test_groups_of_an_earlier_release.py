@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import dump_text
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import statements

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.topology import properties_for
+from rollcall.openstack.repair.nova.topology import properties_for
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_former_image import with_notes

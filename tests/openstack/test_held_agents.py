@@ -5,7 +5,7 @@ import uuid
 
 import pytest
 
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import Export, dump_text
 from tests.openstack.test_differences import unshow
 from tests.openstack.test_routers import complaints, with_row

@@ -2,8 +2,8 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.safeguards import LEAP
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.openstack.repair.safeguards import LEAP
+from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import left

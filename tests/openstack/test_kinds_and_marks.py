@@ -5,9 +5,9 @@ import re
 
 import pytest
 
-from rollcall.backup.openstack.repair.locks import INEXACT
-from rollcall.backup.openstack.repair.sql import literal
-from rollcall.backup.openstack.repair.work import MARK, REASON
+from rollcall.openstack.repair.nova.locks import INEXACT
+from rollcall.openstack.repair.sql import literal
+from rollcall.openstack.repair.work import MARK, REASON
 from tests.openstack.samples import dump_text, locked, section
 from tests.openstack.test_differences import SPARE
 from tests.openstack.test_policy import undo

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.openstack.repair.work import derived_id
 from tests.open_bugs import bug
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4

@@ -1,6 +1,6 @@
 """See journal/bugs/each-router-walks-every-port.md."""
 
-from rollcall.backup.openstack.ovn.running import Running
+from rollcall.openstack.ovn.running import Running
 from tests.openstack.tenants import Tenants
 
 

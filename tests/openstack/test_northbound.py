@@ -2,14 +2,13 @@
 
 import pytest
 
-from rollcall.backup.openstack import write_repair
 from rollcall.backup.openstack.dump.databases import Databases
-from rollcall.backup.openstack.ovn import wiring
-from rollcall.backup.openstack.ovn.recorded import Recorded
-from rollcall.backup.openstack.ovn.running import Running
-from rollcall.backup.openstack.repair.northbound.routers import _spans
-from rollcall.backup.openstack.repair.steps import TABLES
 from rollcall.model.errors import BadInput, Refused
+from rollcall.openstack.ovn import wiring
+from rollcall.openstack.ovn.recorded import Recorded
+from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.repair.neutron.northbound.routers import _spans
+from rollcall.openstack.repair.steps import TABLES, write_repair
 from tests.open_bugs import bug
 from tests.openstack.samples import locked, section
 from tests.openstack.tenants import DUMP, IDS, Tenants, dump_text

@@ -55,8 +55,8 @@ def test_the_evidence_is_taken_once_ovn_answers_again(command, states, waits_s, 
     for name in ("rollcall.cli.verify.find_config", "rollcall.cli.verify.load", "rollcall.client.rebuild.operator_key"):
         monkeypatch.setattr(name, lambda *_: None)
     monkeypatch.setattr("rollcall.client.handback.closed_for_a_repair", nullcontext)
-    monkeypatch.setattr("rollcall.backup.openstack.verify.rehearsal.rehearsing", nullcontext)
-    monkeypatch.setattr("rollcall.backup.openstack.verify.steps.verify_on", lambda _, take_export, *more: take_export())
+    monkeypatch.setattr("rollcall.openstack.verify.rehearsal.rehearsing", nullcontext)
+    monkeypatch.setattr("rollcall.openstack.verify.steps.verify_on", lambda _, take_export, *more: take_export())
     with pytest.raises(Exported):
         if command is export:
             export.export(export.Format.OPENSTACK, tmp_path, dumps=[tmp_path], northbound=tmp_path)

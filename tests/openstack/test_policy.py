@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.repair import policy
+from rollcall.openstack.repair import policy
 from tests.openstack.samples import DATA, Export, dump_text, section
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import edited, statements

@@ -2,8 +2,8 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair import sql
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair import sql
 
 
 class FullDisk:

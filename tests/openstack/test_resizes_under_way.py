@@ -2,8 +2,8 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.locks import INEXACT
-from rollcall.backup.openstack.repair.work import MARK, REASON
+from rollcall.openstack.repair.nova.locks import INEXACT
+from rollcall.openstack.repair.work import MARK, REASON
 from tests.openstack.samples import dump_text, locked, section
 from tests.openstack.test_kinds_and_marks import with_columns, with_notes
 from tests.openstack.test_understood import statements

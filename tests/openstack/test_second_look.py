@@ -8,8 +8,8 @@ import re
 import pytest
 
 from rollcall.backup import read_backup
-from rollcall.backup.openstack.repair.work import derived_id
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import DUMP, dump_text, locked, section
 from tests.openstack.test_convert import converted
 from tests.openstack.test_differences import SPARE, held, leave_out_hv2, on_backend

@@ -8,8 +8,8 @@ from contextlib import closing
 
 import pytest
 
-from rollcall.backup.openstack.repair import sets
-from rollcall.backup.openstack.repair.sql import Raw, Script, Writer
+from rollcall.openstack.repair import sets
+from rollcall.openstack.repair.sql import Raw, Script, Writer
 from tests.openstack.samples import DATA
 
 SCHEMA = """

@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.backup.openstack import write_repair
+from rollcall.openstack.repair.steps import write_repair
 from tests.openstack.samples import section
 from tests.openstack.tenants import DUMP, IDS, Tenants
 from tests.openstack.test_understood import statements

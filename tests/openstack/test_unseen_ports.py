@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.backup.openstack.repair.work import derived_id
+from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import Export
 from tests.openstack.test_differences import ipv4, unshow
 from tests.openstack.test_groups import left, scene, without_default

@@ -7,8 +7,9 @@ import re
 
 import pytest
 
-from rollcall.backup.openstack import convert, write_repair
+from rollcall.backup.openstack import convert
 from rollcall.client.standby import written_at
+from rollcall.openstack.repair.steps import write_repair
 from tests.openstack import tenants
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.tenants import IDS, Tenants

@@ -73,9 +73,9 @@ def restore(
     as_json: JsonOption = False,
 ) -> None:
     """Load a mysqldump into a server that lacks its databases, many tables at a time."""
-    from rollcall.backup.openstack.restore import steps
-    from rollcall.backup.openstack.restore.aside import load_aside, move_into_place
-    from rollcall.backup.openstack.restore.client import operators_server
+    from rollcall.openstack.restore import steps
+    from rollcall.openstack.restore.aside import load_aside, move_into_place
+    from rollcall.openstack.restore.client import operators_server
 
     server = operators_server(defaults_file)
     if aside:
@@ -108,7 +108,7 @@ def dump(
     as_json: JsonOption = False,
 ) -> None:
     """Turn what mariadb-backup has made, as for Kolla, into a dump. It needs that version of MariaDB."""
-    from rollcall.backup.openstack.verify.physical import write_dump
+    from rollcall.openstack.verify.physical import write_dump
 
     broken = write_dump(backups, out)
     if as_json:

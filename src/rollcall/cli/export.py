@@ -128,7 +128,7 @@ def exporting(client: "Client", northbound: Path | None) -> Iterator[Callable[[]
 
 
 def say_verdict(verdict: "Verdict", repair: Path) -> None:
-    from rollcall.backup.openstack.verify.steps import DIFFERENCES
+    from rollcall.openstack.verify.steps import DIFFERENCES
 
     say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
     say("Provisioning is closed, since the repair would lack any further VM.")
@@ -176,13 +176,12 @@ def _repair(
     verify: bool,
     as_json: bool,
 ) -> None:
-    from rollcall.backup.openstack import write_repair
-    from rollcall.backup.openstack.repair.steps import REPORT, VERIFIED
-    from rollcall.backup.openstack.verify.rehearsal import rehearsing
-    from rollcall.backup.openstack.verify.steps import verify_on
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
     from rollcall.export.archive import MANIFEST, Manifest
+    from rollcall.openstack.repair.steps import REPORT, VERIFIED, write_repair
+    from rollcall.openstack.verify.rehearsal import rehearsing
+    from rollcall.openstack.verify.steps import verify_on
 
     key = operator_key(load(find_config(config), ClientConfig)) if verify else None
     server = rehearsing(dumps) if verify else nullcontext()

@@ -79,8 +79,8 @@ def handback(
     has_work = _has_work(client, progress, releases, again)
     verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and verdict.stamp and has_work:
-        from rollcall.backup.openstack.restore.client import operators_server
-        from rollcall.backup.openstack.verify.applied import require_applied
+        from rollcall.openstack.restore.client import operators_server
+        from rollcall.openstack.verify.applied import require_applied
 
         require_applied(operators_server(defaults_file), verdict.stamp)
     if verdict and (unverified := _still_held(client, verdict)):

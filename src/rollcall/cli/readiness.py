@@ -45,8 +45,8 @@ def readiness(
         raise BadInput("--northbound, --isolated, --mend, --accept and --out go with --dump")
     client = connect(config)
     if dumps:
-        from rollcall.backup.openstack.trial import try_repair
         from rollcall.export.archive import Archive
+        from rollcall.openstack.trial import try_repair
 
         with tempfile.TemporaryDirectory(prefix="rollcall-forecast-") as scratch:
             Archive(client.forecast()).extract(Path(scratch))

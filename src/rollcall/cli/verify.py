@@ -32,11 +32,11 @@ def verify(
     as_json: JsonOption = False,
 ) -> None:
     """Try OpenStack's repair on a scratch server, and compare the result with what runs."""
-    from rollcall.backup.openstack.repair.steps import VERIFIED
-    from rollcall.backup.openstack.verify import steps
-    from rollcall.backup.openstack.verify.rehearsal import rehearsing
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
+    from rollcall.openstack.repair.steps import VERIFIED
+    from rollcall.openstack.verify import steps
+    from rollcall.openstack.verify.rehearsal import rehearsing
 
     key = operator_key(load(find_config(config), ClientConfig))
     if dumps:

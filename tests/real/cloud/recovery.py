@@ -9,7 +9,7 @@ from pathlib import Path
 
 import tomli_w
 
-from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 

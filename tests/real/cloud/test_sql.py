@@ -5,9 +5,10 @@ import re
 
 import pytest
 
-from rollcall.backup.openstack import convert, write_repair
-from rollcall.backup.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.backup.openstack import convert
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair.safeguards import IS_VERIFIED
+from rollcall.openstack.repair.steps import write_repair
 from tests.openstack.samples import DUMP, Export, dump_text, read_table, repair_approved
 from tests.openstack.test_dhcp_switched_off import V4_ID
 from tests.openstack.test_groups import DEFAULT

@@ -2,8 +2,8 @@
 
 import pytest
 
-from rollcall.backup.openstack.ovn.running import Running
 from rollcall.model.errors import BadInput
+from rollcall.openstack.ovn.running import Running
 from tests.real.machines.remote import RemoteMachine
 from tests.real.machines.test_network import A, one, ovn
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.backup.openstack.repair.evidence import Evidence
 from rollcall.model.tables import gathered
+from rollcall.openstack.repair.evidence import Evidence
 from tests.machines.samples import NETWORK, SUBNET, Guest, addresses, one
 from tests.real.lab.nodes import wait_for
 from tests.real.machines.cluster import Site

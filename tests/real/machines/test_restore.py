@@ -9,10 +9,10 @@ import sys
 
 import pytest
 
-from rollcall.backup.openstack import write_repair
-from rollcall.backup.openstack.restore import aside, parts, steps
-from rollcall.backup.openstack.verify.scratch import scratch_server
 from rollcall.model.errors import BadInput, Refused
+from rollcall.openstack.repair.steps import write_repair
+from rollcall.openstack.restore import aside, parts, steps
+from rollcall.openstack.verify.scratch import scratch_server
 from tests.openstack import samples
 
 AWKWARD = r"""

@@ -5,10 +5,10 @@ from contextlib import contextmanager
 
 import pytest
 
-from rollcall.backup.openstack.restore import steps
-from rollcall.backup.openstack.verify.physical import write_dump
-from rollcall.backup.openstack.verify.scratch import scratch_server
 from rollcall.model.errors import BadInput
+from rollcall.openstack.restore import steps
+from rollcall.openstack.verify.physical import write_dump
+from rollcall.openstack.verify.scratch import scratch_server
 from tests.real.machines.test_restore import dumped, piped
 
 SITE = b"""

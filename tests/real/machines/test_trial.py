@@ -4,10 +4,10 @@ import json
 
 import pytest
 
-from rollcall.backup.openstack import write_repair
-from rollcall.backup.openstack.trial import try_repair
-from rollcall.backup.openstack.verify.steps import verify
 from rollcall.model.errors import Refused
+from rollcall.openstack.repair.steps import write_repair
+from rollcall.openstack.trial import try_repair
+from rollcall.openstack.verify.steps import verify
 from tests.openstack.tenants import DUMP, IDS, Tenants
 from tests.real.machines.test_verify import KEY
 

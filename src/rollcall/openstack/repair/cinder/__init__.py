@@ -1,0 +1,1 @@
+"""cinder's share of the repair: volumes and their attachments."""

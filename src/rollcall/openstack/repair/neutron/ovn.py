@@ -1,0 +1,101 @@
+"""Under OVN, neutron's server writes its records into the northbound database, and every host follows at once.
+
+It does so as it starts, and again at each edit. So it must be held before a repair is written, and the repair can be
+applied only once `verify` has compared its result with that database. See journal/bugs/nothing-fences-ovn.md.
+"""
+
+import shlex
+from collections.abc import Collection
+from pathlib import Path
+
+from rollcall.backup.openstack import schema
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.machine import NEUTRON_SERVERS, SERVER_ROLE
+from rollcall.openstack.ovn.copy import HOW_TO_COPY
+from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.repair.evidence import Evidence
+from rollcall.openstack.repair.policy import Driver
+from rollcall.openstack.repair.sql import one_line
+from rollcall.openstack.repair.work import Topic, Work
+
+OVN = "@ovn"  # Stands for every process of neutron's server, in a cloud whose northbound database is lost too.
+_IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --isolated={OVN} in its place."
+
+
+def read_northbound(evidence: Evidence, copy: Path | None) -> Running | None:
+    return vouched(evidence, copy, Running(copy)) if copy else None
+
+
+def vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
+    """The repair deletes what the copy lacks. So an agent must vouch for it, and it must have the ports that run."""
+    readers = {host: fact for host, fact in evidence.hosts.items() if fact.as_reported("northbound")}
+    if not any(fact.live and fact["northbound"] == running.digest for fact in readers.values()):
+        raise Refused(
+            f"no agent confirms that {copy} is OVN's northbound database as it is now",
+            code="northbound-outdated",
+            evidence=[
+                one_line(f"{host} {'reads another' if fact.live else 'has not reported'}")
+                for host, fact in sorted(readers.items())
+            ],
+            next_step=f"Have an agent with an `ovn` source report. {HOW_TO_COPY} {_IF_LOST}",
+        )
+    guests = (port for port in evidence.ports.values() if port.live and port["vm"] in evidence.vms)
+    ports = {port["port"] for port in guests if evidence.vms[port["vm"]]["manager"] == "nova"}
+    if len(lacking := ports - running.ports.keys()) * 2 > len(ports):
+        raise Refused(
+            f"{copy} lacks {len(lacking):,} of the {len(ports):,} ports that nova's VMs have",
+            code="northbound-incomplete",
+            evidence=list(map(one_line, sorted(lacking)[:20])),
+            next_step=f"Point the `ovn` source at the database that this cloud uses, and copy that. {_IF_LOST}",
+        )
+    return running
+
+
+def require_held_servers(work: Work, isolated: Collection[str]) -> None:
+    """An operator's word counts for a host that no agent sees, and never against an agent's."""
+    if Driver.OVN not in work.drivers:
+        if work.northbound:
+            raise BadInput("--northbound is for a cloud that uses OVN, and by its dump this one does not")
+        return
+    hosts = work.evidence.hosts
+    # A server that is stopped in good order removes its row, so a later dump may name none.
+    servers = set(work.databases.one("neutron").column(schema.Server, "hostname"))
+    servers |= {host for host, fact in hosts.items() if SERVER_ROLE in fact["roles"].split()}
+    unseen = {host: why for host, why in work.evidence.unseen(sorted(servers)).items() if host not in isolated}
+    running = [
+        f"{host} runs {daemon}"
+        for host, fact in sorted(hosts.items())
+        for daemon in fact.as_reported("unheld").split()
+        if fact.live and daemon in NEUTRON_SERVERS
+    ]
+    if running or unseen:
+        options = shlex.join(f"--isolated={host}" for host in sorted(unseen))
+        steps = ["Hold them with `rollcall plan hold`, or stop them."] * bool(running)
+        steps += [
+            "Start an agent on each unseen host, or `rollcall retire` one that is gone for good. Or keep it from OVN's "
+            f"databases, and say so by adding {options}"
+        ] * bool(unseen)
+        raise Refused(
+            "no repair is written, because neutron's servers are not held, and would change OVN by the dump's word",
+            code="neutron-not-held",
+            evidence=list(map(one_line, [*running, *(f"{host} {why}" for host, why in sorted(unseen.items()))])),
+            next_step=one_line(" ".join(steps)),
+        )
+
+
+def require_stopped_servers(work: Work, isolated: Collection[str]) -> None:
+    """Comes when every difference is known. Without the Open vSwitch agent, it is the server that would act on them."""
+    if work.is_all_in_ovn:  # What the hosts alone left open has been taken from OVN, or `verify` will find it.
+        work.findings.pop(Topic.KEEP_STOPPED, None)
+    if work.northbound or Driver.OVN not in work.drivers or not (differences := work.findings.get(Topic.KEEP_STOPPED)):
+        return
+    if OVN not in isolated:
+        raise Refused(
+            "no repair is written, because neutron could change running networks through OVN as soon as it started",
+            code="ovn-not-compared",
+            evidence=list(map(one_line, differences)),
+            next_step=f"Give OVN's northbound database with --northbound. {HOW_TO_COPY} {_IF_LOST}",
+        )
+    work.findings[Topic.OVN] = differences
+    if Driver.OVS not in work.drivers:
+        del work.findings[Topic.KEEP_STOPPED]

@@ -1,0 +1,1 @@
+"""nova's and placement's share of the repair: VMs, their flavors, disks and hosts."""

@@ -1,0 +1,40 @@
+"""The text that goes with a repair: what it withholds, what it could not recover, and what it changes."""
+
+from collections.abc import Iterator
+
+from rollcall.openstack.repair import policy
+from rollcall.openstack.repair.sql import one_line
+from rollcall.openstack.repair.work import Topic, Work
+
+HOSTS_NOT_WHOLE = (
+    "The list of hosts is not proven whole, so whatever no agent reports may run on a host that nobody listed. "
+    "See `rollcall queue`, add any host racked since the dump, and run `rollcall roster confirm`."
+)
+WHILE_HOSTS_ARE_SILENT = "Whatever they could hold is withheld. Repair again once they have reported."
+WHILE_HOSTS_ARE_LEFT_OUT = (
+    "Their own VMs stay as in the dump. But any VM, volume or network may have come to them since, so nothing is "
+    "proven gone or free. To end that, start an agent on each, or remove it from nova, and repair again."
+)
+
+
+def report_lines(work: Work, title: str) -> Iterator[str]:
+    yield title
+    if work.evidence.dark:
+        yield from ("", f"Hosts that have not reported: {', '.join(map(one_line, work.evidence.dark))}")
+        yield WHILE_HOSTS_ARE_SILENT
+    if work.evidence.left_out:
+        yield from ("", f"Hypervisors that have no agent: {', '.join(map(one_line, work.evidence.left_out))}")
+        yield WHILE_HOSTS_ARE_LEFT_OUT
+    if not work.evidence.hosts_whole:
+        yield from ("", HOSTS_NOT_WHOLE)
+    for topic in Topic:
+        if found := work.findings.get(topic):
+            yield from ("", f"{topic.value} ({len(found)})")
+            yield from (f"  {one_line(text)}" for text in found)
+    yield from ("", "No agent reads these, so they stay as in the dump, and newer ones are lost")
+    if work.northbound:
+        yield "  Floating IPs that lead nowhere"
+    else:
+        yield "  Security groups as such: a host shows only the rules of its ports"
+    harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
+    yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})

@@ -1,0 +1,256 @@
+"""The SQL that brings a restored dump of OpenStack's databases into line with an export."""
+
+import shutil
+import tempfile
+from collections.abc import Callable, Collection, Iterable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.aside import aside, size_of, uncollected
+from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.dump.releases import release_of
+from rollcall.backup.verdict import VERDICT
+from rollcall.common import disk
+from rollcall.model.errors import BadInput
+from rollcall.openstack.ovn import records
+from rollcall.openstack.ovn.recorded import Recorded
+from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.repair import safeguards, sql
+from rollcall.openstack.repair.cinder.volumes import Volumes
+from rollcall.openstack.repair.evidence import Evidence
+from rollcall.openstack.repair.gone import Gone
+from rollcall.openstack.repair.neutron import ovn, unread
+from rollcall.openstack.repair.neutron.addresses import Addresses
+from rollcall.openstack.repair.neutron.agents import Agents
+from rollcall.openstack.repair.neutron.dhcp import compare_dhcp
+from rollcall.openstack.repair.neutron.dhcp_options import repair_options
+from rollcall.openstack.repair.neutron.isolation import require_isolation
+from rollcall.openstack.repair.neutron.networks import Networks
+from rollcall.openstack.repair.neutron.northbound.groups import Groups
+from rollcall.openstack.repair.neutron.northbound.networks import OvnNetworks
+from rollcall.openstack.repair.neutron.northbound.ports import OvnPorts
+from rollcall.openstack.repair.neutron.northbound.routers import Routers
+from rollcall.openstack.repair.neutron.ports import Ports
+from rollcall.openstack.repair.neutron.routers import compare_routers
+from rollcall.openstack.repair.neutron.scheduling import repair_schedules
+from rollcall.openstack.repair.neutron.segments import Segments
+from rollcall.openstack.repair.neutron.subnet_pools import withhold_prefixes
+from rollcall.openstack.repair.neutron.tunnels import repair_tunnels
+from rollcall.openstack.repair.nova.hosts import Hypervisors
+from rollcall.openstack.repair.nova.locks import Locks
+from rollcall.openstack.repair.nova.network_cache import repair_caches
+from rollcall.openstack.repair.nova.order import order_cards, order_volumes
+from rollcall.openstack.repair.nova.servers import Servers
+from rollcall.openstack.repair.report import report_lines
+from rollcall.openstack.repair.safe_values import give_safe_values
+from rollcall.openstack.repair.unconfirmed import note_unconfirmed
+from rollcall.openstack.repair.work import Topic, Work
+
+SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
+VERIFIED = "verified.sql"
+RELEASE = "release-volumes.sql"
+PREMISES = "-- Premises: "
+TITLE = "Rollcall's repair of OpenStack"
+TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
+
+
+class Premises(msgspec.Struct):
+    """What `verify` needs to know of a repair, and cannot see in its result."""
+
+    isolated: list[str]  # The operator's words.
+    behind: list[str]  # The hosts that may have been isolated since an earlier repair.
+    index: int = 0  # The export's log position.
+
+
+@uncollected()
+def write_repair(
+    export: Path | Callable[[], Path],
+    dumps: list[Path],
+    out: Path,
+    delete: Path | None = None,
+    isolated: Collection[str] = (),
+    *,
+    lock_all: bool = False,
+    northbound: Path | None = None,
+) -> dict[str, int]:
+    """Write the script and its report into the folder `out`, and count the report's entries under each heading.
+
+    `export` may be a function that takes one. The other inputs are then read meanwhile.
+    `dumps` show the databases that the script will be applied to: the backup the first time, and fresh ones later.
+    `delete` is an earlier repair's list of what seems gone, as an operator has approved it.
+    `isolated` are the hosts whose neutron agents the operator keeps from OpenStack's message bus.
+    `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
+    `northbound` is a copy of OVN's northbound database.
+    """
+    work = _read_inputs(export, dumps, delete, northbound)
+    evidence, gone = work.evidence, work.gone
+    release = release_of(work.databases)
+    work.findings[Topic.LOST] += work.databases.notes
+    safeguards.require_current_agents(evidence)
+    ovn.require_held_servers(work, isolated)
+    safeguards.require_verification(work)
+    safeguards.require_the_dumped_database(work)
+    safeguards.advance_row_ids(work)
+    hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
+    segments = Segments(work)
+    segments.prepare()
+    work.script.about("All of the rest happens, or none of it")
+    work.script.add("START TRANSACTION")
+    try:
+        _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
+    except (ValueError, msgspec.DecodeError) as error:
+        raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    unread.note_unread(work)
+    note_unconfirmed(work)
+    ovn.require_stopped_servers(work, isolated)
+    require_isolation(work, isolated)
+    work.findings[Topic.GONE] = gone.waiting
+    for entry in gone.unused():
+        work.note(Topic.LOST, f"{entry} is approved for deletion, but is not in this repair's list of what is gone.")
+    work.script.about("The end")
+    work.script.add("COMMIT")
+    segments.tidy()
+
+    position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
+    title = sql.one_line(f"{TITLE} {release}, from {position}")
+    usage = f"Apply the {VERIFIED} that `rollcall verify` makes of this. Never use --force: an error must stop it."
+    behind = {server.host for server in work.servers.values() if server.was_locked}
+    premises = Premises(sorted(isolated), sorted(behind), msgspec.convert(evidence.manifest.get("index", 0), int))
+    heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
+    files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
+    if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
+        files[GONE] = gone.lines()
+    # Also if they are empty, or an earlier dump's values would pass for this one's.
+    for name, script, caution in (
+        (UNDO, work.undo, "Puts back the dump's values. Remove those that an owner may have changed since the dump."),
+        (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
+    ):
+        files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
+    write_files(out, files | {SCRIPT: [*heading, *sql.SESSION, *work.script.lines]})
+    return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
+
+
+def _read_inputs(
+    export: Path | Callable[[], Path], dumps: list[Path], delete: Path | None, northbound: Path | None
+) -> Work:
+    with ExitStack() as stack:
+        databases = stack.enter_context(aside(partial(_read_dumps, dumps), size_of(*dumps)))
+        if northbound:
+            running = stack.enter_context(aside(partial(Running, northbound), size_of(northbound)))
+        evidence = Evidence(export() if callable(export) else export)
+        if delete and not evidence.hosts_whole:
+            raise BadInput(
+                "nothing can be marked deleted, because the list of hosts is not proven whole",
+                code="hosts-not-whole",
+                next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
+            )
+        work = Work(evidence, gone=Gone(delete), databases=databases())
+        if northbound:
+            work.northbound = ovn.vouched(evidence, northbound, running())
+    return work
+
+
+def _read_dumps(dumps: list[Path]) -> Databases:
+    return Databases(dumps, TABLES)
+
+
+def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> None:
+    """VMs come first: what becomes of a port or an attachment depends on its VM."""
+    neutron = work.databases.one("neutron")
+    size = sum(len(batch) for batches in neutron.batches.values() for batch in batches) if work.northbound else 0
+    with aside(partial(Recorded, neutron, release_of(work.databases)), size) as recorded:
+        revision = safeguards.advance_revisions(work)
+        servers = Servers(work, hypervisors, locks)
+        servers.repair()
+        give_safe_values(work)
+        ports = repair_neutron(work, segments, revision, recorded() if work.northbound else None)
+    order_cards(work, ports)
+    repair_caches(work, ports)
+
+    Volumes(work).repair()
+    order_volumes(work)
+    locks.repair(servers.rows)
+    hypervisors.repair(servers.cell_ids)
+
+
+def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:
+    segments.lift()
+    if work.northbound:
+        recorded = recorded or Recorded(work.databases.one("neutron"), release_of(work.databases))
+        ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, recorded))
+    else:
+        ports = _follow_hosts(work, revision)
+    agents = Agents(work)
+    agents.enable()
+    repair_schedules(ports, agents)
+    repair_tunnels(work, agents)
+    segments.withhold()
+    compare_routers(work, ports.addresses)
+    ports.addresses.withhold()
+    withhold_prefixes(work, ports.networks)
+    return ports
+
+
+def _follow_hosts(work: Work, revision: int) -> Ports:
+    networks = Networks(work, revision)
+    networks.repair()
+    compare_dhcp(work, networks)
+    repair_options(work, networks)
+    addresses = Addresses(work, networks)
+    addresses.lift()
+    ports = Ports(work, networks, addresses)
+    ports.repair()
+    return ports
+
+
+def _follow_ovn(work: Work, networks: OvnNetworks) -> Ports:
+    networks.repair()
+    addresses, groups = Addresses(work, networks), Groups(networks)
+    addresses.lift()
+    groups.add()
+    ports = OvnPorts(networks, addresses)
+    ports.repair()
+    Routers(ports).repair()
+    ports.delete_networks()
+    groups.remove()
+    work.script.about("neutron takes a revision without a resource for a deletion that it has yet to make in OVN")
+    work.script.add(f"DELETE FROM {networks.sql.table('ovn_revision_numbers')} WHERE standard_attr_id IS NULL")
+    return ports
+
+
+def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
+    """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
+    try:
+        out.mkdir(parents=True, exist_ok=True)
+        for path in (out / REPORT, out / SCRIPT, out / UNDO, out / RELEASE):
+            _check_ours(path)
+        with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
+            for name, lines in files.items():
+                with Path(scratch, name).open("w", encoding="utf-8", newline="\n") as file:
+                    file.writelines(f"{line}\n" for line in lines)
+                disk.sync(file.name)
+                if (out / name).exists():
+                    shutil.copymode(out / name, file.name)
+            if SCRIPT in files:
+                forget_verification(out)
+            for name in files:
+                Path(scratch, name).replace(out / name)
+        disk.sync(out)
+    except OSError as error:
+        raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
+
+
+def forget_verification(out: Path) -> None:
+    for name in (VERDICT, VERIFIED):
+        (out / name).unlink(missing_ok=True)
+
+
+def _check_ours(path: Path) -> None:
+    if path.exists():
+        with path.open("rb") as file:
+            if (head := file.read(len(TITLE) + 3)) and TITLE.encode() not in head:
+                raise BadInput(f"{path} exists and is not from an earlier repair. Nothing was changed.")

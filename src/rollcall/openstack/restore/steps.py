@@ -1,0 +1,97 @@
+"""Reads the dumps to their end, checks that the server lacks their databases, and only then loads them."""
+
+import re
+import shlex
+import tempfile
+from collections.abc import Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from rollcall.model.errors import BadInput, Refused
+from rollcall.openstack.repair import sql
+from rollcall.openstack.repair.safeguards import UNFINISHED
+from rollcall.openstack.restore.client import Server
+from rollcall.openstack.restore.parts import Parts, Portion
+
+_ATTEMPTS = 5
+_GAVE_WAY = re.compile(r": ERROR (1205|1213) ")  # To another connection's lock. Nothing of the portion was kept.
+
+
+@dataclass(frozen=True, slots=True)
+class Restored:
+    databases: list[str]
+    left_out: list[str]
+
+
+def restore(
+    dumps: Iterable[Path],
+    server: Server,
+    connections: int,
+    only: Collection[str] = (),
+    prefix: str = "",
+    *,
+    unchecked: bool = False,
+    routines: bool = True,
+) -> Restored:
+    """With a `prefix` for their names, the databases stay marked as unfinished. `unchecked` dumps may lack rows."""
+    server.execute([], "logging in")
+    with tempfile.TemporaryFile() as spool:
+        parts = Parts(spool, only, prefix)
+        for dump in dict.fromkeys(dumps):
+            parts.add(dump, unchecked=unchecked)
+        if not routines:
+            parts.keep_only_triggers()
+        if (lacking := sorted(set(only) - parts.databases.keys())) or not parts.databases:
+            raise BadInput(sql.one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
+        require_vacant(server, parts.databases)
+        marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
+        marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
+        _run(server, [*parts.databases.values(), *marking], "creating the databases")
+        for path, script in parts.definitions.items():
+            _run(server, script, str(path))
+        with ThreadPoolExecutor(connections) as pool:
+            list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
+        for path, script in parts.routines.items():
+            _run(server, script, f"a view, trigger or routine of {path}")
+        if not prefix:
+            _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
+    return Restored(list(parts.databases), sorted(parts.left_out))
+
+
+def require_vacant(server: Server, databases: Collection[str]) -> None:
+    """An empty database will do, since installers make those."""
+    ours = sql.condition({"table_schema": list(databases)})
+    tables = set(server.select(["table_schema", "table_name"], f"information_schema.tables WHERE {ours}"))
+    if not (held := {name: (name, UNFINISHED) in tables for name, _ in sorted(tables)}):
+        return
+    if all(held.values()):
+        drop = shlex.join(["mariadb", "-e", " ".join(f"DROP DATABASE {sql.name(name)};" for name in held)])
+        raise Refused(
+            "an earlier restore of these databases has not finished. Nothing was changed",
+            code="restore-unfinished",
+            next_step=sql.one_line(f"If it is not still running, remove what it left and begin again: {drop}"),
+        )
+    raise Refused(
+        "the server already holds some of these databases. Nothing was changed",
+        code="databases-exist",
+        evidence=[sql.one_line(name + ", from a restore that has not finished" * held[name]) for name in held],
+        next_step="Check that this is the right server. Name the lost databases with --only, or drop these yourself.",
+    )
+
+
+def _load(server: Server, parts: Parts, portion: Portion) -> None:
+    for left in reversed(range(_ATTEMPTS)):
+        try:
+            return _run(server, parts.script(portion), f"{portion.database}.{portion.table} of {portion.path}")
+        except BadInput as error:
+            if not (left and _GAVE_WAY.search(error.message)):
+                raise
+
+
+def _run(server: Server, script: Iterable[str], what: str) -> None:
+    try:
+        server.execute(script, sql.one_line(what))
+    except BadInput as error:  # The client's count of lines is not the dump's.
+        raise BadInput(re.sub(r" at line \d+", "", error.message), code=error.code) from None

@@ -1,0 +1,137 @@
+"""A MariaDB server of our own, in a temporary folder that only we can enter. It has no network."""
+
+import getpass
+import os
+import pwd
+import shutil
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+
+from rollcall.model.errors import BadInput, RollcallError
+from rollcall.openstack.repair import sql
+from rollcall.openstack.restore.client import TRANSFER, Server, program
+from rollcall.openstack.restore.steps import restore
+
+_START_S = 600
+_MAX_CONNECTIONS = 8
+_SETTINGS = (
+    *("--skip-networking", "--character-set-server=utf8mb3", "--max-allowed-packet=1G"),
+    *("--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0", "--innodb-flush-method=nosync"),
+)
+
+
+class Scratch(Server):
+    def __init__(self, folder: Path) -> None:
+        login = [f"--user={_user()}"] if _has_system_tables(folder) else []
+        super().__init__(("--no-defaults", f"--socket={folder / 'socket'}", *login), "a scratch server")
+        self.folder = folder
+
+    def restore(self, *dumps: Path) -> None:
+        """The repair has checked the tables that it reads."""
+        restore(dumps, self, _connections(), unchecked=True, routines=False)
+
+    def dump(self, *options: str) -> Path:
+        stored = ("--routines", "--events") * _has_system_tables(self.folder)
+        every = ("--all-databases", "--ignore-database=mysql", "--skip-lock-tables")
+        return self._dump(self.folder / "repaired.sql", *every, *stored, *options)
+
+    def broken_views(self) -> list[str]:
+        """Those that name a table or column that is gone. Each would end a dump."""
+        views = "information_schema.tables WHERE table_type = 'VIEW' AND table_schema NOT IN ('mysql', 'sys')"
+        broken = []
+        for database, view in sorted(self.select(["table_schema", "table_name"], views)):
+            try:
+                self.execute([f"SHOW FIELDS FROM {sql.name(database)}.{sql.name(view)};"], "reading a view")
+            except BadInput as error:
+                if ": ERROR 1356 " not in error.message:
+                    raise
+                broken.append(f"{database}.{view}")
+        return broken
+
+    def dump_tables(self, names: Collection[str]) -> Path:
+        """Those of any database. They are dumped side by side, and joined in one file."""
+        found = self.select(
+            ["table_schema", "table_name"], "information_schema.tables WHERE table_type NOT LIKE '%VIEW'"
+        )
+        tables = sorted(each for each in found if each[1] in names)
+        parts = [self.folder / f"table-{number}.sql" for number in range(len(tables))]
+        with (path := self.folder / "tables.sql").open("wb") as whole, ThreadPoolExecutor(_connections()) as pool:
+            for part in pool.map(lambda part, table: self._dump(part, "--", *table), parts, tables):
+                with part.open("rb") as file:
+                    shutil.copyfileobj(file, whole)
+                part.unlink()
+        return path
+
+    def _dump(self, path: Path, *what: str) -> Path:
+        options = (*self.options, *TRANSFER, f"--result-file={path}", *what)
+        done = subprocess.run([program("mariadb-dump"), *options], capture_output=True, text=True)
+        if done.returncode:
+            raise RollcallError(f"cannot dump the scratch server: {done.stderr.strip()}", code="no-scratch-server")
+        return path
+
+
+def _connections() -> int:
+    return min(len(os.sched_getaffinity(0)), _MAX_CONNECTIONS)
+
+
+def _has_system_tables(folder: Path) -> bool:
+    return (folder / "data/mysql/proc.frm").exists()
+
+
+def _way_in(folder: Path) -> str:
+    """A server that skips its accounts shows no events. So a copy of a real one gets an account for us."""
+    if not _has_system_tables(folder):
+        return "--skip-grant-tables"
+    us = f"{sql.literal(_user())}@localhost"
+    (folder / "init.sql").write_text(
+        f"CREATE OR REPLACE USER {us} IDENTIFIED VIA unix_socket;\nGRANT ALL ON *.* TO {us};\n"
+    )
+    return f"--init-file={folder}/init.sql"
+
+
+def _user() -> str:
+    return pwd.getpwuid(os.geteuid()).pw_name
+
+
+def _sizes(dump_bytes: int) -> list[str]:
+    """Tables take about 25 times their dump in gzip. A pool takes memory only as it fills, but a log is made whole."""
+    pool = max(min(dump_bytes * 30, psutil.virtual_memory().available // 4), 2 << 30)
+    log = max(min(dump_bytes * 8, 2 << 30), 96 << 20)
+    return [f"--innodb-buffer-pool-size={pool >> 20}M", f"--innodb-log-file-size={log >> 20}M"]
+
+
+@contextmanager
+def scratch_server(fill: Callable[[Path], None] = lambda _: None, dump_bytes: int = 0) -> Iterator[Scratch]:
+    """`fill` may put a server's files into the folder from which it starts. `dump_bytes` are what it is to load."""
+    with tempfile.TemporaryDirectory(prefix="rollcall-") as name:
+        folder, log = Path(name), Path(name, "log")
+        (folder / "data").mkdir()
+        fill(folder / "data")
+        places = (f"--datadir={folder}/data", f"--socket={folder}/socket", f"--secure-file-priv={folder}")
+        temporary = f"--tmpdir={folder}"  # A starting server deletes any other's temporary tables that it finds there.
+        command = [program("mariadbd"), "--no-defaults", f"--user={getpass.getuser()}", *places, temporary, *_SETTINGS]
+        command += [*_sizes(dump_bytes), _way_in(folder)]
+        with log.open("w") as output:  # It ends with us, however we end.
+            server = subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdout=output, stderr=output)
+        try:
+            deadline = time.monotonic() + _START_S
+            while "ready for connections" not in (said := log.read_text(errors="replace")):
+                if server.poll() is not None or time.monotonic() > deadline:
+                    raise RollcallError(
+                        "the scratch server did not start",
+                        code="no-scratch-server",
+                        evidence=said.splitlines()[-5:],
+                        next_step="Set TMPDIR to a short path with room for the restored databases.",
+                    )
+                time.sleep(0.05)
+            yield Scratch(folder)
+        finally:
+            server.kill()
+            server.wait()
