@@ -19,4 +19,4 @@ AGENTS = Version(7, "every gateway and agent")
 # Raise it when `model.protocol.gateway` changes, or a message of an agent that it carries.
 GATEWAYS = Version(8, "every replica and gateway")
 # Raise it with any change to the log's messages or to an entry. Rules are compared apart: see `log.rulebook`.
-REPLICAS = Version(9, "every replica")
+REPLICAS = Version(10, "every replica")

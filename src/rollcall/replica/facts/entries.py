@@ -1,4 +1,4 @@
-"""What the ledger finds in the log. Format 3 is a version byte, then MessagePack of (time, entry).
+"""What the ledger finds in the log. An entry is the byte of its format, then MessagePack of (time, entry).
 
 Any entry may commit twice or late, so each is harmless when repeated and names what makes it void.
 """
@@ -17,8 +17,8 @@ from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.requests.state import Choice
 from rollcall.replica.facts.standby import Name
 
-FORMAT = b"\x04"
-READABLE = (b"\x03", FORMAT)  # Format 4 only adds fields and effects.
+FORMAT = b"\x05"
+READABLE = (b"\x03", b"\x04", FORMAT)  # Each only adds fields and effects. `switches` has what else differs.
 SECRET_BYTES = 16
 
 

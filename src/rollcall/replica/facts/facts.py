@@ -20,6 +20,7 @@ from rollcall.replica.facts.rows.marks import Marks
 from rollcall.replica.facts.rows.reported import Notes
 from rollcall.replica.facts.rows.volume_names import VolumeNames, backend_ids
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 
 MAX_DECISION_TIMES = 1000
 
@@ -58,7 +59,7 @@ class Facts:
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
-        self.entry_format = b""  # Of the entry that is being applied. An old one must have the effect that it had.
+        self.entry_format = 0  # Of the entry that is being applied.
         self.effects = Effects()
         self.decisions_at = deque[tuple[int, float]](maxlen=MAX_DECISION_TIMES)  # Index, and proposer's time of day.
         self.newcomers: dict[str, list[Connection]] = {}  # By host: those not yet known to be restarts or clones.
@@ -66,6 +67,10 @@ class Facts:
             for connection in gateway.connections.values():
                 if not connection.source:
                     self.newcomers.setdefault(connection.hello.host, []).append(connection)
+
+    def since(self, switch: Switch) -> bool:
+        """Returns whether the entry that is being applied was written by a release that has this switch."""
+        return self.entry_format >= switch.first_format
 
     def new_joins(self) -> Joins:
         state, added = self.state, self.state.map.added_subnets.values()

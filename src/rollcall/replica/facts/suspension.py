@@ -10,11 +10,12 @@ once a `majority` has obeyed and remembers no other rebuild.
 """
 
 from rollcall.model.protocol.agent import Hello
-from rollcall.replica.facts import entries, majority, witnesses
+from rollcall.replica.facts import majority, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.gaps import Suspension
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 
 _ANY_POSITION = 1 << 62
 _A_MAJORITY = 1 << 62  # As `needed`: no number of witnesses will do.
@@ -53,7 +54,7 @@ def note_entry(facts: Facts) -> None:
     """If nobody could vouch, the operator must speak again. But 0.5.0's later entries rest on what it believed."""
     if (pending := facts.state.gaps.suspension) and not pending.needed:
         facts.state.gaps.suspension = None
-        if facts.entry_format != entries.FORMAT:
+        if not facts.since(Switch.UNVOUCHED_WORDS_END):
             _lift(facts, pending)
 
 
@@ -114,7 +115,7 @@ def note_advance(facts: Facts) -> None:
         each.lapse and not each.blind for each in state.fleet.sources.values() if _may_witness(state, each)
     ):
         _suspend(facts)
-    if not state.epoch.signed and facts.entry_format == entries.FORMAT:
+    if not state.epoch.signed and facts.since(Switch.STANDBY_SUSPENDS_WORDS):
         _undo_attestations(facts, state.gaps.cold)
         if _awaits_a_majority(state) and _suspend_at_the_order(state):
             return
@@ -159,7 +160,7 @@ def note_baseline(facts: Facts, source: Source) -> None:
     pending.awaited.discard(source.host)
     if len(pending.vouched) < pending.needed:
         return
-    if pending.awaited and facts.entry_format == entries.FORMAT:  # 0.5.0's later entries rest on what it believed.
+    if pending.awaited and facts.since(Switch.EVERY_VOUCHER_AWAITED):  # 0.5.0's later entries rest on what it believed.
         if not pending.awaited <= pending.witnesses.keys():
             state.gaps.suspension = None
         return

@@ -17,11 +17,12 @@ from collections.abc import Iterator
 
 from rollcall.model.protocol.agent import Hello, Position
 from rollcall.model.request_ids import era_of
-from rollcall.replica.facts import entries, majority
+from rollcall.replica.facts import majority
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 
 _HAS_SPOKEN = 1 << 62
 
@@ -92,7 +93,7 @@ def note_return(facts: Facts, source: Source) -> None:
     gaps = facts.state.gaps
     if gaps.witnesses and source.host not in gaps.witnesses:
         gaps.sync_from = facts.state.index
-        if source.obeys and facts.entry_format != entries.FORMAT:  # 0.5.0 put it into service with no witness.
+        if source.obeys and not facts.since(Switch.SERVICE_NEEDS_WITNESS):  # 0.5.0 put it into service with no witness.
             gaps.witnesses.add(source.host)
 
 

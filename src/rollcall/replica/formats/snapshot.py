@@ -1,8 +1,8 @@
 """The ledger as bytes.
 
-Format 6 is the line `rollcall ledger 6`, and then `frames`. The first two hold MessagePack: how many rows there are,
+Format 7 is the line `rollcall ledger 7`, and then `frames`. The first two hold MessagePack: how many rows there are,
 and a `Header`. The rest hold the columns, raw and little-endian, 4 MiB to a frame. Threads load and index those while
-the header is read. Format 5 only lacks some fields. `rollcall.replica.formats` reads the earlier formats.
+the header is read. Formats 5 and 6 only lack some fields. `rollcall.replica.formats` reads earlier ones.
 """
 
 import io
@@ -30,8 +30,8 @@ from rollcall.replica.facts.state import State
 from rollcall.replica.formats import frames
 from rollcall.replica.rules.world import World
 
-MAGIC = b"rollcall ledger 6\n"
-READABLE = (b"rollcall ledger 5\n", MAGIC)
+MAGIC_OF_5, MAGIC_OF_6, MAGIC = (b"rollcall ledger %d\n" % number for number in (5, 6, 7))
+READABLE = MAGIC_OF_5, MAGIC_OF_6, MAGIC
 _FRAME_BYTES = 4 << 20
 _Counts = tuple[list[int], list[int]]  # Of rows and strings: the agents', and the backup's.
 
@@ -131,6 +131,6 @@ def _load(file: BinaryIO) -> World:
     for table, numbers in header.troubled_rows.items():
         world.claims.note_rows(table, np.frombuffer(numbers, "<u4"))
     pending.take_from_plans(world)
-    if data[: len(MAGIC)] != MAGIC:
+    if data[: len(MAGIC)] == MAGIC_OF_5:
         renaming.rejoin_old_snapshot(world)
     return world

@@ -25,7 +25,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
         state.at, content = decoded
         if before_trimming and isinstance(content, entries.Trimmed):
             before_trimming(content)
-        facts.entry_format = bytes(entry.data[:1])
+        facts.entry_format = entry.data[0]
         suspension.note_entry(facts)
         _apply(facts, content)
         renaming.rejoin_described(facts)

@@ -5,10 +5,11 @@ Each agent that such a history reached remembers a generation which this one nev
 """
 
 from rollcall.model.protocol.agent import Hello, Position, Report
-from rollcall.replica.facts import entries, majority, suspension, witnesses
+from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.switches import Switch
 
 
 def note_advance(facts: Facts, generation: int) -> None:
@@ -45,7 +46,7 @@ def note_baseline(facts: Facts, source: Source, report: Report) -> None:
     """Before it is saved. An agent whose memory is younger than its last report before the cold start cannot tell what
     a lost history had it do in between."""
     state, last = facts.state, source.last_report
-    if state.gaps.recovered.pop(source.id, 0) >= report.creates_from or facts.entry_format != entries.FORMAT:
+    if state.gaps.recovered.pop(source.id, 0) >= report.creates_from or not facts.since(Switch.FORGETFUL_HOSTS):
         return
     if not (report.obeys or source.obeys or source.unfit):  # It had no memory then either, so it has yet to obey.
         return

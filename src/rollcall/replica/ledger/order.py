@@ -1,9 +1,10 @@
 """Recording the order of the rebuild, and who may take part in it."""
 
 from rollcall.model.signed import Signed, is_agent_revoked
-from rollcall.replica.facts import effects, entries
+from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import allowance, sessions
+from rollcall.replica.facts.switches import Switch
 from rollcall.replica.ledger import gaps, standby
 
 
@@ -25,7 +26,7 @@ def record(facts: Facts, effect: effects.OfTheOrder) -> None:
         case effects.Renewed(signed):
             epoch.signed = signed
             sources = state.fleet.sources.values()  # Until a session's first report, `obeys` is of an earlier one.
-            is_old = facts.entry_format != entries.FORMAT  # 0.5.0's later entries name the sessions that it kept.
+            is_old = not facts.since(Switch.RENEWAL_REGRANTS)  # 0.5.0's later entries name the sessions that it kept.
             sessions.regrant(facts, [each for each in sources if not (each.obeys and (each.baseline or is_old))])
         case effects.SessionsBegan(sources):
             sessions.grant_waiting(facts, sources)

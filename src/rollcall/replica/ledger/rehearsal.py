@@ -35,7 +35,7 @@ def rebuild(facts: Facts, declining: Collection[str]) -> None:
     """Each other reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
     state, unproven = facts.state, set(with_a_wrong_clock(facts))
     answering = [source for source in state.fleet.sources.values() if source.reachable and source.host not in declining]
-    state.index, facts.entry_format = state.index + 1, entries.FORMAT
+    state.index, facts.entry_format = state.index + 1, entries.FORMAT[0]
     standby = replace(state.standby)
     order.record(facts, effects.Advanced(0, Signed(b"", b""), b""))
     state.standby = replace(standby, since=0)  # Drift still goes by its cut.

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import entries, majority, suspension, witnesses
+from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import allowance, displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
@@ -13,6 +13,7 @@ from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
+from rollcall.replica.facts.switches import Switch
 from rollcall.replica.ledger import gaps, tasks
 
 
@@ -23,7 +24,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     if report.sequence != source.sequence + 1 or report.base != source.digest:
         sessions.drop(facts, connection, "its report does not build on what the store holds")
         return
-    if facts.entry_format == entries.FORMAT and not allowance.admits(facts, source, report):
+    if facts.since(Switch.ALLOWANCE) and not allowance.admits(facts, source, report):
         return
     report = renaming.to_save(facts, source, report)
     when = state.epoch.generation, state.term, state.index, state.at

@@ -8,12 +8,13 @@ from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION, is_agent_revoked
-from rollcall.replica.facts import entries, suspension, witnesses
+from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 
 MAX_EXPIRED = 10_000
 KEPT_WINDOWS = 8
@@ -324,7 +325,7 @@ def _knows_better(facts: Facts, source: Source, declined: Declined) -> bool:
     if declined.code == "continuity" and declined.generation == state.epoch.generation:
         return True
     # An unfit host has saved the generation too. But 0.5.0 went on, and what it then saved must stay.
-    last = source.last_report if source.obeys or (source.unfit and facts.entry_format == entries.FORMAT) else None
+    last = source.last_report if source.obeys or (source.unfit and facts.since(Switch.UNFIT_HAS_OBEYED)) else None
     obeyed = last is not None and last.generation == state.epoch.generation
     return (
         bool(state.epoch.signed)

@@ -9,11 +9,11 @@ from rollcall.model import blocks
 from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import Key, row_key
 from rollcall.model.travellers import Traveller, Travels, travellers
-from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.moves.state import Held, Missing
 from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.facts.switches import Switch
 
 
 def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
@@ -73,7 +73,7 @@ def _left_by(facts: Facts, source: int, hold: Hold) -> list[Claim]:
 def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
     """A hold runs out, so the row that left keeps its id. A later row is the definition that it left behind."""
     ended = [(claim.number, claim.ending) for claim in _left_by(facts, source, hold) if claim.ending]
-    if ended and facts.entry_format == entries.FORMAT:
+    if ended and facts.since(Switch.ENDING_KEEPS_MIGRATION):
         number, ending = ended[-1]
         if ending.log_index == facts.state.index and ending.why != "deleted":
             facts.claims.notes.endings[hold.table][number] = replace(ending, migration=hold.migration)
@@ -82,7 +82,7 @@ def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
 
 def note_destinations(facts: Facts, source: Source, report: Report) -> None:
     """Call once the report's rows are in. Where a destination has the VM first, none need be awaited."""
-    if facts.entry_format != entries.FORMAT or not report.holding.gap_s:
+    if not facts.since(Switch.DESTINATION_AWAITED) or not report.holding.gap_s:
         return
     for departure in report.departures:
         if departure.why == "migrated" and (host := _hypervisor_named(facts, departure.destination)):

@@ -13,6 +13,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import given, notes, outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase, Reservation
+from rollcall.replica.facts.switches import Switch
 
 # Outcomes that a request gets for want of news of it. A copy of its reservation is such news.
 _GIVEN_UP = outcomes.LAPSED.code, outcomes.LOST, outcomes.ABANDONED
@@ -106,7 +107,7 @@ def _recover(facts: Facts, host: str, id: str, note: str) -> None:
         return
     state, known, request = facts.state, facts.state.requests, held.request
     problem = known.refused.get(id)
-    is_given_up = problem and problem.code in _GIVEN_UP and facts.entry_format == entries.FORMAT
+    is_given_up = problem and problem.code in _GIVEN_UP and facts.since(Switch.GIVEN_UP_IS_HELD_AGAIN)
     is_over = id in known.created_terms or (problem and not is_given_up) or terms.is_forgotten(state, request)
     if is_over or len(facts.reserved.copies_on(host)) >= 2 * MAX_NOTES:
         return

@@ -19,13 +19,13 @@ from rollcall.model.made_up import ID_COLUMNS, MADE_UP, all_as_reported, as_repo
 from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, Tables
 from rollcall.replica.columns.column import Numbers, view
-from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.facts.switches import Switch
 
 K = TypeVar("K")
 
@@ -112,7 +112,7 @@ def rejoin_described(facts: Facts) -> None:
     names, facts.topology.unjoined = facts.topology.unjoined, set()
     if changed := facts.described.follow(facts.state.map, sorted(names)):
         facts.renamed_reports.clear()
-        with nullcontext() if facts.entry_format == entries.FORMAT else _as_no_news(facts):
+        with nullcontext() if facts.since(Switch.REJOINING_IS_NEWS) else _as_no_news(facts):
             _rename_addresses(facts, changed)
 
 

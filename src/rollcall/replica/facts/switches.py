@@ -1,0 +1,28 @@
+"""The ways of applying an entry that releases differ in.
+
+An entry must keep the effect that it had when it was written, because later entries rest on that. So a change to what
+an existing kind of entry does gets a row here, and its code asks `Facts.since`. Rules that only judge need none.
+"""
+
+from enum import Enum, unique
+
+
+@unique
+class Switch(Enum):
+    """The first format of entries that is applied in the new way, and what that way is."""
+
+    ALLOWANCE = 4, "A report is dropped once its host has used up its allowance."
+    UNFIT_HAS_OBEYED = 4, "A host that is unfit counts as having saved the generation."
+    ENDING_KEEPS_MIGRATION = 4, "A row that left its host keeps the id of its migration."
+    DESTINATION_AWAITED = 4, "The destination of a migration is awaited."
+    GIVEN_UP_IS_HELD_AGAIN = 4, "A host's copy brings back a reservation that was given up."
+    REJOINING_IS_NEWS = 4, "Addresses that a newly described subnet renames count as changed."
+    UNVOUCHED_WORDS_END = 4, "An operator's word for which nobody can vouch is not put back."
+    STANDBY_SUSPENDS_WORDS = 4, "A cold start before the rebuild suspends the operator's words too."
+    EVERY_VOUCHER_AWAITED = 4, "Suspended words wait for every host that could vouch."
+    SERVICE_NEEDS_WITNESS = 4, "A host does not become a witness by obeying alone."
+    FORGETFUL_HOSTS = 4, "A host whose memory is younger than its last report is noted as forgetful."
+    RENEWAL_REGRANTS = 4, "A renewal gives a new session to each host that has not yet reported in its own."
+
+    def __init__(self, first_format: int, meaning: str) -> None:
+        self.first_format = first_format
