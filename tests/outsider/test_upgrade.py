@@ -13,13 +13,21 @@ from random import Random
 
 import pytest
 
+from rollcall.replica.formats.snapshot import MAGIC
 from tests.outsider.cloud import ORDER, Cloud, Load, slow, until, with_new_fields
 from tests.outsider.estate import row
 from tests.outsider.storm import RACKS, Storm
 from tests.outsider.test_storm import FIRST, judge
 
 pytestmark = slow
-RELEASES = {"0.1.0": "ca76219", "0.2.0": "a77cfeb", "0.3.0": "911c35d", "0.4.0": "a0bdc81", "0.5.0": "0a492a1"}
+RELEASES = {
+    "0.1.0": "ca76219",
+    "0.2.0": "a77cfeb",
+    "0.3.0": "911c35d",
+    "0.4.0": "a0bdc81",
+    "0.5.0": "0a492a1",
+    "0.6.0": "c22241d1",
+}
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
@@ -128,7 +136,7 @@ def stored(cloud, replica, source=None, reaching=True):
 
 
 def is_migrated(cloud, *replicas):
-    return all(snapshots(cloud, number) == {b"rollcall ledger 6"} for number in replicas or cloud.replicas)
+    return all(snapshots(cloud, number) == {MAGIC.strip()} for number in replicas or cloud.replicas)
 
 
 @pytest.mark.parametrize("snapshot", [False, True])

@@ -16,13 +16,14 @@ from rollcall.model.protocol import log
 from rollcall.model.travellers import POWER, Travels
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.moves.state import Missing, Moves
-from rollcall.replica.formats import from_4, from_5, snapshot
+from rollcall.replica.formats import from_4, recent, snapshot
 
 if TYPE_CHECKING:
     from rollcall_v04.replay import Replay
 
 _OLD_ENTRIES = {b"\x01", b"\x02"}
 _OLD_SNAPSHOTS = {b"rollcall ledger %d\n" % number for number in (1, 2, 3, 4)}
+_ENTRIES_AFTER = {snapshot.MAGIC_OF_5: 3, snapshot.MAGIC_OF_6: 4}  # The format that the same release wrote.
 
 
 def _replay(start: BinaryIO | None = None) -> "Replay":
@@ -68,7 +69,7 @@ class Conversion:
     """Raises `UnknownFormat` for what neither it nor the store reads."""
 
     def __init__(self) -> None:
-        self._replay: Replay | from_5.Replay | None = None
+        self._replay: Replay | recent.Replay | None = None
         self._opening: list[log.Entry] | None = []  # The log's own entries, until the first data shows whose it is.
 
     @property
@@ -89,13 +90,13 @@ class Conversion:
         elif magic not in snapshot.READABLE:
             raise _unknown(f"the snapshot {name} has the format {magic.strip()!r}")
         elif magic != snapshot.MAGIC:
-            self._replay = from_5.Replay(file)
+            self._replay = recent.Replay(_ENTRIES_AFTER[magic], file)
         return self._replay is not None
 
     @property
-    def is_of_5(self) -> bool:
-        """Whether it replays the log of 0.5.0."""
-        return isinstance(self._replay, from_5.Replay)
+    def recent_format(self) -> int:
+        """The format of the entries that it replays, if those are of 0.5.0 or a later release; otherwise 0."""
+        return self._replay.entry_format if isinstance(self._replay, recent.Replay) else 0
 
     def takes_entry(self, entry: log.Entry) -> bool:
         if self._opening is not None and entry.kind != "data":
@@ -104,13 +105,13 @@ class Conversion:
         opening, self._opening = self._opening or [], None
         is_first = len(opening) + 1 == entry.index
         if is_old(entry):
-            if self.is_of_5 or not (self._replay or is_first):
+            if self.recent_format or not (self._replay or is_first):
                 raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
             self._replay = self._replay or _replay()
         elif entry.kind == "data":
-            if entry.data[:1] == entries.FORMAT or not (self.is_of_5 or is_first):
-                return False
-            self._replay = self._replay or from_5.Replay()
+            if entry.data[:1] == entries.FORMAT or not (entry.data[0] <= self.recent_format or is_first):
+                return False  # A later release wrote it, on top of its own conversion of what came before.
+            self._replay = self._replay or recent.Replay(entry.data[0])
         if not self._replay:
             return False
         for each in (*opening, entry):
@@ -120,6 +121,6 @@ class Conversion:
     def finish(self) -> bytes | None:
         """Call once an entry was not taken. Gives the converted snapshot, if there was an old log."""
         replay, self._replay = self._replay, None
-        if replay and not isinstance(replay, from_5.Replay):
-            replay = from_5.Replay(BytesIO(from_4.migrate(old := replay.result(), _moves(old))))
+        if replay and not isinstance(replay, recent.Replay):
+            replay = recent.Replay(recent.FORMAT_OF_0_5, BytesIO(from_4.migrate(old := replay.result(), _moves(old))))
         return replay.result() if replay else None

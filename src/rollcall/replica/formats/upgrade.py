@@ -3,7 +3,7 @@
 Replicas can hold different snapshots of an old log, and old rules did not always make the same of them. So each replays
 its own, but only the leader's result counts: it proposes that snapshot in parts, and the first whole one in the log
 wins. The entries between the end of the old log and that last part wait, and are then applied on top of it.
-A log may have two such upgrades: that of 0.5.0, and then this one.
+A log may have several such upgrades, one for each release from 0.5.0 on.
 """
 
 from io import BytesIO
@@ -20,8 +20,8 @@ from rollcall.replica.formats.conversion import Conversion, is_old
 PART_BYTES = 4 << 20
 PARTS_AT_ONCE = 8
 PROPOSE_AGAIN_S = 5.0
-_PREFIX = b"converted 2\n"  # Then MessagePack of `_Part`.
-_PREFIX_OF_5 = b"converted 1\n"  # Of what 0.5.0 made of a yet earlier log.
+_PREFIX = b"converted 3\n"  # Then MessagePack of `_Part`.
+_CONVERTED_TO = {b"converted 1\n": 3, b"converted 2\n": 4, _PREFIX: 5}  # The format of its release's entries.
 
 
 class _Part(msgspec.Struct, array_like=True):
@@ -50,7 +50,7 @@ class Upgrade:
         self._parts: dict[bytes, dict[int, bytes]] = {}  # In the log, by digest.
         self._own: list[_Part] = []
         self._has_ended = False  # An entry of today's format is held. Until then, more of the old log may come.
-        self._had_5 = False  # Those were converted from the log of 0.5.0.
+        self._own_from = 0  # The `recent_format` of the log that those were converted from.
         self._proposed_at: dict[int, float] = {}
 
     @property
@@ -69,8 +69,8 @@ class Upgrade:
 
     def take(self, entry: log.Entry) -> Handover | None:
         """None if the store is to apply it as usual."""
-        if entry.kind == "data" and (prefix := entry.data[: len(_PREFIX)]) in (_PREFIX, _PREFIX_OF_5):
-            return self._take_part(entry, is_late=prefix == _PREFIX_OF_5 and self._is_past_5)
+        if entry.kind == "data" and (prefix := entry.data[: len(_PREFIX)]) in _CONVERTED_TO:
+            return self._take_part(entry, is_late=_CONVERTED_TO[prefix] <= self._reached)
         if self._held:
             if is_old(entry):
                 raise ValueError(f"entry {entry.index} is of an earlier release, but follows one of today's format")
@@ -83,8 +83,9 @@ class Upgrade:
         return Handover()
 
     @property
-    def _is_past_5(self) -> bool:
-        return self._conversion.is_of_5 or self._had_5
+    def _reached(self) -> int:
+        """The format of the latest release whose own state has been replayed, from 0.5.0 on; otherwise 0."""
+        return self._conversion.recent_format or self._own_from
 
     def _take_part(self, entry: log.Entry, *, is_late: bool) -> Handover | None:
         empty = log.Entry(entry.index, entry.term, "member", b"")  # The ledger only counts it.
@@ -109,7 +110,7 @@ class Upgrade:
         """For the leader to call now and then. The first call converts, which takes long."""
         if not self._has_ended:
             return []
-        self._had_5 = self._is_past_5
+        self._own_from = self._reached
         if converted := self._conversion.finish():
             digest, starts = xxh3_128_digest(converted), range(0, len(converted), PART_BYTES)
             self._own = [_Part(digest, n, len(starts), converted[at : at + PART_BYTES]) for n, at in enumerate(starts)]

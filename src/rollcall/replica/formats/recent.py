@@ -1,6 +1,6 @@
-"""Replays the log of 0.5.0, and fills in what that release did not store.
+"""Replays the log of 0.5.0 or a later release, and fills in what that release did not store.
 
-Today's code reads its files. But it records more of each entry, so the result depends on where the snapshot was taken.
+Today's code reads its files. It may record more of each entry, so the result depends on where the snapshot was taken.
 """
 
 from io import BytesIO
@@ -14,13 +14,19 @@ from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
 from rollcall.replica.rules.world import World
 
+FORMAT_OF_0_5 = 3
+
 
 class Replay:
-    def __init__(self, start: BinaryIO | None = None) -> None:
+    """The state of the release that wrote entries in `entry_format`, from its snapshot or from nothing."""
+
+    def __init__(self, entry_format: int, start: BinaryIO | None = None) -> None:
+        self.entry_format = entry_format
         self._world = snapshot.read(start) if start else World()
         self._tail: list[log.Entry] = []  # Since the last data. One may be the upgrade's cold start.
         self.index = self._world.state.index
-        _fill_last_generation(self._world.state)
+        if entry_format == FORMAT_OF_0_5:
+            _fill_last_generation(self._world.state)
 
     def apply(self, index: int, term: int, kind: Literal["lead", "cold", "data", "member"], data: bytes) -> None:
         self._tail.append(log.Entry(index, term, kind, bytes(data)))
@@ -35,17 +41,23 @@ class Replay:
         self._tail.clear()
 
     def result(self) -> bytes:
-        """A snapshot of today's format."""
-        for job in self._world.state.requests.jobs.values():
-            if job.phase is Phase.ORDERED and job.had_leave:  # Its agent keeps no record of a create that it has begun.
-                job.enter(Phase.UNCERTAIN, ERA_ENDED)
+        """Returns a snapshot of today's format."""
+        if self.entry_format == FORMAT_OF_0_5:
+            _doubt_begun_creates(self._world.state)
         self._catch_up()
         snapshot.write(self._world, file := BytesIO())
         return file.getvalue()
 
 
+def _doubt_begun_creates(state: State) -> None:
+    """Makes each create that had leave uncertain, since an agent of 0.5.0 keeps no record of having begun one."""
+    for job in state.requests.jobs.values():
+        if job.phase is Phase.ORDERED and job.had_leave:
+            job.enter(Phase.UNCERTAIN, ERA_ENDED)
+
+
 def _fill_last_generation(state: State) -> None:
-    """With the highest that it can have been."""
+    """Sets the last generation, which 0.5.0 did not store, to the highest that it can have been."""
     if state.evidence.given_up:
         epoch = state.epoch
         epoch.last_generation = epoch.generation - 1 if epoch.signed else epoch.highest_generation
