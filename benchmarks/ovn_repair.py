@@ -17,9 +17,9 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.openstack.repair.steps import write_repair
-from rollcall.openstack.verify.scratch import scratch_server
 from rollcall.openstack.verify.steps import verify
 from tests.openstack.tenants import DUMP, IDS, Tenants
 

@@ -16,9 +16,9 @@ from pathlib import Path
 
 import psutil
 
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.openstack.repair.steps import SCRIPT
-from rollcall.openstack.verify.scratch import scratch_server
 
 WRITE = """
 import sys

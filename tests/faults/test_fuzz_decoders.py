@@ -15,8 +15,8 @@ import zstandard
 
 from rollcall.agent.core import memory
 from rollcall.backup import read_backup
-from rollcall.backup.openstack.dump.statements import read_dump
 from rollcall.common.net.link import Link, frame
+from rollcall.database.mysql.statements import read_dump
 from rollcall.gateway.core.checks import check_report
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput

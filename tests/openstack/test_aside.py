@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from rollcall.backup.openstack.dump import aside
-from rollcall.backup.openstack.dump.statements import Statement
+from rollcall.database.mysql.statements import Statement
 from rollcall.model.errors import BadInput
 from rollcall.openstack.ovn.running import range_of
 from rollcall.openstack.repair.steps import write_repair

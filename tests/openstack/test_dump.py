@@ -4,8 +4,8 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from rollcall.backup.openstack.dump import statements
-from rollcall.backup.openstack.dump.statements import Wanted, read_dump
+from rollcall.database.mysql import statements
+from rollcall.database.mysql.statements import Wanted, read_dump
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import CLOSING, OPENING
 

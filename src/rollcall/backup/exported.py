@@ -8,9 +8,10 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from rollcall.backup.folder import MANIFEST, SQL_MANIFEST, TABLES, table_of
+from rollcall.backup.folder import MANIFEST, SQL_MANIFEST, TABLES
 from rollcall.backup.header import DELIMITERS
 from rollcall.backup.sheet import ORIGIN, Piece, Sheet
+from rollcall.database.files import table_of
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import check_text
 

@@ -3,16 +3,15 @@
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NoReturn
 
 from rollcall.backup.header import decode, malformed
+from rollcall.database.files import EPOCH, is_database_file, refuse_physical, table_of
+from rollcall.database.unpacking import may_hold_a_dump
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, LIVE_ONLY
 
 TABLES = tuple(table for table in COLUMNS if table not in LIVE_ONLY)
-SUFFIXES = (".csv", ".tsv", ".txt")
 DUMP_SUFFIXES = (".sql", ".sql.gz", ".sql.bz2", ".sql.xz", ".sql.zst")
-EPOCH = "epoch.txt"
 MANIFEST = "manifest.json"
 SQL_MANIFEST = "manifest.csv"  # The table of that name in a SQL export, saved as its other tables are.
 SPREADSHEET_MARK = "for-spreadsheets.txt"
@@ -95,33 +94,12 @@ def refuse_marked(folder: Path) -> None:
         )
 
 
-def is_database_file(path: Path) -> bool:
-    return path.suffix == ".ibd" or path.name in ("ibdata1", "aria_log_control", "backup-my.cnf")
-
-
-def refuse_physical(path: Path) -> NoReturn:
-    raise BadInput(
-        f"{path} is a copy of the database's own files, as mariadb-backup or xtrabackup makes, and no SQL dump",
-        next_step="Turn a stream or folder of mariadb-backup into a dump with `rollcall backup dump`. "
-        "Restore any other on a spare server, and dump that.",
-    )
-
-
-def table_of(path: Path) -> str:
-    stem = path.stem.lower()
-    return stem if stem in COLUMNS and path.suffix.lower() in SUFFIXES else ""
-
-
 def is_dump(path: Path) -> bool:
     """A dump may have any name. One called .sql is left to the reader of dumps, which says what is wrong with it."""
     if path.name.lower().endswith(DUMP_SUFFIXES):
         return True
     if table_of(path) or not path.is_file():
         return False
-    from rollcall.backup.openstack.dump.unpacking import (
-        may_hold_a_dump,  # Most backups have no dump, and start-up is on the clock.
-    )
-
     return may_hold_a_dump(path)
 
 

@@ -17,11 +17,12 @@ import pyarrow as pa
 
 from rollcall.backup.columns import canonical_columns, encode_part
 from rollcall.backup.exported import check_files, check_rows, counted_rows, is_exact, unpack_json
-from rollcall.backup.folder import TABLES, Contents, refuse_marked, table_of
+from rollcall.backup.folder import TABLES, Contents, refuse_marked
 from rollcall.backup.leftovers import drop_unfinished, strip_total, strip_verdicts
 from rollcall.backup.limits import check_pools
 from rollcall.backup.nulls import resolve_nulls
 from rollcall.backup.sheet import Piece, Sheet, open_sheet
+from rollcall.database.files import table_of
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, Row
 

@@ -73,16 +73,17 @@ def restore(
     as_json: JsonOption = False,
 ) -> None:
     """Load a mysqldump into a server that lacks its databases, many tables at a time."""
-    from rollcall.openstack.restore import steps
-    from rollcall.openstack.restore.aside import load_aside, move_into_place
-    from rollcall.openstack.restore.client import operators_server
+    from rollcall.backup.openstack.dump.databases import seems_limited
+    from rollcall.database.mysql import restoring
+    from rollcall.database.mysql.aside import load_aside, move_into_place
+    from rollcall.database.mysql.client import operators_server
 
     server = operators_server(defaults_file)
     if aside:
-        restored = load_aside(files, server, connections, only or (), unchecked=unchecked)
+        restored = load_aside(files, server, connections, only or (), unchecked=unchecked, seems_limited=seems_limited)
     else:
-        restored = move_into_place(files, server, only or ()) or steps.restore(
-            files, server, connections, only or (), unchecked=unchecked
+        restored = move_into_place(files, server, only or ()) or restoring.restore(
+            files, server, connections, only or (), unchecked=unchecked, seems_limited=seems_limited
         )
     if as_json:
         print_json(restored)
@@ -108,7 +109,7 @@ def dump(
     as_json: JsonOption = False,
 ) -> None:
     """Turn what mariadb-backup has made, as for Kolla, into a dump. It needs that version of MariaDB."""
-    from rollcall.openstack.verify.physical import write_dump
+    from rollcall.database.mysql.physical import write_dump
 
     broken = write_dump(backups, out)
     if as_json:

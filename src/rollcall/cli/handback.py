@@ -79,7 +79,7 @@ def handback(
     has_work = _has_work(client, progress, releases, again)
     verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and verdict.stamp and has_work:
-        from rollcall.openstack.restore.client import operators_server
+        from rollcall.database.mysql.client import operators_server
         from rollcall.openstack.verify.applied import require_applied
 
         require_applied(operators_server(defaults_file), verdict.stamp)

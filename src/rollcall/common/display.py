@@ -24,3 +24,8 @@ def _for_shell(character: str) -> str:
 
 def clock(unix_time: float) -> str:
     return time.strftime("%Y-%m-%d %H:%M:%SZ", time.gmtime(unix_time)) if unix_time else ""
+
+
+def one_line(text: str) -> str:
+    """Returns the text with escapes in place of line breaks and whatever else does not print."""
+    return text if text.isprintable() else "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)

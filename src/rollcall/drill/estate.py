@@ -13,8 +13,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from rollcall.backup import read_rows
-from rollcall.backup.folder import TABLES, Contents, is_dump, table_of
+from rollcall.backup.folder import TABLES, Contents, is_dump
 from rollcall.backup.ids import spaced_ids
+from rollcall.database.files import table_of
 from rollcall.drill import events, gaps
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import CANONICAL, COLUMNS, KEY_WIDTH, Row, Tables, check_text, pack_attributes

@@ -4,9 +4,9 @@ import tempfile
 from collections.abc import Collection
 from pathlib import Path
 
+from rollcall.common.display import one_line
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import MAX_EVIDENCE, MAX_TEXT, NoteTrial
-from rollcall.openstack.repair.sql import one_line
 from rollcall.openstack.repair.steps import REPORT, write_files, write_repair
 from rollcall.openstack.verify.steps import DIFFERENCES, verify
 

@@ -8,8 +8,8 @@ from pathlib import Path
 import pytest
 
 from rollcall.backup.openstack import convert
+from rollcall.database.mysql.physical import write_dump
 from rollcall.model.errors import BadInput
-from rollcall.openstack.verify.physical import write_dump
 from tests.openstack.samples import dump_text, read_table
 from tests.real.lab.database import Database
 from tests.real.lab.nodes import Node

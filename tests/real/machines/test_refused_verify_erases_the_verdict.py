@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.openstack.verify.scratch import scratch_server
+from rollcall.database.mysql.scratch import scratch_server
 from tests.openstack import samples
 from tests.outsider.small_cloud import setting_up
 from tests.real.machines import sampled

@@ -9,10 +9,10 @@ import sys
 
 import pytest
 
+from rollcall.database.mysql import aside, parts, restoring
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.repair.steps import write_repair
-from rollcall.openstack.restore import aside, parts, steps
-from rollcall.openstack.verify.scratch import scratch_server
 from tests.openstack import samples
 
 AWKWARD = r"""
@@ -87,7 +87,7 @@ def test_the_command_restores_openstack_as_the_client_does_and_only_once(server)
 def test_rows_in_many_portions_keep_their_values_and_fire_no_trigger(awkward, server, options, tmp_path, monkeypatch):
     monkeypatch.setattr(parts, "PORTION_BYTES", 1000)
     (dump := tmp_path / "all.sql").write_bytes(dumped(awkward, "--all-databases", *options.split()))
-    steps.restore([dump], server, 8)
+    restoring.restore([dump], server, 8)
     ordered = "--all-databases", "--order-by-primary"
     assert dumped(server, *ordered) == dumped(awkward, *ordered)
 
@@ -96,17 +96,17 @@ def test_a_database_that_survived_is_left_alone_and_an_empty_one_is_filled(awkwa
     (dump := tmp_path / "all.sql").write_bytes(dumped(awkward))
     server.execute(["CREATE DATABASE kept; CREATE TABLE kept.t SELECT 8 AS n; CREATE DATABASE `a``b c`"], "a start")
     with pytest.raises(Refused) as refusal:
-        steps.restore([dump], server, 2)
+        restoring.restore([dump], server, 2)
     assert refusal.value.evidence == ["kept"]
     with pytest.raises(BadInput, match="no database nova"):
-        steps.restore([dump], server, 2, only=["nova", "a`b c"])
-    assert steps.restore([dump], server, 2, only=["a`b c"]) == steps.Restored(["a`b c"], ["kept"])
+        restoring.restore([dump], server, 2, only=["nova", "a`b c"])
+    assert restoring.restore([dump], server, 2, only=["a`b c"]) == restoring.Restored(["a`b c"], ["kept"])
     assert server.execute(["SELECT * FROM kept.t, `a``b c`.a_view"], "a query").split()[2:] == ["8", "100"]
 
 
 def test_a_dump_of_one_database_goes_by_the_name_in_it(awkward, server, tmp_path):
     (dump := tmp_path / "monday.sql").write_bytes(dumped(awkward, "kept"))
-    assert steps.restore([dump], server, 2).databases == ["kept"]
+    assert restoring.restore([dump], server, 2).databases == ["kept"]
     assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "7"]
 
 
@@ -116,13 +116,13 @@ def test_the_old_servers_accounts_and_statistics_are_left_out(server, tmp_path):
         "USE mysql;\nREPLACE INTO `innodb_table_stats` VALUES\n('k');\n"
     )
     (dump := tmp_path / "k.sql").write_text(f"{samples.OPENING}CREATE TABLE `t` (n INT);\n{system}{samples.CLOSING}")
-    assert steps.restore([dump], server, 2) == steps.Restored(["k"], ["mysql"])
+    assert restoring.restore([dump], server, 2) == restoring.Restored(["k"], ["mysql"])
 
 
 def test_nothing_is_loaded_of_a_dump_that_is_cut_off(server, tmp_path):
     (dump := tmp_path / "cut.sql").write_text(samples.dump_text().partition("-- Current Database: `cinder`")[0])
     with pytest.raises(BadInput, match="cut off"):
-        steps.restore([dump], server, 2)
+        restoring.restore([dump], server, 2)
     assert b"CREATE" not in dumped(server)
 
 
@@ -130,15 +130,15 @@ def test_a_restore_that_broke_off_takes_no_repair_and_says_how_to_begin_again(se
     text = re.sub(r"(INSERT INTO `instance_id_mappings` VALUES\s\()", r"\g<1>0,", samples.dump_text())
     (dump := tmp_path / "bad.sql").write_text(text)
     with pytest.raises(BadInput, match=r"nova\.instance_id_mappings of .*bad\.sql fails"):
-        steps.restore([dump], server, 2)
+        restoring.restore([dump], server, 2)
     write_repair(samples.Export("complete", tmp_path / "export").folder, [dump], tmp_path / "out")
     repair = ["SET @rollcall_verified = 1;", (tmp_path / "out/repair.sql").read_text()]
     with pytest.raises(BadInput, match="the_restore_has_not_finished"):
         server.execute(repair, "the repair")
     with pytest.raises(Refused, match="has not finished") as refusal:
-        steps.restore([samples.DUMP], server, 2)
+        restoring.restore([samples.DUMP], server, 2)
     server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
-    steps.restore([samples.DUMP], server, 2)
+    restoring.restore([samples.DUMP], server, 2)
     server.execute(repair, "the repair")
 
 
@@ -152,7 +152,7 @@ def test_a_portion_that_gave_way_to_a_lock_is_loaded_again_once(awkward, server,
 
     monkeypatch.setattr(parts.Parts, "script", failing_once)
     (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept"))
-    steps.restore([dump], server, 2)
+    restoring.restore([dump], server, 2)
     assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "7"] and len(failed) == 2
 
 

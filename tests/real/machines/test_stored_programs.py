@@ -5,10 +5,10 @@ from contextlib import contextmanager
 
 import pytest
 
+from rollcall.database.mysql import restoring
+from rollcall.database.mysql.physical import write_dump
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput
-from rollcall.openstack.restore import steps
-from rollcall.openstack.verify.physical import write_dump
-from rollcall.openstack.verify.scratch import scratch_server
 from tests.real.machines.test_restore import dumped, piped
 
 SITE = b"""
@@ -52,7 +52,7 @@ def server(shared_server):
 
 def restored(server, dump, **options):
     piped(server, b"DROP DATABASE IF EXISTS site")
-    steps.restore([dump], server, 2, **options)
+    restoring.restore([dump], server, 2, **options)
     return dumped(server, *ALL)
 
 

@@ -1,6 +1,6 @@
 """See journal/bugs/unrepaired-database-is-handed-back.md."""
 
-from rollcall.openstack.verify.scratch import scratch_server
+from rollcall.database.mysql.scratch import scratch_server
 from tests.real.machines import sampled
 
 

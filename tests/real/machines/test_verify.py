@@ -8,10 +8,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.verdict import read_verdict
 from rollcall.cli import export as cli
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput, Forbidden, Refused
 from rollcall.openstack.repair.steps import write_repair
 from rollcall.openstack.verify import steps
-from rollcall.openstack.verify.scratch import scratch_server
 from tests.openstack import samples
 from tests.openstack.samples import Export, section
 from tests.openstack.tenants import DUMP, IDS, Tenants

@@ -9,6 +9,7 @@ import pytest
 import zstandard
 
 from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.openstack.repair import policy
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.gone import Gone
@@ -16,7 +17,6 @@ from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.openstack.repair.steps import TABLES, write_repair
 from rollcall.openstack.repair.work import Work
 from rollcall.openstack.verify import domains, steps
-from rollcall.openstack.verify.scratch import scratch_server
 from tests.openstack import samples, tenants
 from tests.openstack.samples import Export, locked, section
 from tests.openstack.test_as_it_runs import rest_on

@@ -1,6 +1,7 @@
 """What surrounds the repair proper: checks that it fits the database, and counters moved out of harm's way."""
 
 from rollcall.backup.openstack import schema
+from rollcall.database.mysql.restoring import UNFINISHED
 from rollcall.model.errors import Refused
 from rollcall.model.machine import REPORT_FORMAT
 from rollcall.openstack.repair.evidence import Evidence
@@ -8,7 +9,6 @@ from rollcall.openstack.repair.nova.instances import instance_id
 from rollcall.openstack.repair.sql import Raw, condition, literal, one_line
 from rollcall.openstack.repair.work import Work
 
-UNFINISHED = "rollcall_unfinished_restore"  # A table that `backup restore` keeps in each database until all are whole.
 # The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
 LEAP = 100_000
 IS_VERIFIED = "SET @rollcall_verified = 1;\n"

@@ -8,6 +8,7 @@ from dataclasses import replace
 from functools import cache, partial
 from typing import NamedTuple
 
+from rollcall.database.mysql.scratch import Scratch
 from rollcall.openstack.repair import policy, sql
 from rollcall.openstack.repair.neutron import unread
 from rollcall.openstack.repair.neutron.isolation import UNRESTORED, unseen_agents
@@ -17,7 +18,6 @@ from rollcall.openstack.repair.nova.locks import Locks
 from rollcall.openstack.repair.nova.servers import Servers
 from rollcall.openstack.repair.steps import repair_neutron
 from rollcall.openstack.repair.work import Work
-from rollcall.openstack.verify.scratch import Scratch
 
 # What is withheld changes with the roll calls, and no agent acts on it.
 _ALLOCATORS = (

@@ -4,9 +4,9 @@ import hashlib
 from collections.abc import Iterable
 
 from rollcall.backup.verdict import Stamp
+from rollcall.database.mysql.client import Server
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.repair import sql
-from rollcall.openstack.restore.client import Server
 
 
 def stamp_for(database: str, statements: Iterable[str]) -> Stamp:

@@ -4,11 +4,11 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
+from rollcall.database.mysql.scratch import Scratch
 from rollcall.openstack.repair import sql
 from rollcall.openstack.repair.cinder.volumes import DEFAULT_TYPE
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.work import MARK, Work, is_derived
-from rollcall.openstack.verify.scratch import Scratch
 
 # By table, the column that names a row, and then the values.
 _COLUMNS = {

@@ -13,6 +13,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.aside import uncollected
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
+from rollcall.database.mysql.scratch import Scratch
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.ovn.wiring import differences
@@ -38,7 +39,6 @@ from rollcall.openstack.verify.agents import Difference, neutrons_hosts, unlike_
 from rollcall.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.openstack.verify.owners import read_owners, unfounded
 from rollcall.openstack.verify.rehearsal import Rehearsal, rehearsing
-from rollcall.openstack.verify.scratch import Scratch
 
 DIFFERENCES = "differences.txt"
 MAX_BYTES = 2 << 30

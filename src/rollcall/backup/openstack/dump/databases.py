@@ -9,17 +9,21 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from rollcall.backup.openstack.dump.statements import Statement, Wanted, read_dump
 from rollcall.backup.openstack.dump.workers import map_in_processes
 from rollcall.backup.openstack.schema import (
     OF_SERVICE,
+    TABLES,
     CellMapping,
     ComputeNode,
     Instance,
+    IpAllocation,
+    Port,
     Record,
     SoftDeleted,
     Version,
+    Volume,
 )
+from rollcall.database.mysql.statements import Statement, Wanted, read_dump
 from rollcall.model.errors import BadInput
 
 R = TypeVar("R", bound=Record)
@@ -31,6 +35,13 @@ _WITHOUT_COPIES = "To leave out a copy, restore the dump into an empty server, a
 
 def is_deleted(record: SoftDeleted) -> bool:
     return record.deleted not in ("0", "")
+
+
+def seems_limited(longest: set[str]) -> bool:
+    """Returns whether a dump whose longest tables are these was made with a LIMIT. OpenStack keeps several rows for
+    each VM and port, so in a whole dump those are never among the longest."""
+    of_resources = {kind.table for kind in (Instance, Port, IpAllocation, Volume)}
+    return bool(longest & of_resources) and len(longest - {kind.table for kind in TABLES}) >= 3
 
 
 def _pack(statement: Statement) -> tuple[Path, str, str, bool, bytes]:
@@ -76,7 +87,7 @@ class Databases:
         self._latest: dict[str | Path, Database] = {}  # By name, or by file for one that has none.
         wanted = {kind.table: _wanted(kind) for kind in kinds}
         for path in dict.fromkeys(files):
-            self._read(read_dump(path, wanted, unchecked=unchecked))
+            self._read(read_dump(path, wanted, unchecked=unchecked, seems_limited=seems_limited))
         self._refuse_repeats()
         self._leave_out_copies()
         self._refuse_bare_schemas()

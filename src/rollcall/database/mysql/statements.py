@@ -9,20 +9,19 @@ A dump holds passwords. Only the columns asked for leave this module, and no mes
 import io
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
-from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.unpacking import DAMAGE, FORMS, OPENING, texts
+from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, texts
 from rollcall.model.errors import BadInput
 
 CHUNK = 1 << 20
 MAX_STATEMENT = 64 << 20  # mysqldump starts a new INSERT after 16 MiB at most, unless one row is longer.
 SERVERS_OWN = ("mysql", "sys")
-_OF_RESOURCES = {schema.Instance.table, schema.Port.table, schema.IpAllocation.table, schema.Volume.table}
-_KNOWN = {kind.table for kind in schema.TABLES}
+# Whether an application never has just these tables as its longest. With --skip-comments nothing else shows a LIMIT.
+SeemsLimited = Callable[[set[str]], bool]
 
 _NAME = r"`((?:[^`]|``)+)`"
 # What the tools print on their error stream, which `2>&1`, a terminal or cron puts in the file.
@@ -133,29 +132,37 @@ class Piece:
         return insert[1].replace("``", "`") if insert else ""
 
 
+def never(longest: set[str]) -> bool:
+    return False
+
+
 def _bad(path: Path, line: int, problem: str, before: str = "") -> BadInput:
     line += before.count("\n")
     return BadInput(f"{path}, line {line}: {problem}")
 
 
-def read_dump(path: Path, wanted: Mapping[str, Wanted], *, unchecked: bool = False) -> Iterator[Statement]:
+def read_dump(
+    path: Path, wanted: Mapping[str, Wanted], *, unchecked: bool = False, seems_limited: SeemsLimited = never
+) -> Iterator[Statement]:
     """Yield the wanted tables. Nothing counts until the end: only there does a dump show that it is whole.
 
     `unchecked` takes a dump that says that it has only some of the rows."""
-    return (each for each in _read(path, wanted, unchecked) if isinstance(each, Statement))
+    return (each for each in _read(path, wanted, unchecked, seems_limited) if isinstance(each, Statement))
 
 
-def read_pieces(path: Path, *, unchecked: bool = False) -> Iterator[Piece]:
+def read_pieces(path: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never) -> Iterator[Piece]:
     """Yield every statement. As above, only the end shows that the dump is whole."""
-    return (each for each in _read(path, {}, unchecked, wants_all=not unchecked) if isinstance(each, Piece))
+    return (
+        each for each in _read(path, {}, unchecked, seems_limited, wants_all=not unchecked) if isinstance(each, Piece)
+    )
 
 
 def _read(
-    path: Path, wanted: Mapping[str, Wanted], unchecked: bool, wants_all: bool = False
+    path: Path, wanted: Mapping[str, Wanted], unchecked: bool, seems_limited: SeemsLimited, wants_all: bool = False
 ) -> Iterator[Statement | Piece]:
     try:
         for name, text in texts(path):
-            yield from _Reader(name, wanted, unchecked, wants_all).read(text)
+            yield from _Reader(name, wanted, unchecked, seems_limited, wants_all).read(text)
     except EOFError:
         raise _cut_off(path) from None
     except DAMAGE as error:
@@ -171,10 +178,13 @@ def _cut_off(path: Path) -> BadInput:
 
 
 class _Reader:
-    def __init__(self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool, wants_all: bool) -> None:
+    def __init__(
+        self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool, seems_limited: SeemsLimited, wants_all: bool
+    ) -> None:
         self.path = path
         self.wanted = wanted
         self.unchecked = unchecked
+        self.seems_limited = seems_limited
         self.wants_all = wants_all  # Every table must have all of its rows.
         self.database = ""
         self.columns: dict[tuple[str, str], list[str]] = {}
@@ -295,12 +305,10 @@ class _Reader:
         self.unfilled.clear()
 
     def _refuse_ceiling(self) -> None:
-        """With --skip-comments nothing tells of a LIMIT, and the first rows of tables mostly agree. But OpenStack keeps
-        several rows for each VM and port, so in a whole dump those are never among the longest tables."""
         most = max(self.counts.values(), default=0)
         longest = {table for (_, table), count in self.counts.items() if count == most}
         self.counts.clear()
-        if not self.unchecked and longest & _OF_RESOURCES and len(longest - _KNOWN) >= 3:
+        if not self.unchecked and self.seems_limited(longest):
             raise self._partial(f"seems to have been made with a LIMIT: {len(longest)} tables end after {most:,} rows")
 
     def _partial(self, problem: str) -> BadInput:

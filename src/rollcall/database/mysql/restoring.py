@@ -9,12 +9,14 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from rollcall.common.display import one_line
+from rollcall.database.mysql import sql
+from rollcall.database.mysql.client import Server
+from rollcall.database.mysql.parts import Parts, Portion
+from rollcall.database.mysql.statements import SeemsLimited, never
 from rollcall.model.errors import BadInput, Refused
-from rollcall.openstack.repair import sql
-from rollcall.openstack.repair.safeguards import UNFINISHED
-from rollcall.openstack.restore.client import Server
-from rollcall.openstack.restore.parts import Parts, Portion
 
+UNFINISHED = "rollcall_unfinished_restore"  # A table that `backup restore` keeps in each database until all are whole.
 _ATTEMPTS = 5
 _GAVE_WAY = re.compile(r": ERROR (1205|1213) ")  # To another connection's lock. Nothing of the portion was kept.
 
@@ -34,17 +36,18 @@ def restore(
     *,
     unchecked: bool = False,
     routines: bool = True,
+    seems_limited: SeemsLimited = never,
 ) -> Restored:
     """With a `prefix` for their names, the databases stay marked as unfinished. `unchecked` dumps may lack rows."""
     server.execute([], "logging in")
     with tempfile.TemporaryFile() as spool:
         parts = Parts(spool, only, prefix)
         for dump in dict.fromkeys(dumps):
-            parts.add(dump, unchecked=unchecked)
+            parts.add(dump, unchecked=unchecked, seems_limited=seems_limited)
         if not routines:
             parts.keep_only_triggers()
         if (lacking := sorted(set(only) - parts.databases.keys())) or not parts.databases:
-            raise BadInput(sql.one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
+            raise BadInput(one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
         require_vacant(server, parts.databases)
         marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
         marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
@@ -71,12 +74,12 @@ def require_vacant(server: Server, databases: Collection[str]) -> None:
         raise Refused(
             "an earlier restore of these databases has not finished. Nothing was changed",
             code="restore-unfinished",
-            next_step=sql.one_line(f"If it is not still running, remove what it left and begin again: {drop}"),
+            next_step=one_line(f"If it is not still running, remove what it left and begin again: {drop}"),
         )
     raise Refused(
         "the server already holds some of these databases. Nothing was changed",
         code="databases-exist",
-        evidence=[sql.one_line(name + ", from a restore that has not finished" * held[name]) for name in held],
+        evidence=[one_line(name + ", from a restore that has not finished" * held[name]) for name in held],
         next_step="Check that this is the right server. Name the lost databases with --only, or drop these yourself.",
     )
 
@@ -92,6 +95,6 @@ def _load(server: Server, parts: Parts, portion: Portion) -> None:
 
 def _run(server: Server, script: Iterable[str], what: str) -> None:
     try:
-        server.execute(script, sql.one_line(what))
+        server.execute(script, one_line(what))
     except BadInput as error:  # The client's count of lines is not the dump's.
         raise BadInput(re.sub(r" at line \d+", "", error.message), code=error.code) from None

@@ -9,9 +9,10 @@ from typing import IO
 
 import zstandard
 
-from rollcall.backup.openstack.dump.statements import SERVERS_OWN, Piece, read_pieces
+from rollcall.common.display import one_line
+from rollcall.database.mysql import sql
+from rollcall.database.mysql.statements import SERVERS_OWN, Piece, SeemsLimited, never, read_pieces
 from rollcall.model.errors import BadInput
-from rollcall.openstack.repair import sql
 
 PORTION_BYTES = 16 << 20
 _BEGIN, _END = "DELIMITER ;;\n", "DELIMITER ;\n"
@@ -58,10 +59,10 @@ class Parts:
         self.routines: dict[Path, list[str]] = {}  # A trigger must not fire for the dump's rows.
         self._spool, self._only, self._prefix = spool, only, prefix
 
-    def add(self, dump: Path, *, unchecked: bool = False) -> None:
+    def add(self, dump: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never) -> None:
         session: list[str] = []
         used, compressor = None, zstandard.ZstdCompressor(1)
-        for piece in read_pieces(dump, unchecked=unchecked):
+        for piece in read_pieces(dump, unchecked=unchecked, seems_limited=seems_limited):
             # MariaDB lacks MySQL's default collation.
             text = f"{piece.text if piece.table else piece.text.replace('utf8mb4_0900_ai_ci', 'utf8mb4_general_ci')};\n"
             scripts = self.definitions.setdefault(piece.path, []), self.routines.setdefault(piece.path, [])
@@ -80,7 +81,7 @@ class Parts:
                 elif piece.in_routine or not (_NEW_DATABASE.match(text) or text.startswith("USE ")):
                     if self._prefix and (piece.in_routine or not text.startswith("CREATE TABLE ")):
                         problem = f"{name} has a view, sequence, trigger or routine, and only tables can be moved"
-                        raise BadInput(sql.one_line(problem), next_step="Skip --aside. The later restore will load it.")
+                        raise BadInput(one_line(problem), next_step="Skip --aside. The later restore will load it.")
                     _append(scripts[piece.in_routine or bool(_STORED.match(text))], text)
         self._spool.flush()
 

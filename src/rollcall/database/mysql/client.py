@@ -8,8 +8,9 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from rollcall.common.display import one_line
+from rollcall.database.mysql import sql
 from rollcall.model.errors import BadInput, RollcallError
-from rollcall.openstack.repair import sql
 
 TRANSFER = ("--default-character-set=utf8mb4", "--max-allowed-packet=1G")
 # They come last, so that no option file undoes them. In binary mode it runs none of its own commands, such as `system`.
@@ -37,7 +38,7 @@ class Server:
             errors.seek(0)
             if client.wait():
                 said = errors.read().decode(errors="replace").strip().rpartition("\n")[2]
-                raise BadInput(f"{what} fails on {self._title}: {sql.one_line(said[:500])}", code="sql-failed")
+                raise BadInput(f"{what} fails on {self._title}: {one_line(said[:500])}", code="sql-failed")
             return output.read().decode(errors="replace")
 
     def select(self, columns: Sequence[str], source: str) -> list[tuple[str, ...]]:

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import psutil
 
+from rollcall.database.mysql import sql
+from rollcall.database.mysql.client import TRANSFER, Server, program
+from rollcall.database.mysql.restoring import restore
 from rollcall.model.errors import BadInput, RollcallError
-from rollcall.openstack.repair import sql
-from rollcall.openstack.restore.client import TRANSFER, Server, program
-from rollcall.openstack.restore.steps import restore
 
 _START_S = 600
 _MAX_CONNECTIONS = 8

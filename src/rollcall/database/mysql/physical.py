@@ -10,12 +10,12 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
-from rollcall.backup.openstack.dump.unpacking import DAMAGE, XBSTREAM, decompressed
 from rollcall.common import disk
+from rollcall.common.display import one_line
+from rollcall.database.mysql.client import program
+from rollcall.database.mysql.scratch import scratch_server
+from rollcall.database.unpacking import DAMAGE, XBSTREAM, decompressed
 from rollcall.model.errors import BadInput
-from rollcall.openstack.repair.sql import one_line
-from rollcall.openstack.restore.client import program
-from rollcall.openstack.verify.scratch import scratch_server
 
 
 def write_dump(backups: Sequence[Path], out: Path) -> list[str]:

@@ -5,17 +5,24 @@ import shlex
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
+from rollcall.common.display import one_line
+from rollcall.database.mysql import sql
+from rollcall.database.mysql.client import Server
+from rollcall.database.mysql.restoring import UNFINISHED, Restored, require_vacant, restore
+from rollcall.database.mysql.statements import SeemsLimited, never
 from rollcall.model.errors import BadInput, Refused
-from rollcall.openstack.repair import sql
-from rollcall.openstack.repair.safeguards import UNFINISHED
-from rollcall.openstack.restore.client import Server
-from rollcall.openstack.restore.steps import Restored, require_vacant, restore
 
 PREFIX = "rollcall_aside_"
 
 
 def load_aside(
-    dumps: list[Path], server: Server, connections: int, only: Collection[str] = (), *, unchecked: bool = False
+    dumps: list[Path],
+    server: Server,
+    connections: int,
+    only: Collection[str] = (),
+    *,
+    unchecked: bool = False,
+    seems_limited: SeemsLimited = never,
 ) -> Restored:
     """Each database keeps the mark of an unfinished restore. Once all are whole, its comment says what they hold."""
     if not all(dump.is_file() for dump in dumps):
@@ -23,7 +30,7 @@ def load_aside(
     if earlier := _aside(server):
         raise _unusable(earlier, "a dump is already loaded aside, or is being loaded")
     origin = _origin(dumps, only)
-    restored = restore(dumps, server, connections, only, PREFIX, unchecked=unchecked)
+    restored = restore(dumps, server, connections, only, PREFIX, unchecked=unchecked, seems_limited=seems_limited)
     seal = sql.literal(_seal(origin, _tables(server)))
     marks = (f"{sql.name(PREFIX + name)}.{UNFINISHED}" for name in restored.databases)
     server.execute((f"ALTER TABLE {mark} COMMENT {seal};\n" for mark in marks), "ending the load")
@@ -80,5 +87,5 @@ def _seal(origin: list[str], tables: list[tuple[str, str]]) -> str:
 
 def _unusable(databases: Iterable[str], why: str) -> Refused:
     drop = shlex.join(["mariadb", "-e", " ".join(f"DROP DATABASE {sql.name(PREFIX + name)};" for name in databases)])
-    next_step = sql.one_line(f"Let a load that is running end. Or remove it and begin again: {drop}")
+    next_step = one_line(f"Let a load that is running end. Or remove it and begin again: {drop}")
     return Refused(f"{why}. Nothing was changed", code="restore-unfinished", next_step=next_step)

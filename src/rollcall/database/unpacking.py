@@ -13,7 +13,7 @@ from typing import Any
 
 import pyarrow as pa
 
-from rollcall.backup.folder import EPOCH, is_database_file, refuse_physical, table_of
+from rollcall.database.files import EPOCH, is_database_file, refuse_physical, table_of
 from rollcall.model.errors import BadInput
 
 OPENING = "/*!40101 SET @OLD_SQL_MODE="

@@ -1,0 +1,1 @@
+"""MariaDB and MySQL. Dumps load over several connections: see journal/restoring-side-by-side.md."""
