@@ -372,6 +372,35 @@ SERVICES: dict[str, _Tables] = {
     service: {**tables, "alembic_version": {FIXED: "version_num"}} for service, tables in _OWN.items()
 }
 
+# These have databases of their own, which no machine shows. They come back as dumped.
+UNREPAIRED = {
+    "keystone": "users, passwords, roles and application credentials. Revoke again what was revoked since the dump",
+    "glance": "images, and whom they are shared with. Newer images are not listed, and deleted ones are",
+}
+# By kind of resource, the fields of which report.json may speak, under the names that the APIs give them.
+FIELDS = {
+    kind: fields.split()
+    for kind, fields in {
+        "server": "host vm_state power_state locked flavor image instance_name ports volumes",
+        "compute-service": "status forced_down",
+        "volume": "status project_id volume_type multiattach attachments delete_on_termination group_id "
+        "consistencygroup_id",
+        "snapshot": "status project_id",
+        "transfer": "",
+        "share": "target_project",
+        "network": "project_id network_type segmentation_id",
+        "subnet": "project_id allocation_pools gateway_ip dns_nameservers ipv6_address_mode ipv6_ra_mode",
+        "address": "",
+        "port": "project_id device_id mac_address admin_state_up status fixed_ips allowed_address_pairs "
+        "security_groups port_security_enabled",
+        "security-group": "project_id rules stateful",
+        "security-group-rule": "",
+        "address-group": "project_id",
+        "router": "project_id enable_snat",
+        "floatingip": "project_id port_id floating_port_id",
+    }.items()
+}
+
 
 def entries() -> Iterator[tuple[str, str, list[str], Treatment]]:
     """Each treatment with its service, table and columns."""

@@ -1,11 +1,15 @@
-"""The text that goes with a repair: what it withholds, what it could not recover, and what it changes."""
+"""The reports of a repair, as text and as JSON: what it withholds, what it could not recover, and what it changes."""
 
 from collections.abc import Iterator
 
+import msgspec
+
 from rollcall.openstack.repair import policy
+from rollcall.openstack.repair.entries import Standing
 from rollcall.openstack.repair.sql import one_line
 from rollcall.openstack.repair.work import Topic, Work
 
+FORMAT = 1  # Of report.json.
 HOSTS_NOT_WHOLE = (
     "The list of hosts is not proven whole, so whatever no agent reports may run on a host that nobody listed. "
     "See `rollcall queue`, add any host racked since the dump, and run `rollcall roster confirm`."
@@ -38,3 +42,42 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
         yield "  Security groups as such: a host shows only the rules of its ports"
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})
+    yield from ("", "These come back as dumped, since no machine shows what has changed in them")
+    yield from (f"  {service}: {what}" for service, what in policy.UNREPAIRED.items())
+
+
+def report_json(work: Work, title: str) -> Iterator[str]:
+    """Yield the lines of report.json, with one for each entry, so that grep finds all about a resource."""
+    evidence = work.evidence
+    head = {"format": FORMAT, "title": title, "silent_hosts": evidence.dark, "hosts_without_agent": evidence.left_out}
+    head["hosts_whole"] = evidence.hosts_whole
+    lists: dict[str, list[object]] = {
+        "services": [
+            {"service": name, "standing": Standing.DUMPED, "why": why} for name, why in policy.UNREPAIRED.items()
+        ],
+        "columns": [
+            {"service": service, "table": table, "columns": columns, "standing": _standing(work, treatment)}
+            for service, table, columns, treatment in policy.entries()
+        ],
+        "resources": [work.entries[key] for key in sorted(work.entries)],
+    }
+    yield _json(head).removesuffix("}")
+    for name, items in lists.items():
+        yield f',"{name}":['
+        yield from (_json(item) + "," * (number < len(items)) for number, item in enumerate(items, 1))
+        yield "]"
+    yield "}"
+
+
+def _json(value: object) -> str:
+    return msgspec.json.encode(value).decode()
+
+
+def _standing(work: Work, treatment: policy.Treatment) -> Standing:
+    """Return how a column stands in each row of which no entry speaks."""
+    if isinstance(treatment, policy.Safe):
+        return Standing.SAFE
+    if isinstance(treatment, policy.Harmless):
+        return Standing.DUMPED
+    unread = work.drivers - {*treatment.read_under} - ({policy.Driver.OVN} if work.northbound else set())
+    return Standing.DUMPED if unread else Standing.SEEN

@@ -45,13 +45,14 @@ from rollcall.openstack.repair.nova.locks import Locks
 from rollcall.openstack.repair.nova.network_cache import repair_caches
 from rollcall.openstack.repair.nova.order import order_cards, order_volumes
 from rollcall.openstack.repair.nova.servers import Servers
-from rollcall.openstack.repair.report import report_lines
+from rollcall.openstack.repair.report import report_json, report_lines
 from rollcall.openstack.repair.safe_values import give_safe_values
 from rollcall.openstack.repair.unconfirmed import note_unconfirmed
 from rollcall.openstack.repair.work import Topic, Work
 
 SCRIPT, REPORT, GONE, UNDO = "repair.sql", "report.txt", "gone.txt", "restore-flags.sql"
 VERIFIED = "verified.sql"
+ENTRIES = "report.json"
 RELEASE = "release-volumes.sql"
 PREMISES = "-- Premises: "
 TITLE = "Rollcall's repair of OpenStack"
@@ -121,7 +122,7 @@ def write_repair(
     behind = {server.host for server in work.servers.values() if server.was_locked}
     premises = Premises(sorted(isolated), sorted(behind), msgspec.convert(evidence.manifest.get("index", 0), int))
     heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
-    files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title)}
+    files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title), ENTRIES: report_json(work, title)}
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
     # Also if they are empty, or an earlier dump's values would pass for this one's.
@@ -226,7 +227,7 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
     """No file is replaced until all are on disk. The folder may hold the operator's own files too."""
     try:
         out.mkdir(parents=True, exist_ok=True)
-        for path in (out / REPORT, out / SCRIPT, out / UNDO, out / RELEASE):
+        for path in (out / REPORT, out / ENTRIES, out / SCRIPT, out / UNDO, out / RELEASE):
             _check_ours(path)
         with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
             for name, lines in files.items():
@@ -252,5 +253,5 @@ def forget_verification(out: Path) -> None:
 def _check_ours(path: Path) -> None:
     if path.exists():
         with path.open("rb") as file:
-            if (head := file.read(len(TITLE) + 3)) and TITLE.encode() not in head:
+            if (head := file.read(len(TITLE) + 32)) and TITLE.encode() not in head:
                 raise BadInput(f"{path} exists and is not from an earlier repair. Nothing was changed.")

@@ -7,11 +7,14 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import cached_property
 
+import msgspec
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import OVS_AGENT, uses_ovn
 from rollcall.backup.openstack.dump.databases import Database, Databases
 from rollcall.model.ids import UUID
 from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.repair.entries import Entry
 from rollcall.openstack.repair.evidence import Evidence, Fact
 from rollcall.openstack.repair.gone import Gone
 from rollcall.openstack.repair.policy import Driver
@@ -83,6 +86,7 @@ class Work:
     release: Script = field(default_factory=lambda: Script(is_for_editing=True))
     undo: Script = field(default_factory=lambda: Script(is_for_editing=True))  # Takes the safe values back.
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
+    entries: dict[tuple[str, str, str], Entry] = field(default_factory=dict)  # By kind, id and field.
     servers: dict[str, Server] = field(default_factory=dict)
     deleted: dict[str, Database] = field(default_factory=dict)  # The VMs that this repair marks deleted, by cell.
     restored: set[str] = field(default_factory=set)  # Those that the dump has as deleted, and that are no more.
@@ -111,17 +115,24 @@ class Work:
     def writer(self, database: Database) -> Writer:
         return Writer(self.script, database.name)
 
-    def note(self, topic: Topic, text: str) -> None:
+    def note(self, topic: Topic, text: str, *entries: list[Entry]) -> None:
+        """Add a line to report.txt, and to report.json the entries that it explains."""
         self.findings[topic].append(text)
+        self.state(text, *entries)
+
+    def state(self, why: str, *entries: list[Entry]) -> None:
+        """Add entries to report.json alone. Each replaces any earlier one for its field."""
+        for entry in (entry for some in entries for entry in some):
+            self.entries[entry.kind, entry.id, entry.field] = msgspec.structs.replace(entry, why=why)
 
     def keep_stopped(self, text: str, host: str = "", daemon: str = "") -> None:
         """Note what neutron would change: on this host, or wherever this daemon runs, or else anywhere."""
         self.note(Topic.KEEP_STOPPED, text)
         self.stopped[text] = host, daemon
 
-    def change(self, topic: Topic, text: str) -> None:
+    def change(self, topic: Topic, text: str, *entries: list[Entry]) -> None:
         """Note a change, and head its statements with the same words."""
-        self.note(topic, text)
+        self.note(topic, text, *entries)
         self.script.about(f"{topic.value.split(',')[0].split(' (')[0]}: {text}")
 
     def is_settled(self, vm: str, table: str) -> bool:
