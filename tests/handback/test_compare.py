@@ -1,13 +1,10 @@
 """A reloaded database against what runs."""
 
-import io
-
 import pytest
 
-from rollcall.model import blocks, requests
-from rollcall.replica.formats import snapshot
+from rollcall.model import requests
 from rollcall.replica.queries import diff
-from rollcall.replica.queries.comparison import compare
+from tests.handback.compared import findings
 from tests.handback.incident import SUBNET
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
@@ -32,14 +29,6 @@ def running(backup, live):
     desk.join("b")
     desk.settle()
     return desk
-
-
-def findings(desk, *parts):
-    snapshot.write(desk.world, file := io.BytesIO())
-    file.seek(0)
-    found = compare(snapshot.read(file), blocks.encode(merged(*parts)))
-    assert found.count == len(found.differences)
-    return {f"{each.kind} {each.id}": each.change for each in found.differences}
 
 
 def test_a_current_database_is_equal_and_the_incidents_baseline_stays(desk):

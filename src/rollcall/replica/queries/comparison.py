@@ -21,7 +21,7 @@ from rollcall.replica.decide.planner import is_settled
 from rollcall.replica.decide.rulings import together
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.backup import blanks
-from rollcall.replica.facts.backup.contradictions import allowed
+from rollcall.replica.facts.backup.contradictions import on_offer
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows import ordered
@@ -64,8 +64,11 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     kept_back = {name: ranges.kept_back(row) for name, row in copy.state.map.backup_subnets.items()}
     last_owners, listed_before, reserved_for = _last_owners(copy), _merged_rows(copy), _held(copy)
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
+    portless = shorthand.held_for_nobody(copy, holders)
     _replace_backup(copy, parts)
-    excused = _excused(copy, unproven) | (renumbered & unproven)
+    needs_no_row = {("ips", key) for key in shorthand.never_given_out(copy, portless)}
+    reserved -= needs_no_row
+    excused = _excused(copy, unproven) | (renumbered & unproven) | (needs_no_row & unproven)
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize, with_reservations=False).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
@@ -80,7 +83,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
             each.change, each.after = "gone", {}
         elif each.change == "gone" and (table, key) in in_doubt:  # The ground for that went with the store's backup.
             each.change = "unknown"
-        if (table, key) not in {"gone": may_stay, "unknown": excused}.get(each.change, ()):
+        if (table, key) not in {"gone": may_stay, "unknown": excused, "created": needs_no_row}.get(each.change, ()):
             found.append(each)
     listed = {(each.kind, each.id, each.within) for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy), *_given_away(copy, last_owners)
@@ -312,17 +315,13 @@ def _unvouched_subnets(
             why = f"the store has {old.registrar} for its registrar, which no machine shows"
         elif lacking := gateways.difference(ranges.gateways(new)):
             why = f"the database lacks its gateway, {min(lacking)}"
-        elif any(ranges.without(_on_offer(new), pools) for pools in stated):
+        elif any(ranges.without(on_offer(new), pools) for pools in stated):
             why = "the store has narrower allocation pools for it"
-        elif ranges.common(_on_offer(new), kept_back.get(name, [])):
+        elif ranges.common(on_offer(new), kept_back.get(name, [])):
             why = "the database would give out addresses that the store's backup keeps back"
         else:
             continue
         yield Difference(kind="subnet", id=name, project="", change="unknown", after={"why": why})
-
-
-def _on_offer(subnet: SubnetRow) -> list[range]:
-    return ranges.without(allowed(subnet), ranges.kept_back(subnet))
 
 
 def _pools(rows: Iterable[SubnetRow]) -> list[list[range]]:

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall.model.made_up import digits
 from rollcall.model.tables import (
     COLUMNS,
     KEY_WIDTH,
@@ -118,7 +119,7 @@ def differing(table: str, row: Row | None, old: Row | None) -> list[int]:
     if not (row and old):
         return []
     found = (at for at in _seen(table, row) if row[at] != old[at])
-    return [at for at in found if COLUMNS[table][at] != "mac" or row[at].lower() != old[at].lower()]
+    return [at for at in found if COLUMNS[table][at] != "mac" or digits(row[at]) != digits(old[at])]
 
 
 def sides_of(world: World, table: str, claim: int, listed: int) -> tuple[Row | None, Row | None]:

@@ -1,10 +1,15 @@
 """What a database, such as OpenStack's, tells in another way than machines do."""
 
+from collections.abc import Iterator
+
 from rollcall.model.made_up import attribute
 from rollcall.model.rows import IpRow, PortRow
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import Difference
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup.contradictions import on_offer
+from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.facts.rows import cards
 from rollcall.replica.rules.world import World
 
 
@@ -33,3 +38,25 @@ def explains(copy: World, table: str, key: Key, found: Difference) -> bool:
     if table == "ips" and found.before not in ({"port": port} for port in unbound_holders(copy.backup.columns, key)):
         return False
     return bool(rows) and all(is_told_otherwise(copy, table, row, min(listed, default=None)) for row in rows)
+
+
+def held_for_nobody(world: World, holders: dict[Key, set[str]]) -> dict[Key, bool]:
+    """Returns the held addresses that are tied to no port, card or VM, each with whether the backup lists it."""
+    found = {}
+    for key in (key for key, ports in holders.items() if ports == {""}):
+        listed, told = world.backup.find("ips", key), world.claims.find("ips", key)
+        if not any([*(attribute(row, "held_for") for row in listed), *(cards.named(c.row.attributes) for c in told)]):
+            found[key] = bool(listed)
+    return found
+
+
+def never_given_out(copy: World, portless: dict[Key, bool]) -> Iterator[Key]:
+    """Yields those that the database keeps back by its subnet's row alone. If one had a row of its own in the store's
+    backup, somebody may ask for it by name, unless it is the gateway."""
+    for key, was_listed in portless.items():
+        if (subnet := copy.state.map.backup_subnets.get(key[0])) and not copy.backup.find("ips", key):
+            is_kept_back = ranges.holds([ranges.span(subnet.cidr)], key[1]) and not ranges.holds(
+                on_offer(subnet), key[1]
+            )
+            if key[1] in ranges.gateways(subnet) or (is_kept_back and not was_listed):
+                yield key

@@ -38,6 +38,10 @@ def allowed(row: SubnetRow) -> list[range]:
     return whole if pools is None else ranges.common(whole, pools)
 
 
+def on_offer(row: SubnetRow) -> list[range]:
+    return ranges.without(allowed(row), ranges.kept_back(row))
+
+
 def _agreed(one: str, other: str) -> str:
     return one if one == other else ""
 
