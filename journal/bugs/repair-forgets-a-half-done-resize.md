@@ -15,6 +15,8 @@ A resize that only awaited its owner's word stands, as before. The report now sa
 
 **Cost.** A VM that was in mid-resize in an old dump, and has been stopped since, is locked needlessly.
 
-**What remains.** A resize that began after the dump, and that the loss itself cut short, is in no dump. No agent looks for the folder.
+**What remains.** A resize that began after the dump, and that the loss itself cut short, is in no dump. So while nova does not run free, the agent lists the VMs that have such a folder,
+as its host's `resizing`. Making the whole host unsure, as a folder with no domain does, lost: every resize that awaits its owner's word has one, and would have stopped the repair.
+A shared folder is listed once a minute, by another process and within 2 s, so that a dead server blinds no host.
 
-**Test.** tests/openstack/test_resizes_under_way.py. What remains has an expected failure in tests/machines/test_unseen.py.
+**Test.** tests/openstack/test_resizes_under_way.py. The agent's side is in tests/machines/test_unseen.py and tests/real/machines/test_shared_folders.py.

@@ -8,6 +8,7 @@ import pytest
 
 from rollcall.agent.machines.hypervisor import disks, folders, nova
 from rollcall.agent.machines.hypervisor.domain import parse
+from rollcall.agent.machines.hypervisor.resizes import Resizes
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings
 from rollcall.agent.machines.network.ovs import Plug, SwitchView
 from rollcall.agent.machines.network.southbound import Binding
@@ -271,12 +272,21 @@ def test_a_folder_without_a_domain_is_found(monkeypatch, tmp_path, is_shared):
     assert not list(watching.without_domain(nova.View(instances=tmp_path)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/repair-forgets-a-half-done-resize.md")
-def test_the_folder_that_a_resize_has_set_aside_is_found(monkeypatch, tmp_path):
-    monkeypatch.setattr(nova, "is_local_file", lambda *_: True)
-    (aside := tmp_path / f"{A.vm}_resize").mkdir()
-    (watching := folders.Folders()).note([parse(A.xml(), "stopped")], {})
-    assert list(watching.without_domain(nova.View(instances=tmp_path))) == [aside]
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_the_folder_that_a_resize_has_set_aside_is_found(monkeypatch, tmp_path, is_shared):
+    monkeypatch.setattr(nova, "is_local_file", lambda *_: not is_shared)
+    for name in (f"{A.vm}_resize", A.vm, B.vm, "old_resize"):
+        (tmp_path / name).mkdir()
+    found = Resizes()
+    assert found.vms(nova.View(), [tmp_path]) == {A.vm}
+    (tmp_path / f"{B.vm}_resize").mkdir()
+    found.forget()
+    assert found.vms(nova.View(), [tmp_path]) == {A.vm, B.vm}
+
+
+def test_any_vm_may_have_one_on_a_file_server_that_does_not_answer(monkeypatch, tmp_path):
+    monkeypatch.setattr(nova, "is_local_file", lambda *_: False)
+    assert Resizes().vms(nova.View(), [tmp_path / "gone"]) == {"*"}
 
 
 class Watching:

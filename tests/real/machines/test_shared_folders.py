@@ -14,12 +14,13 @@ A, B = Guest(11), Guest(12)
 
 @pytest.mark.usefixtures("mounted")
 def test_a_new_agent_lists_the_folders_that_a_dead_nova_left_on_shared_storage(hv1):
-    hv1.run("mkdir", f"{MOUNT}/{A.vm}", f"{MOUNT}/{B.vm}", f"{MOUNT}/_base")
+    hv1.run("mkdir", f"{MOUNT}/{A.vm}", f"{MOUNT}/{B.vm}", f"{MOUNT}/_base", f"{MOUNT}/{B.vm}_resize")
     log = f"<serial type='file'><source path='{MOUNT}/{B.vm}/console.log'/></serial>"
     virsh(hv1, "define", "/dev/stdin", input=B.xml(disks=log))
     with watch(hv1) as machine:
         host = one(machine.whole(), "hosts")
     assert (host["folders"].split(), host.get("unsure")) == (sorted([A.vm[:13], B.vm[:13]]), None)
+    assert host["resizing"] == B.vm
 
 
 @pytest.mark.parametrize(("output", "omits"), [("{}", "volumes"), ('{"volumes": []}', None)])

@@ -48,6 +48,7 @@ _MARKS = frozenset(
         "omits",
         "renumbered",
         "folders",
+        "resizing",
         "dhcp_ranges",
         "in_trash",
         "starts_at_boot",

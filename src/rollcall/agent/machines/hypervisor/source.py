@@ -16,6 +16,7 @@ from rollcall.agent.machines.hypervisor.history import MAX_SIGHTINGS, Trace
 from rollcall.agent.machines.hypervisor.kept import Kept
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
+from rollcall.agent.machines.hypervisor.resizes import Resizes
 from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plug_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import domain_name
@@ -23,7 +24,7 @@ from rollcall.agent.machines.hypervisor.watch import Look, Watch
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
-from rollcall.model.machine import Blind
+from rollcall.model.machine import RESIZING, Blind
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
 
@@ -44,6 +45,7 @@ class Hypervisor(Source):
         self._describer = Describer(host, described.networks, described.metadata)
         self._actions = Actions(described, self._surveyor, state)
         self._folders = Folders()
+        self._resizes = Resizes()
         self._kept = Kept(described.networks)
         self._watch: Watch | None = None
         self._previous: dict[str, Tables] | None = None  # By domain UUID.
@@ -141,9 +143,12 @@ class Hypervisor(Source):
 
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
         if nova.DAEMON in free and not held:
+            self._resizes.forget()
             return
         views = nova.views()
         reading.about_host |= {"compute_id": views[0].compute_id(), "message_bus": views[0].message_bus}
+        resizing = {vm for view in views for vm in self._resizes.vms(view, self._folders.roots_of(view))}
+        reading.about_host |= spread(RESIZING, " ".join(sorted(resizing)))
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
                 f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "
@@ -153,7 +158,8 @@ class Hypervisor(Source):
         elif nova.DAEMON in held and any(map(self._folders.may_miss_one, views)):
             why = (
                 "nova may have been held in a hard reboot that this agent did not see begin, and no folder shows which "
-                f"VMs are this host's. Restart nova, let it run for {_MINUTES} with this agent, and hold it again."
+                f"VMs are this host's. Kill nova with SIGKILL, let a new one run for {_MINUTES} with this agent, and "
+                "hold it again."
             )
         elif not (why := self._add_shared_folders(reading, views)):
             return
