@@ -1,10 +1,16 @@
-# A reader of the feed loses what waits in its pipe
+# A reader of the feed lost what waited in its pipe
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** an independent tester (a model), on real processes. Fixed.
 
-**How it shows.** `changes --follow --cursor-file F | reader` saves the cursor once a page is written. The reader was paused and then killed, and never heard of a deletion.
+**How it showed.** `changes --follow --cursor-file F | reader` saved the cursor once a page was written. The reader was paused and then killed, and never heard of a deletion.
+A power cut could do the same to a file, since only the cursor was synced.
 
-**Why only the manual changed.** The command cannot know that a reader has handled a page. Waiting until the pipe is empty would show only that it was read, and would hang a caller that reads at the end.
-Each page has its cursor, so a reader can save that itself. The manual now says so, and its example appends to a file.
+**Options.** The command cannot know that a reader has handled a page. Waiting until the pipe is empty would show only that it was read, and would hang a caller that reads at the end.
+At first only the manual changed, which left the loss to anyone who had not read it. Terminals are no exception, as `ssh -t` and `docker -t` make a pipe look like one.
 
-**Test.** An expected failure in tests/outsider/test_feed_through_a_pipe.py.
+**Fix.** `--cursor-file` refuses any output but a regular file, and syncs that file and its name before the cursor. A crash can also cut a line short. The page that was then repeated
+joined that line, so that neither could be parsed. The command now ends such a line first.
+
+**Cost.** One more sync for each page. A script that pipes must append to a file, or save each page's cursor itself.
+
+**Test.** tests/outsider/test_feed_through_a_pipe.py.

@@ -86,7 +86,7 @@ def test_the_fullest_memory_fits_its_page():
     creates = tuple((f"{n:0{memory.MAX_ID_BYTES - 2}}", False) for n in range(memory.MAX_CREATES))
     signature = sign(Generation(2**63 - 1, "s" * 32, TODAY + 0.123456), OPERATOR)
     full = memory.Memory(2**63 - 1, "s" * 32, Position(2**63, bytes(32), bytes(32)), 2**63, creates, 2**63, signature)
-    full = replace(full, permits=("p" * 32,) * memory.MAX_PERMITS, kernel=Freshness("k" * 36, 0, TODAY + 0.123).kernel)
+    full = replace(full, permits=("p" * 40,) * memory.MAX_PERMITS, kernel=Freshness("k" * 36, 0, TODAY + 0.123).kernel)
     assert memory.decode(memory.encode(0, full)).memory == full
 
 

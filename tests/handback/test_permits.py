@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
 from rollcall.agent.core.effects import Act
 from rollcall.model.protocol.agent import Order
@@ -81,7 +82,6 @@ def test_a_restarted_agent_does_not_release_again_and_says_whether_the_daemons_a
     assert ask(world, agent, order(world)) == code and not agent.machine.acts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/leads-about-a-new-key.md")
 def test_a_batch_is_held_again_although_the_key_was_replaced_and_the_agent_restarted():
     world, agent = started()
     ask(world, agent, order(world))
@@ -90,4 +90,16 @@ def test_a_batch_is_held_again_although_the_key_was_replaced_and_the_agent_resta
     agent.restart()
     agent.core.key_replaced(STRANGER.public_key(), [OPERATOR.public_key()], world.now)
     world.run(5)
+    assert ask(world, agent, order(world, "forged", "hold", expires_at=TODAY + DAY)) == "bad-signature"
+    assert ask(world, agent, order(world, "replay")) == "bad-signature"
     assert ask(world, agent, order(world, "hold", "hold")) == ""
+
+
+def test_a_permit_that_the_last_release_spent_stays_spent():
+    world, agent = started()
+    agent.core.fence.note_permits([xxh3_64_hexdigest(b"p")])
+    assert ask(world, agent, order(world, "saves", "hold")) == ""
+    world.run(5)
+    agent.restart()
+    world.run(5)
+    assert ask(world, agent, order(world)) == "approval-used"

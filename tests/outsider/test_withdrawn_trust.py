@@ -7,8 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from rollcall.common.net.pki import Authority
 from rollcall.common.net.revocations import Revocations
-from tests.open_bugs import bug
+from rollcall.model.signed import MOST_UNTRACED, family_of_token, is_agent_revoked, serial_in, untraced
 from tests.outsider.cloud import Cloud, ask, slow, until
 from tests.outsider.small_cloud import SUBNET, provision, rebuilt, setting_up
 from tests.outsider.test_upgrade import old, upgrade  # noqa: F401
@@ -135,7 +136,7 @@ def test_a_certificate_ends_with_the_token_that_enrolled_it(tmp_path):
 
 @slow
 @pytest.mark.parametrize("old", ["0.5.0"], indirect=True)
-@pytest.mark.parametrize("named", ["certificate", bug("token", "revoked-token-leaves-certificates")])
+@pytest.mark.parametrize("named", ["certificate", "token"])
 def test_a_certificate_of_the_last_release_can_be_revoked(tmp_path, old, named):  # noqa: F811
     with Cloud(tmp_path, source=old) as cloud:
         with setting_up():
@@ -150,6 +151,23 @@ def test_a_certificate_of_the_last_release_can_be_revoked(tmp_path, old, named):
             cloud.start_agent("a")
             until(lambda: "revoked" in cloud.log("a") or statuses(cloud))
         assert not statuses(cloud)
+        cloud.kill("a")
+        shutil.rmtree(tmp_path / "agents/a")
+        (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "a"))
+        join(cloud, "a", "token")
+        cloud.start_agent("a")
+        until(lambda: statuses(cloud) == {"a": "connected"})
+
+
+@pytest.mark.parametrize("others", [0, MOST_UNTRACED])
+def test_an_old_token_ends_every_certificate_that_it_may_have_enrolled(tmp_path, others):
+    revoked = {*untraced(["a", *map(str, range(others))])}
+    like_a_family = "1" + "7" * 38  # One old serial in 128 has this form.
+    assert all(is_agent_revoked("a", serial, revoked) for serial in ("5" * 40, like_a_family))
+    assert is_agent_revoked("b", "5" * 40, revoked) == bool(others)
+    by_hand = Authority.create().issue(tmp_path, "agent", "a").serial
+    by_token = f"{serial_in(family_of_token('abc'), 7):x}"
+    assert not any(is_agent_revoked("a", serial, revoked) for serial in (by_hand, by_token))
 
 
 def test_a_host_gives_up_the_old_signing_key_by_itself_even_if_it_missed_two_changes(tmp_path):

@@ -1,7 +1,10 @@
 """The feed of changes to VMs."""
 
+import os
+import stat
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -26,7 +29,24 @@ def _line(change: VmChange) -> str:
     return f"{change.index}  {clock(change.at)}  {change.state:7}  {change.vm}  {fields}"
 
 
+def _prepare_output() -> None:
+    """Refuses an output that could lose a page after its cursor is saved, and ends a line that a crash has cut."""
+    found, path = os.fstat(sys.stdout.fileno()), Path(f"/proc/self/fd/{sys.stdout.fileno()}")
+    if not stat.S_ISREG(found.st_mode):
+        raise BadInput(
+            "with --cursor-file the output must be a file: a reader that dies would lose what waits in its pipe",
+            next_step="Append to a file with >>. Or have the reader save each page's `cursor`, for --cursor.",
+        )
+    if found.st_nlink:
+        disk.sync_upwards(path.resolve().parent)
+    with suppress(OSError), path.open("rb") as earlier:  # A supervisor may have opened it for us.
+        if os.pread(earlier.fileno(), 1, max(found.st_size - 1, 0)) not in (b"", b"\n"):
+            os.write(sys.stdout.fileno(), b"\n")
+
+
 def _save(path: Path, cursor: str) -> None:
+    """Saves the cursor, once all that was printed before it is on disk."""
+    os.fsync(sys.stdout.fileno())
     (fresh := path.with_name(f"{path.name}.new")).write_text(f"{cursor}\n")
     disk.sync(fresh)
     fresh.replace(path)
@@ -35,7 +55,8 @@ def _save(path: Path, cursor: str) -> None:
 def changes(
     cursor: Annotated[str, typer.Option(help="Go on from here. With none, every VM is listed first.")] = "",
     cursor_file: Annotated[
-        Path | None, typer.Option(dir_okay=False, help="Read the cursor from it, and save it there after each page.")
+        Path | None,
+        typer.Option(dir_okay=False, help="Keep the cursor in it, page by page. The output must go to a file."),
     ] = None,
     follow: Annotated[bool, typer.Option("--follow", "-f", help="Wait for more, also through an outage.")] = False,
     config: ConfigOption = None,
@@ -44,6 +65,8 @@ def changes(
     """Print what has happened to VMs, in order, with their projects and addresses."""
     if cursor and cursor_file:
         raise BadInput("give --cursor or --cursor-file, not both")
+    if cursor_file:
+        _prepare_output()
     if cursor_file and cursor_file.exists():
         cursor = cursor_file.read_text("utf-8", "replace").strip()[:101]
     client = connect(config)

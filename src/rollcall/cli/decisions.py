@@ -1,4 +1,4 @@
-"""The operator's decisions. None touches anything live, and only `retire` prompts."""
+"""The operator's decisions. None touches anything live, and only `retire` and `revoke` prompt."""
 
 import sys
 import textwrap
@@ -25,11 +25,20 @@ from rollcall.cli.common import (
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput, Refused, Unavailable
-from rollcall.model.signed import Generation, Revocation, canonical_serial, family_of_token, sign
+from rollcall.model.signed import (
+    MOST_UNTRACED,
+    Generation,
+    Revocation,
+    canonical_serial,
+    family_of_token,
+    sign,
+    untraced,
+)
 from rollcall.model.views import MAX_FOUND, Losses
 
 if TYPE_CHECKING:
     from rollcall.client import Client
+    from rollcall.client.enrolment import Ticket
 
 SHOWN = 10  # Of the hosts and VMs that `retire` writes off.
 SUMMARY_CHARACTERS = 200  # The audit log and --json have the whole.
@@ -43,6 +52,7 @@ OnHosts = TypeVar("OnHosts", bound=requests.OnHosts)
 Racks = Annotated[list[str] | None, typer.Option("--rack", metavar="RACK", help="A rack. Repeatable.")]
 Hosts = Annotated[list[str] | None, typer.Option("--host", metavar="HOST", help="A host. Repeatable.")]
 Site = Annotated[str, typer.Option("--item", metavar="ITEM", help="All racks of this item, as the queue names it.")]
+YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask, even at a terminal.")]
 
 roster = typer.Typer(help="Say which hosts exist.")
 subnet = typer.Typer(help="Add address space, so that provisioning goes on while old ranges are blocked.")
@@ -124,7 +134,7 @@ def retire(
     racks: Racks = None,
     hosts: Hosts = None,
     site: Site = "",
-    yes: Annotated[bool, typer.Option("--yes", "-y", help="Do not ask, even at a terminal.")] = False,
+    yes: YesOption = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -261,7 +271,7 @@ def renew(why: WhyOption = "", config: ConfigOption = None, json: JsonOption = F
     _sign_epoch(connect(config), why, json, advance=False)
 
 
-def _token_serial(path: Path) -> str:
+def _ticket(path: Path) -> "Ticket":
     import zipfile
 
     from rollcall.agent.bundle.manifest import Manifest
@@ -275,7 +285,16 @@ def _token_serial(path: Path) -> str:
             token = path.read_text("utf-8-sig", errors="replace")
     except (OSError, KeyError, zipfile.BadZipFile, msgspec.DecodeError) as error:
         raise BadInput(f"cannot read a join token from {path}: {error}") from error
-    return read_token(token, None).serial
+    return read_token(token, None)
+
+
+def _confirm_untraced(hosts: list[str], yes: bool) -> None:
+    """Names the hosts that an old token may have enrolled, and at a terminal asks whether to go on."""
+    whose = f"every host, as it names {len(hosts):,}" if len(hosts) > MOST_UNTRACED else ", ".join(hosts)
+    say("A token from before 0.6.0 marked no certificate, so this ends all that it may have enrolled.", stderr=True)
+    say(f"Those are the certificates from 0.6.0 and earlier of {whose}.", stderr=True)
+    if not yes and sys.stdin.isatty() and sys.stderr.isatty() and not typer.confirm("Revoke them?", err=True):
+        raise Refused("Nothing was revoked.", code="not-confirmed")
 
 
 def revoke(
@@ -289,6 +308,7 @@ def revoke(
     keep_agents: Annotated[
         bool, typer.Option("--keep-agents", help="Spare the certificates that these tokens have enrolled.")
     ] = False,
+    yes: YesOption = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -299,8 +319,10 @@ def revoke(
 
     bare = [*map(canonical_serial, serials or ())]  # Any of these may be a server's.
     holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
-    of_tokens = [*map(_token_serial, tokens or ())]
-    families = [] if keep_agents else [*map(family_of_token, of_tokens)]
+    tickets = [*map(_ticket, tokens or ())]
+    of_tokens = [ticket.serial for ticket in tickets]
+    suspects = sorted({host for ticket in tickets if not (keep_agents or ticket.is_traced) for host in ticket.hosts})
+    families = [] if keep_agents else [*map(family_of_token, of_tokens), *untraced(suspects)]
     named = bare + [holder.serial for holder in holders] + of_tokens + families
     servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]
     if not named:
@@ -309,6 +331,8 @@ def revoke(
     if pki.identity(pki.load_certificate(client.config.credentials / "cert.pem")).serial in named:
         next_step = "Make another with `rollcall enroll client`, and revoke this one with that."
         raise Refused("that is this client's own certificate", code="own-certificate", next_step=next_step)
+    if suspects:
+        _confirm_untraced(suspects, yes)
     signed = None
     if (servers or families) and client.config.operator_key:  # By it, a new bundle knows whom to enrol again.
         signed = sign(Revocation(sorted({*servers, *families})), operator_key(client.config))

@@ -51,6 +51,11 @@ class Ticket(msgspec.Struct, frozen=True, omit_defaults=True, tag="join/1"):
     revocations: list[Signed] = []
 
     @property
+    def is_traced(self) -> bool:
+        """Returns whether its certificates' serials name it. Before 0.6.0 they did not, and a token had no date."""
+        return bool(self.made_at)
+
+    @property
     def serial(self) -> str:
         """It is revoked under this, like a certificate."""
         return canonical_serial(hashlib.sha256(msgspec.json.encode(self)).hexdigest()[:32])

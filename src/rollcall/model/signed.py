@@ -1,7 +1,8 @@
 """Documents that only the operator's key can make: generations, approvals, revocations and changes of members."""
 
+import hashlib
 import re
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from typing import Annotated, Literal, TypeVar
 
@@ -17,7 +18,11 @@ MAX_GENERATION = 2**63 - 1
 MAX_HEARD_GENERATION = 2**62  # An agent's word counts up to here, so that no agent can use up the numbers above it.
 HOLDS_FOR_S = 86_400  # After a `Permit` has expired, so that its last batch can still be held again.
 FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed this recently.
-_FAMILY_DIGITS, _OWN_DIGITS = 15, 24  # Of the serial of a certificate that a token has enrolled.
+# An agent's serial has the digits of its token's family, the seal, and its own. Those of 0.6.0 have no seal.
+_FAMILY_DIGITS, _SEAL, _OWN_DIGITS = 15, "5ea1ed07", 16
+NO_FAMILY = "1".ljust(_FAMILY_DIGITS, "0")  # Of the certificates that the operator issues with no token.
+_ALL_UNTRACED = "2".ljust(20, "0")
+MOST_UNTRACED = 200  # Hosts that one revocation names. Every agent keeps the document.
 
 # These never replace anything, so they need no approval.
 Creating = Literal["create", "bind", "export"]
@@ -132,11 +137,25 @@ def family_of_token(serial: str) -> str:
 
 
 def serial_in(family: str, random: int) -> int:
-    return int(family, 16) << 4 * _OWN_DIGITS | random % (1 << 4 * _OWN_DIGITS)
+    return int(family + _SEAL, 16) << 4 * _OWN_DIGITS | random % (1 << 4 * _OWN_DIGITS)
 
 
-def is_agent_revoked(serial: str, revoked: Container[str]) -> bool:
-    return serial in revoked or (len(serial) == _FAMILY_DIGITS + _OWN_DIGITS and serial[:_FAMILY_DIGITS] in revoked)
+def untraced(hosts: Collection[str]) -> list[str]:
+    """Returns the serials that stand for these hosts' certificates with no seal, which any token may have enrolled.
+    For very many hosts, one serial stands for those of all hosts."""
+    if len(hosts) > MOST_UNTRACED:
+        return [_ALL_UNTRACED]
+    return ["2" + hashlib.sha256(host.encode()).hexdigest()[:19] for host in hosts]
+
+
+def is_agent_revoked(host: str, serial: str, revoked: Collection[str]) -> bool:
+    if not revoked:
+        return False
+    has_family = len(serial) == _FAMILY_DIGITS + len(_SEAL) + _OWN_DIGITS
+    names = [serial, serial[:_FAMILY_DIGITS]] if has_family else [serial]
+    if not (has_family and serial.startswith(_SEAL, _FAMILY_DIGITS)):
+        names += [_ALL_UNTRACED, *untraced([host])]
+    return any(name in revoked for name in names)
 
 
 Document = TypeVar("Document", bound=msgspec.Struct)  # With a tag.

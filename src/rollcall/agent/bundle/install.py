@@ -130,7 +130,8 @@ def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool
         tls.context(credentials, server=False)
         operator = tls.operator_public_key(credentials).public_bytes_raw().hex()
         who = pki.identity(certificate := pki.load_certificate(credentials / "cert.pem"))
-        if who.name != host or is_agent_revoked(who.serial, enrolment.known_revocations(ticket, credentials).serials):
+        revoked = enrolment.known_revocations(ticket, credentials).serials
+        if who.name != host or is_agent_revoked(host, who.serial, revoked):
             return False
         if ticket.issuer not in ("", pki.issuer_id(certificate)):
             return False

@@ -1,5 +1,7 @@
 """The third guard in a hand-back, where one signature covers every host's daemons."""
 
+import hashlib
+from base64 import b64encode
 from contextlib import suppress
 
 from xxhash import xxh3_64_hexdigest
@@ -8,15 +10,16 @@ from rollcall.agent.core.fence import Fence
 from rollcall.agent.core.rows import Rows
 from rollcall.model.errors import Refused, RollcallError
 from rollcall.model.protocol.agent import Order
-from rollcall.model.signed import HOLDS_FOR_S, Permit, Signed, is_permit, verify
+from rollcall.model.signed import HOLDS_FOR_S, Permit, Signed, contents, is_permit, verify
+
+_ID_DIGITS = 16  # Of a mark. Those that 0.6.0 saved have no more.
 
 
 class Permits:
     def __init__(self, host: str, fence: Fence) -> None:
         self._host, self._fence = host, fence
         self._used: set[str] = set()
-        self._inherited = frozenset(fence.permits)  # An earlier process may have used these.
-        self._spent: dict[Signed, Permit] = {}  # A batch can be held again although the key was replaced meanwhile.
+        self._inherited = {mark[:_ID_DIGITS] for mark in fence.permits}  # An earlier process may have used these.
         self._in_hand: dict[str, str] = {}  # By order.
         self.legacy: list[str] = []  # By the last scan.
 
@@ -24,7 +27,7 @@ class Permits:
         """A release is on disk before it runs."""
         with suppress(RollcallError):  # `spend` will say why.
             if order.approval and is_permit(order.approval) and order.action != "hold":
-                mark = _mark(verify(order.approval, Permit, self._fence.operator))
+                mark = _mark(verify(order.approval, Permit, self._fence.operator), order.approval)
                 if mark not in self._fence.permits:
                     self._in_hand[order.id] = mark
                     self._fence.note_permits([*self._fence.permits, mark])
@@ -36,8 +39,9 @@ class Permits:
     def spend(self, signed: Signed, action: str, store: str, generation: int, rows: Rows, unix: float) -> bool:
         """Returns whether anything is left to do, or raises the reason why it may not be done. A permit releases once,
         so daemons that were held again need a new one."""
-        spent = self._spent.get(signed) if action == "hold" else None
-        permit = spent or verify(signed, Permit, self._fence.operator)
+        permit = contents(signed, Permit)
+        if action != "hold" or _mark(permit, signed) not in self._fence.permits:  # Its key may be an earlier one.
+            verify(signed, Permit, self._fence.operator)
         if (permit.generation, permit.store) != (generation, store):
             message = f"the hand-back is of generation {permit.generation} of store {permit.store[:40]}"
             raise Refused(message, code="wrong-generation")
@@ -49,8 +53,7 @@ class Permits:
             raise Refused("the hand-back's signature has expired", code="approval-expired")
         if action == "hold":
             return True
-        self._spent[signed] = permit
-        if (mark := _mark(permit)) in self._inherited and self.legacy and not rows.says("held"):
+        if (mark := _mark(permit, signed)[:_ID_DIGITS]) in self._inherited and self.legacy and not rows.says("held"):
             return False
         if mark in self._used or mark in self._inherited:
             raise Refused("the hand-back has released this host before, or begun to", code="approval-used")
@@ -58,5 +61,6 @@ class Permits:
         return True
 
 
-def _mark(permit: Permit) -> str:
-    return xxh3_64_hexdigest(permit.id.encode())
+def _mark(permit: Permit, signed: Signed) -> str:
+    """Returns a hash of the permit's id, followed by one of its whole text that nobody can forge."""
+    return xxh3_64_hexdigest(permit.id.encode()) + b64encode(hashlib.sha256(signed.payload).digest()[:18]).decode()

@@ -24,6 +24,7 @@ from rollcall.common import disk
 from rollcall.common.net import tls
 from rollcall.common.net.tls import Identity
 from rollcall.model.errors import BadInput
+from rollcall.model.signed import NO_FAMILY, serial_in
 
 ROLES = ("replica", "gateway", "agent", "read", "provision", "operate")
 AUTHORITY_DAYS = 20 * 365
@@ -250,7 +251,8 @@ class Authority:
             raise BadInput(f"a certificate needs a name, and one of the roles {', '.join(ROLES)}")
         key = new_key()
         issuer = self.agents if role == "agent" else self.root
-        certificate = issuer.certify(Identity(role, name), key.public_key(), days, hosts)
+        serial = serial_in(NO_FAMILY, x509.random_serial_number()) if role == "agent" else 0
+        certificate = issuer.certify(Identity(role, name), key.public_key(), days, hosts, serial)
         # An agent does not get its own issuer's certificate, so OpenSSL cannot add it to each handshake.
         trusted = self.root.pem + (self.agents.pem if role in ("replica", "gateway") else b"")
         write_credentials(folder, trusted, certificate, key, self.operator_public)

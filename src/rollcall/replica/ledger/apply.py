@@ -117,7 +117,7 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
     if isinstance(item, gateway.Opened):
         if item.connection not in connections:
             sessions.open_connection(facts, name, item)
-            if not is_agent_revoked(item.serial, state.epoch.revoked):
+            if not is_agent_revoked(item.hello.host, item.serial, state.epoch.revoked):
                 gaps.note_hello(facts, item.hello)
     elif isinstance(item, gateway.Answered):
         answering = [

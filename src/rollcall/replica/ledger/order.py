@@ -39,7 +39,8 @@ def revoke(facts: Facts, serials: list[str], documents: list[Signed]) -> None:
     epoch.revoked.update(serials)
     epoch.revocations += [each for each in documents if each not in epoch.revocations]
     for gateway in facts.state.fleet.gateways.values():
-        for connection in [c for c in gateway.connections.values() if is_agent_revoked(c.serial, epoch.revoked)]:
+        connections = gateway.connections.values()
+        for connection in [c for c in connections if is_agent_revoked(c.hello.host, c.serial, epoch.revoked)]:
             sessions.drop(facts, connection, "its certificate is revoked", barred=True)
 
 

@@ -94,7 +94,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
     if hello.unix and not hello.generation and abs(hello.unix - state.at) > FRESH_FOR_S:
         state.fleet.wrong_clocks[hello.host] = None
     state.fleet.gateways[gateway].connections[opened.connection] = connection
-    if is_agent_revoked(opened.serial, state.epoch.revoked):
+    if is_agent_revoked(hello.host, opened.serial, state.epoch.revoked):
         facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
         return drop(facts, connection, "its certificate is revoked", barred=True)
     _hear_of(state, hello.generation)
