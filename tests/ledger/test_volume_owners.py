@@ -48,8 +48,20 @@ def test_a_backup_that_gives_it_two_owners_gives_it_to_neither():
     assert {refusal(desk, name, volume="data", project=name) for name in ("", "acme")} == {"volume-of-other-project"}
 
 
-def test_a_volume_that_nobody_owns_goes_to_anyone():
-    assert refusal(owned({}, {}), volume="data", project="acme") == ""
+def test_a_volume_with_no_known_owner_goes_to_a_project_only_once_the_request_names_one():
+    desk = owned({}, {})
+    assert refusal(desk, "one", volume="data", project="acme") == "volume-owner-unknown"
+    assert refusal(desk, "two", volume="data", project="acme", volume_project="acme") == ""
+
+
+def test_nor_does_it_go_to_the_project_of_another_volume():
+    desk = cloud({}, st=rows(volumes=[VOLUME, {"volume": "other", "host": "st", "project": "bolt"}]))
+    assert refusal(desk, "one", volumes=["other", "data"]) == "volume-owner-unknown"
+    assert refusal(desk, "two", volumes=["other", "data"], volume_project="bolt") == ""
+
+
+def test_a_cloud_with_no_projects_needs_no_owners():
+    assert refusal(owned({}, {}), volume="data") == ""
 
 
 def test_the_terms_of_a_request_that_an_earlier_release_could_send_have_the_same_digest():

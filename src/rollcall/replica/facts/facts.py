@@ -58,6 +58,7 @@ class Facts:
         self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)
+        self.stored_seen: tuple[object, int, int] = None, 0, 0  # How far `stored_volumes` has looked.
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.entry_format = 0  # Of the entry that is being applied.
         self.effects = Effects()
@@ -89,6 +90,7 @@ class Facts:
     def backup_changed(self) -> None:
         """It has become whole, or has been dropped."""
         self.claims.rename_volumes(VolumeNames(backend_ids(self.backup.columns)))
+        self.claims.join_volumes(self.state.backup.stored_as)
         self.claims.changed = self.claims.has_another_backup = True
 
     def audit(self, record: AuditRecord) -> None:

@@ -7,6 +7,7 @@ from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.signed import is_agent_revoked
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import clock, entries, eras, suspension
+from rollcall.replica.facts.backup import stored_volumes
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.moves import waits
@@ -29,6 +30,7 @@ def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Tri
         suspension.note_entry(facts)
         _apply(facts, content)
         renaming.rejoin_described(facts)
+        stored_volumes.follow(facts)
         facts.claims.changed = True
     elif entry.kind != "member":
         state.store = state.store or entry.data.hex()

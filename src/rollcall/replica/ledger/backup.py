@@ -25,6 +25,7 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
             for key in released:
                 facts.state.operator.listed_since.setdefault(key, backup.index)
             facts.backup.clear()
+            backup.stored_as = []
             for matches in backup.matches.values():  # What was not in that backup may be in this one.
                 for id in [id for id, listed in matches.items() if not listed]:
                     del matches[id]

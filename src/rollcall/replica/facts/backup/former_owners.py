@@ -37,10 +37,12 @@ def projects_after(facts: Facts, new: Columns) -> dict[str, str]:
         numbers = np.flatnonzero(among & ~within(old.hashes("volumes", columns), new.hashes("volumes", columns)))
         return [row for row in map(VolumeRow._make, sorted(old.rows("volumes", numbers))) if row.project]
 
+    stored_as = {volume: facts.claims.names.all(volume)[1:] for volume, _ in facts.state.backup.stored_as}
     texts, places = old.values("volumes", attributes)
     is_moved = np.array(["backend_id" in text for text in texts], np.bool_)[places]
     for row in changed(owned, np.ones_like(is_moved)):
         known[facts.claims.names.own("volumes", row[:1])[0]] = row.project
+        known |= dict.fromkeys(stored_as.get(row.volume, ()), row.project)
     for row in changed([*owned, attributes], is_moved):
         known[attribute(row, "backend_id") or row.volume] = row.project
     return {volume: known[volume] for volume in sorted(known) if _is_needed(facts, new, volume)}

@@ -31,7 +31,7 @@ from rollcall.model.made_up import (
     reported_id,
     sure_of_disks,
 )
-from rollcall.model.rows import SubnetRow
+from rollcall.model.rows import SubnetRow, VolumeRow
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, gathered, unpack_attributes
 from rollcall.replica.columns.column import Hashes
 from rollcall.replica.columns.hashing import hash_keys
@@ -197,6 +197,27 @@ class Joins:
     def _by_card(self) -> dict[str, str]:
         ports = self.backup.rows("ports", _ALL, len(COLUMNS["ports"]))
         return _unique((card_id(vm, mac), port) for port, _, vm, _, mac in ports if vm and mac)
+
+    def stored(self, row: VolumeRow) -> str:
+        """Returns the backup's id for a node's volume, or nothing. If the node gives no path, the volume's id may be
+        one, or the last part of one that the backup puts on that node."""
+        if paths := _cells(row, PATH_COLUMNS):
+            return next(filter(None, map(self._by_path.get, paths)), "")
+        return self._by_path.get(row.volume) or self._by_image.get(f"{row.host}\0{row.volume}", "")
+
+    @cached_property
+    def _by_image(self) -> dict[str, str]:
+        rows = map(VolumeRow._make, self.backup.rows("volumes", _ALL))
+        places = ((row, path) for row in rows for path in self.paths.get(row.volume, ()))
+        return _unique((f"{row.host}\0{path.rpartition('/')[2]}", row.volume) for row, path in places)
+
+    @cached_property
+    def has_paths(self) -> bool:
+        """Whether a volume may have one. This reads each distinct set of attributes, and no row."""
+        texts = (
+            text for table in ("volumes", "attachments") for text in self.backup.values(table, len(COLUMNS[table]))[0]
+        )
+        return any(map(PATH_COLUMNS.search, texts))
 
     @cached_property
     def paths(self) -> dict[str, list[str]]:

@@ -39,6 +39,7 @@ class BackupState(msgspec.Struct):
     may_be_older: bool = False  # Than the one before, which had a reported VM that it lacks.
     former_owners: dict[str, list[str]] = {}  # By volume. See `former_owners`.
     former_projects: dict[str, str] = {}  # Likewise.
+    stored_as: list[tuple[str, str]] = []  # Its volumes, each with a node's id for it. See `stored_volumes`.
 
     @property
     def is_in(self) -> bool:

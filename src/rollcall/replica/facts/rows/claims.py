@@ -13,7 +13,7 @@ from rollcall.model.rows import IpRow
 from rollcall.model.tables import COLUMNS, Key, Row, Tables
 from rollcall.replica import native
 from rollcall.replica.columns.column import Column, Numbers, view
-from rollcall.replica.columns.hashing import BLANK, mix
+from rollcall.replica.columns.hashing import BLANK, hash_text, mix
 from rollcall.replica.columns.intake import Intake, Parcel
 from rollcall.replica.columns.revealing import UNLABELLED, Revealer, each_tally
 from rollcall.replica.columns.shelves import INDEXED
@@ -327,6 +327,12 @@ class Claims(Reported):
         self.names = names
         for hashed in names.hashes:  # A row's company may have the other id.
             self.watched_keys.sift(("volumes", "attachments"), hashed)
+
+    def join_volumes(self, pairs: list[tuple[str, str]]) -> None:
+        """Gives each of these volumes one more id."""
+        for volume in (name for pair in pairs for name in self.names.add(pair)):
+            self.touch("volumes", (volume,))
+            self.watched_keys.sift(("volumes", "attachments"), hash_text(volume))
 
     def await_registrar(self, claims: list[Claim[IpRow]], waiting: bool) -> None:
         """Only a claim that still waits for its registrar's report may be matched with a binding unseen."""

@@ -1,4 +1,4 @@
-"""Volumes with two ids. After a migration, storage knows a volume by its `backend_id`, and only the backup says so."""
+"""Volumes with two ids. Storage knows one by its `backend_id` or its path, and only the backup says so."""
 
 from collections.abc import Iterable
 
@@ -23,10 +23,16 @@ class VolumeNames:
     def __init__(self, pairs: Iterable[tuple[str, str]] = ()) -> None:
         """Volumes that share an id are one, since nothing tells which of them an image belongs to."""
         self.groups: dict[str, tuple[str, ...]] = {}  # By each id. The first is the one that the ledger goes by.
+        self.hashes: set[int] = set()
         for pair in sorted(pairs):
-            group = tuple(dict.fromkeys(name for each in pair for name in self.all(each)))
-            self.groups |= dict.fromkeys(group, group)
-        self.hashes = set(map(hash_text, self.groups))
+            self.add(pair)
+
+    def add(self, pair: tuple[str, str]) -> tuple[str, ...]:
+        """Makes these two ids one volume's, and returns all of its ids."""
+        group = tuple(dict.fromkeys(name for each in pair for name in self.all(each)))
+        self.groups |= dict.fromkeys(group, group)
+        self.hashes.update(map(hash_text, pair))
+        return group
 
     def all(self, volume: str) -> tuple[str, ...]:
         return self.groups.get(volume, (volume,))

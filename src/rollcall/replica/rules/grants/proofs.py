@@ -470,6 +470,10 @@ def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle
 def check_owners(world: World, request: Provision) -> Obstacle | None:
     """Beside a volume of the owner that it names, a request may have its own project's."""
     owning = {volume: owners.for_grant(world, volume, request.vm) for volume in request.all_volumes}
+    unowned = [volume for volume, found in owning.items() if not found]
+    if unowned and not request.volume_project and (request.project or any(owning.values())):
+        message = f"Nothing says whose volume {unowned[0]} is, and it may hold another project's data"
+        return Obstacle("volume-owner-unknown", message, "Find out, and name its owner with --volume-project.")
     if named := {volume for volume, found in owning.items() if request.volume_project in found}:
         request = replace(request, project=request.project or request.volume_project, volume_project="")
     found = (_check_owner(request, volume, owning[volume]) for volume in owning if volume not in named)
