@@ -12,4 +12,6 @@
 
 **Tests.** tests/handback/test_machines.py. The tester's script is right now, and so is its control.
 
-**Still open.** A network role whose agent has named no machine has an expected failure in tests/handback/test_role_with_no_machine.py.
+**A second shape.** An agent of 0.5.0 named no machine, and is silent until it is upgraded. Its network role was then not watched with the hypervisor beside it.
+Now a silent agent that names no machine keeps each daemon that it had found held on all hosts that lack its role. That costs those hosts' release until it answers or is retired.
+The test is tests/handback/test_role_with_no_machine.py.

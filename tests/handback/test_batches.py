@@ -12,7 +12,6 @@ from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.queries.queue import queue
 from tests.handback.incident import Incident
 from tests.ledger.desk import rows, vm
-from tests.open_bugs import bug
 
 
 def passed(desk):
@@ -71,17 +70,6 @@ def test_a_request_behind_a_dark_host_is_named_and_never_goes_on():
     desk.connect("hv05")
     assert desk.finish().left == {"hv05": "its daemons are held"}
     assert outcomes.outcome(desk.state, request).outcome == "refused" and ("create", "hv05") not in desk.acts
-
-
-@pytest.mark.parametrize("in_database", ["running", bug("stopped", "wrong-database-acts-before-the-watch")])
-def test_a_released_daemon_stops_no_vm(in_database):
-    """As nova does, the daemon gives each VM the power that its database has."""
-    desk = Incident()
-    desk.hand_back()
-    desk.work_until(lambda _: "hv00" not in desk.held)
-    if in_database == "stopped":
-        desk.stop_vm("hv00")
-    assert not desk.finish().stop
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -16,6 +16,8 @@ from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, merged, vm
 from tests.standby.test_cycle import Cycle
 
+RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
+
 
 @pytest.fixture
 def desk(monkeypatch, tmp_path):
@@ -40,7 +42,7 @@ def desk(monkeypatch, tmp_path):
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "manifest.json").write_text(json.dumps({"generation": desk.state.epoch.generation}))
 
-    def run(*options, database=()):
+    def run(*options, database=RIGHT):
         backup = SimpleNamespace(blocks=blocks.encode(merged(desk.base, *database)))
         monkeypatch.setattr(command.compare, "read", lambda *_: backup)
         result = CliRunner().invoke(app, ["--out", str(tmp_path), *options])
@@ -62,17 +64,17 @@ def desk(monkeypatch, tmp_path):
 @pytest.mark.parametrize("option", ["--except=hv01", "--resume", "--stay", "--watch=30"])
 def test_an_option_that_the_running_release_lacks_is_refused(desk, option):
     desk.hand_back()
-    assert desk.command("--no-compare", option) == "handing-back"
+    assert desk.command("--backup=right", option) == "handing-back"
 
 
 def test_the_same_options_again_only_follow_it(desk):
     desk.hand_back(kept=["hv01"])
-    assert desk.command("--no-compare", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
+    assert desk.command("--backup=right", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
 
 
 def test_a_release_that_a_colleague_cancels_is_no_success(desk, monkeypatch):
     monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.decide(requests.Reopen()) and desk.progress)
-    assert desk.command("--no-compare") == 1
+    assert desk.command("--backup=right") == 1
 
 
 @pytest.mark.parametrize("deed", ["create", "reserve", "step", "hold"])
@@ -101,11 +103,41 @@ def test_a_refused_repair_leaves_provisioning_open(desk):
     assert desk.progress.stage == "open"
 
 
-RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
+def signed(folder, choose=lambda line: True):
+    """The option that accepts the chosen lines of the last refusal, in a file as Notepad saves it."""
+    lines = filter(choose, (folder / "differences.txt").read_text().splitlines())
+    (file := folder.with_suffix(".signed")).write_text("\r\n".join(lines), "utf-8-sig")
+    return f"--accept={file}"
+
+
+def stopped(*hosts):
+    return [vm(f"on-{host}", host, "stopped" if host in hosts else "running") for host in ("hv00", "hv01")]
+
+
+@pytest.mark.parametrize("options", [["--no-compare"], ["--backup=wrong", "--accept=1"]])
+def test_no_option_releases_a_daemon_to_a_difference_that_nobody_has_seen(desk, options):
+    assert desk.command(*options, "--watch=1", database=stopped("hv00")) and not desk.acts
+
+
+def test_a_signature_covers_only_its_own_difference(desk, tmp_path):
+    assert desk.command("--backup=wrong", database=stopped("hv00")) == "database-differs"
+    assert desk.command("--backup=wrong", f"--accept={tmp_path}/differences.txt", database=stopped("hv00"))
+    options = "--backup=wrong", signed(tmp_path), "--watch=1"
+    assert desk.command(*options, database=stopped("hv01")) == "database-differs" and not desk.acts
+    assert desk.command(*options, database=stopped("hv00")) == 0 and not desk.held
+
+
+def test_one_line_signs_for_like_differences_and_for_no_further_one(desk, tmp_path):
+    database = [*RIGHT, *(vm(f"gone-{n}", "hv00") for n in range(4))]
+    assert desk.command("--backup=wrong", database=database[:-1]) == "database-differs"
+    options = "--backup=wrong", signed(tmp_path, lambda line: line.startswith("all 3: ")), "--watch=1"
+    for other in (database, [*RIGHT, *database[-3:]]):
+        assert desk.command(*options, database=other) == "database-differs" and not desk.acts
+    assert desk.command(*options, database=database[:-1]) == 0 and not desk.held
 
 
 def test_a_refusal_in_standby_changes_nothing(desk):
-    assert desk.command("--no-compare", "--except=hv01", "--watch=1") == 0
+    assert desk.command("--backup=right", "--except=hv01", "--watch=1") == 0
     before = desk.state.index
     assert desk.command("--backup=wrong", database=RIGHT[:1]) == "database-differs" and desk.state.index == before
 
@@ -113,20 +145,22 @@ def test_a_refusal_in_standby_changes_nothing(desk):
 def test_nor_does_one_in_an_incident_close_provisioning(desk):
     before = desk.state.index
     assert desk.command("--backup=wrong", database=RIGHT[:1]) == "database-differs" and desk.state.index == before
-    assert desk.command("--backup=right", "--watch=1", database=RIGHT) == 0 and not desk.held
+    assert desk.command("--backup=right", "--watch=1") == 0 and not desk.held
 
 
 def test_a_vm_that_was_deleted_since_does_not_keep_a_host_held(desk):
-    assert desk.command("--no-compare", "--except=hv01", "--watch=1") == 0
+    assert desk.command("--backup=right", "--except=hv01", "--watch=1") == 0
     desk.tell("hv00", gone := vm("gone", "hv00", ip="10.0.0.99"))
     desk.tell("hv00", removed=gone, why="deleted")
     desk.work(5)
-    assert desk.command("--backup=right", "--watch=1", database=RIGHT) == 0 and not desk.held
+    assert desk.command("--backup=right", "--watch=1") == 0 and not desk.held
 
 
 def test_a_second_incident_keeps_the_firsts_reports(desk, tmp_path):
     made = [desk.provision("first", project="acme").vm]
-    assert desk.command("--no-compare", "--watch=1") == 0
+    assert desk.command("--backup=old") == "database-differs"
+    assert desk.command("--backup=old", signed(tmp_path), "--watch=1") == 0
+    (tmp_path / "differences.txt").unlink()
     desk.night(vm(made[0], "hv00"))
     desk.lose()
     first = {path.name: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}

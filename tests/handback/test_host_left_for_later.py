@@ -19,7 +19,7 @@ def test_the_queue_names_an_option_that_releases_it():
     desk.work(10)
     (item,) = (item for item in queue(desk.world) if item.id == "not-handed-back")
     told = " ".join([*item.evidence, *item.commands])
-    assert any(option in told for option in ("--backup", "--repair", "--no-compare"))
+    assert any(option in told for option in ("--backup", "--repair"))
 
 
 def test_a_right_database_with_an_unseen_address_matches_in_standby():

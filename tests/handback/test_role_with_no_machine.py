@@ -4,10 +4,9 @@ import pytest
 
 from rollcall.model.machine import MACHINE
 from tests.handback.incident import DAEMON, Incident
-from tests.open_bugs import bug
 
 
-@pytest.mark.parametrize("about", [{MACHINE: "hv00"}, bug({}, "watch-misses-a-second-role")])
+@pytest.mark.parametrize("about", [{MACHINE: "hv00"}, {}])
 def test_a_hypervisor_stays_held_with_its_network_role(about):
     desk = Incident(1, {"sw1": DAEMON})
     for host, told in (("hv00", {MACHINE: "hv00"}), ("sw1", about)):

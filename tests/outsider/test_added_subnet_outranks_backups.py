@@ -15,7 +15,7 @@ def test_a_subnet_that_the_database_has_stretched_waits_for_its_new_rack(tmp_pat
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, racks={"b": "r2"}) as cloud, setting_up():
         pool = ["--pool", "10.5.0.2-10.5.0.99"] * ("pool" in case)
         cloud.cli("subnet", "add", "added", "--network", "m", "--cidr", ADDED["cidr"], "--rack", "r1", *pool)
-        cloud.cli("handback", "--no-compare", "--watch", 0)
+        cloud.hand_back()
         for _ in range(1 if case == "one night" else 3):
             assert night(cloud, {"subnets": [SUBNET, ADDED]})
             roll_call(cloud)

@@ -15,7 +15,7 @@ def test_the_advice_leads_back_to_the_first_record(tmp_path, reservations):
         for _ in range(reservations):
             answer = cloud.write(0, "reserve", request=request_id(cloud), vcpus=1, ram_mb=1, subnet="s")
             assert answer["outcome"] == "reserved"
-        cloud.cli("handback", "--no-compare", "--watch", 0)
+        cloud.hand_back()
         shown, tried, until = "", set(), "0"
         while until not in tried:
             tried.add(until)

@@ -59,7 +59,7 @@ def test_a_hand_back_after_a_restore_releases_or_names_a_held_daemon(tmp_path):
             cloud.advance()
             until(lambda: cloud.hosts_are("covered"))
             roll_call(cloud)
-            ended = json.loads(cloud.cli("handback", "--no-compare", "--watch", 0, "--json"))
+            ended = json.loads(cloud.hand_back("--json"))
         assert cloud.tables("a")["legacy"] or "a" in ended["left"], ended
 
 
@@ -73,7 +73,7 @@ def test_a_restore_in_a_release_stops_it_with_commands_that_hold_the_daemon_agai
             rebuild_with_a_holder(cloud, tmp_path)
             until(lambda: cloud.hosts_are("covered"))
             carry_out(("plan", "hold"))
-            cloud.spawn("handback", "handback", "--no-compare")
+            cloud.spawn("handback", "handback", *(signed := cloud.signed_export()))
             until(lambda: cloud.read(0, "handback")["watch_left_s"])
             cloud.kill("handback")
             restart_the_store(cloud, copy)
@@ -88,5 +88,5 @@ def test_a_restore_in_a_release_stops_it_with_commands_that_hold_the_daemon_agai
         )
         assert not cloud.tables("a")["legacy"]
         until(lambda: not cloud.read(0, "handback")["unheld"])
-        ended = json.loads(cloud.cli("handback", "--no-compare", "--again", "--watch", 0, "--json"))
+        ended = json.loads(cloud.cli("handback", *signed, "--again", "--watch", 0, "--json"))
         assert (ended["in_incident"], ended["left"], cloud.tables("a")["legacy"]) == (False, {}, ["site-daemon"])

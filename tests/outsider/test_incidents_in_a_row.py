@@ -63,7 +63,7 @@ def test_no_order_of_an_ended_incident_is_sent(tmp_path):
                 assert of_ended_incidents() == sent
                 cloud.cli("handback")
             assert cloud.read(0, "status")["provisioning"]
-            cloud.cli("handback", "--no-compare", "--watch", 0)
+            cloud.hand_back()
             load.judge()
             ended |= {left_open, *(wish["vm"] for wish, _ in load.provisions)}
             sent, made = of_ended_incidents(), cloud.acts()

@@ -16,7 +16,7 @@ def test_a_cancel_that_is_refused_frees_nothing(tmp_path, is_handed_back):
             request, terms = request_id(cloud), {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
             cloud.write(0, "provision", request=request, ip=IP, reserve=True, **terms)
             if is_handed_back:
-                cloud.cli("handback", "--no-compare", "--watch", 0)
+                cloud.hand_back()
                 cloud.cli("rebuild", "--roster", "roster/hosts.csv")
             assert provision(cloud, ip=IP)["problem"]["code"] == "ip-taken"
             cloud.cli("reservation", "cancel", request, codes=range(8))

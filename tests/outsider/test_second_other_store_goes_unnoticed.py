@@ -37,7 +37,7 @@ def test_a_uuid_that_another_store_gave_is_not_given_again(tmp_path, replaced_on
             if replaced_one_before:
                 replace_the_store(cloud)
             roll_call(cloud)
-            cloud.cli("handback", "--no-compare", "--watch", 0)
+            cloud.hand_back()
 
             replace_the_store(cloud)
             vm = str(uuid.uuid4())

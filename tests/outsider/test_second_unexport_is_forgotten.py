@@ -37,5 +37,5 @@ def test_a_step_that_was_uncertain_twice_stays_pending(tmp_path, first_lands):
             if first_lands:
                 machine.act(tmp_path / "st.json", first)
             roll_call(cloud)
-            said = cloud.cli("handback", "--no-compare", "--watch", 0)
+            said = cloud.hand_back()
         assert "st may yet unexport volume v" in said

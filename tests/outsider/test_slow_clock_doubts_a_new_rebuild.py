@@ -30,7 +30,7 @@ def test_it_takes_commands_after_that_rebuild(tmp_path, behind_s):
         pytest.skip("a new boot id needs a mount namespace")
     with clocked(tmp_path) as cloud:
         with setting_up():
-            cloud.cli("handback", "--no-compare", "--watch", 0)
+            cloud.hand_back()
             cloud.set_clocks(-behind_s, "a")
             reboot(cloud, "a")
             until(lambda: cloud.hosts_are("reported", "covered"))

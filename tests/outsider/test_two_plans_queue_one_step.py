@@ -48,5 +48,5 @@ def test_a_step_that_was_uncertain_twice_stays_pending(tmp_path, at_once):
             with cloud.editing(a) as tables:
                 tables["vms"][0]["power"] = "stopped"
             roll_call(cloud)
-            said = cloud.cli("handback", "--no-compare", "--watch", 0)
+            said = cloud.hand_back()
         assert f"{a} may yet stop VM web" in said

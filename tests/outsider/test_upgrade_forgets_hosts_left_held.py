@@ -21,7 +21,8 @@ def test_a_host_that_was_left_is_still_named(tmp_path, tmp_path_factory, upgrade
             cloud.kill("b")
             both, cloud.hosts = cloud.hosts, cloud.hosts[:1]
             cloud.rebuild({"subnets": [SUBNET]})
-            assert "Left for later: b" in cloud.cli("handback", "--no-compare", "--watch", 0)
+            said = cloud.cli("handback", "--no-compare", "--watch", 0) if upgraded else cloud.hand_back()
+            assert "Left for later: b" in said
             write_tables(tmp_path / "night", {"hosts": both, "subnets": [SUBNET], "vms": padded(Random(1), "v", "a")})
             cloud.cli("standby", "--backup", "night", "--trust-backup")
             until(lambda: all(snapshots(cloud, number) for number in cloud.replicas))

@@ -1,10 +1,13 @@
 """`rollcall compare`."""
 
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rollcall.cli import differences
 from rollcall.cli.common import (
     ConfigOption,
     ExactIdsOption,
@@ -16,17 +19,14 @@ from rollcall.cli.common import (
     print_table,
     say,
 )
-from rollcall.cli.resources import Limit, pairs
+from rollcall.cli.resources import Limit
 from rollcall.model.errors import Refused, Unavailable
 from rollcall.model.views import Difference
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup
     from rollcall.client import Client
-    from rollcall.replica.queries.comparison import Comparison
     from rollcall.replica.rules.world import World
-
-_HEADINGS = {"created": "only runs", "gone": "only in database", "changed": "differs", "unknown": "unknown"}
 
 
 def copy_of_the_ledger(client: "Client") -> "World":
@@ -50,30 +50,23 @@ def read(paths: list[Path], unchecked: bool, exact_ids: bool) -> "Backup":
     return backup
 
 
-def _details(each: Difference) -> str:
-    if each.change == "changed":
-        sides = ((name, was or "(none)", each.after.get(name) or "(none)") for name, was in each.before.items())
-        return "; ".join(f"{name}: {was} in the database, {now} on the machine" for name, was, now in sides)
-    fields = each.after or each.before
-    return fields.get("why") or pairs({name: value for name, value in fields.items() if value not in (each.id, "")})
-
-
-def show(found: "Comparison", limit: int) -> None:
-    if not found.count:
-        return say(f"The database matches what runs, at log index {found.index:,}.")
-    totals = ([kind, *(f"{by.get(change, 0):,}" for change in _HEADINGS)] for kind, by in found.totals.items())
-    print_table(["kind", *_HEADINGS.values()], totals)
+def show(found: Sequence[Difference], limit: int) -> None:
+    counts, headings = Counter((each.kind, each.change) for each in found), differences.FINDINGS
+    kinds = dict.fromkeys(kind for kind, _ in counts)
+    print_table(["kind", *headings.values()], ([kind, *(f"{counts[kind, by]:,}" for by in headings)] for kind in kinds))
     say()
-    rows = ([d.kind, d.id, d.within, d.project, _HEADINGS[d.change], _details(d)] for d in found.differences[:limit])
+    rows = ([d.kind, d.id, d.within, d.project, headings[d.change], differences.details(d)] for d in found[:limit])
     print_table(["kind", "id", "within", "project", "finding", "details"], rows)
-    if found.count > limit:
-        say(f"{limit:,} of {found.count:,}. Raise `rollcall compare --limit` for more.", stderr=True)
-    return None
+    if len(found) > limit:
+        say(f"{limit:,} of {len(found):,}. `rollcall compare --out FILE` lists them all.", stderr=True)
 
 
 def compare(
     backup: Annotated[list[Path], typer.Argument(metavar="BACKUP...", help="As for `rebuild --backup`.")],
     limit: Limit = 50,
+    out: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Write every finding here, as `handback --accept` takes them.")
+    ] = None,
     unchecked: UncheckedOption = False,
     exact_ids: ExactIdsOption = False,
     config: ConfigOption = None,
@@ -84,10 +77,14 @@ def compare(
 
     client, parts = connect(config), read(backup, unchecked, exact_ids).blocks
     found = comparison.compare(copy_of_the_ledger(client), parts)
+    if out:
+        differences.write(found.differences, out)
     if json:
         listed = found.differences[:limit]
         print_json({"index": found.index, "count": found.count, "totals": found.totals, "differences": listed})
+    elif found.count:
+        show(found.differences, limit)
     else:
-        show(found, limit)
+        say(f"The database matches what runs, at log index {found.index:,}.")
     if found.count:
         raise typer.Exit(Exit.FAILED)

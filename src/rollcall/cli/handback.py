@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from rollcall.cli import compare
+from rollcall.cli import compare, differences
 from rollcall.cli.backup import DefaultsFileOption
 from rollcall.cli.common import (
     ConfigOption,
@@ -48,8 +48,9 @@ def handback(
         typer.Option(metavar="FOLDER", help="OpenStack's, in place of --backup. What `verify` found open stays held."),
     ] = None,
     defaults_file: DefaultsFileOption = None,
-    accept: Annotated[int, typer.Option(min=0, metavar="N", help="Go on despite N findings of `compare`.")] = 0,
-    no_compare: Annotated[bool, typer.Option("--no-compare", help="Release without a --backup.")] = False,
+    accept: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Sign for these lines of the findings that `compare` writes.")
+    ] = None,
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
     watch: Annotated[
         float, typer.Option(min=0, max=requests.MAX_WATCH_S, metavar="SECONDS", help="How long to watch each batch.")
@@ -68,10 +69,12 @@ def handback(
     """Close provisioning, drain it and export. With --backup, also release the held daemons and return to standby.
 
     It goes in growing batches of hosts, and holds a batch again at its first change. Safe to run again."""
-    if ((backup or repair) and no_compare) or (accept and not backup) or math.isnan(watch):
-        raise BadInput("give --no-compare without --backup or --repair, --accept with --backup, and --watch a number")
+    if (accept and not backup) or math.isnan(watch):
+        raise BadInput("give --accept only with --backup, and --watch a number")
+    findings = out / differences.FILE
+    accepted = differences.read_accepted(accept, findings) if accept else set()
     client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
-    progress, releases, show = client.handback(), bool(backup or repair or no_compare), _Lines()
+    progress, releases, show = client.handback(), bool(backup or repair), _Lines()
     if cancel:
         client.decide(requests.Reopen(), why)
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
@@ -89,12 +92,12 @@ def handback(
         was_open = progress.stage == "open"
         stands_by = was_open and not progress.in_incident
         if reloaded and was_open:  # A refusal must not have closed provisioning, or fenced every host anew.
-            _gate(client, progress, reloaded, accept, json)
+            _gate(client, progress, reloaded, accepted, findings, json)
         progress = _close_and_export(client, out, why, show)
         if repair:  # Again, now that nothing more can be granted.
             _verdict(client, repair)
         if reloaded and not stands_by:
-            _gate(client, progress, reloaded, accept, json, has_closed=was_open)
+            _gate(client, progress, reloaded, accepted, findings, json, has_closed=was_open)
         if releases:
             despite = progress.stop.index if progress.stop else 0
             procedure.release(
@@ -211,21 +214,30 @@ def _still_held(client: Client, verdict: "Verdict") -> list[str]:
 
 
 def _gate(
-    client: Client, progress: HandBack, reloaded: "Backup", accept: int, json: bool, has_closed: bool = False
+    client: Client,
+    progress: HandBack,
+    reloaded: "Backup",
+    accepted: set[str],
+    findings: Path,
+    json: bool,
+    has_closed: bool = False,
 ) -> None:
+    """Refuses a database with any finding that the operator has not signed for."""
     from rollcall.replica.queries import comparison
 
-    if (found := comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks)).count <= accept:
+    found = comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks).differences
+    if not (unsigned := differences.unsigned(found, accepted)):
         return
     if not json:
-        compare.show(found, _MOST_NAMED)
+        compare.show(unsigned, _MOST_NAMED)
     if not progress.in_incident and progress.stage == "closed":  # It came from standby only for this.
         client.decide(requests.Reopen(), "the database does not match")
+    differences.write(found, findings)
     done = "Provisioning is now closed, but nothing was released." if has_closed else "Nothing was released."
     raise (RollcallError if has_closed else Refused)(
-        f"{found.count:,} things are not shown to be as the database has them. {done}",
+        f"{len(unsigned):,} things are not shown to be as the database has them. {done}",
         code="database-differs",
-        next_step=f"Mend the database, or add --accept {found.count}.",
+        next_step=f"Mend the database. Or copy the lines that you accept from {findings} to a file, and add --accept.",
     )
 
 

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import uuid
 from collections.abc import Awaitable, Callable
@@ -33,6 +34,8 @@ from rollcall.model.requests import Provision, Ref
 
 FILE, FOLDER = "handback.json", "handback"
 PATIENCE_S, TRIES = 600, 5
+_SIGNED = "signed.txt"
+_RELEASING = ("handback", "--accept", _SIGNED, "--out", "later")
 
 
 class Cast(msgspec.Struct, forbid_unknown_fields=True):
@@ -113,23 +116,23 @@ class LastAct:
     async def _hand_back(self) -> None:
         await self._do("close", "handback", "--out", "records")
         await self._until_covered()
-        count = (await self._do("compare", "compare", "records/export")).get("count", 0)
+        await self._do("compare", "compare", "records/export", "--out", _SIGNED)
         await self._do("gate", "handback", "--backup", "records/export", "--out", "later")
-        watch = ["--watch", "2", "--out", "later"]
-        releasing = ["handback", "--backup", "records/export", "--accept", str(count), *watch]
+        watch = ["--watch", "2"]
+        releasing = [*_RELEASING, "--backup", "records/export", *watch]
         output = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
         child = self.janitor.start("rollcall", *releasing, cwd=self.out, env=self._environment, **output)
         batch = (await self._progress("a batch", lambda each: bool(each.batch) or child.poll() is not None)).batch
         self.janitor.kill(child)
         await self._crash("leader", batch)
         for _ in range(TRIES):  # Any fault may stop it sooner, which costs only time.
-            await self._do("release", "handback", "--no-compare", *watch)
+            await self._release("release", *watch)
             if not self._agents[self.cast.harmful][Field.HARMFUL]:
                 break
-            await self._do("release", "handback", "--no-compare", "--again", *watch)
-        await self._do("stopped", "handback", "--no-compare", *watch)
+            await self._release("release", "--again", *watch)
+        await self._release("stopped", *watch)
         self._note_daemons("held again")
-        again = asyncio.create_task(self._do("again", "handback", "--no-compare", "--again", *watch))
+        again = asyncio.create_task(self._release("again", "--again", *watch))
         going = await self._progress("a batch", lambda each: (len(each.batch) > 1 and not each.stop) or again.done())
         await self._crash("all", going.batch[:1])
         await again
@@ -143,13 +146,23 @@ class LastAct:
         await self._do("night", "standby", "--backup", "records/export")
         await self._do("second loss", "rebuild")
         await self._hold("second hold")
+        await self._do("second close", "handback", "--out", "later")
         await self._finish("handed back twice")
         await self._do("audit", "audit", "--kind", "decision", "--limit", "100000")
+
+    async def _release(self, name: str, *options: str) -> dict[str, Any]:
+        """Hands back to the first export, and signs for whatever differs from it, since no daemon here reads it."""
+        for _ in range(TRIES):
+            answer = await self._do(name, *_RELEASING, "--backup", "records/export", *options)
+            if answer.get("code") != "database-differs":
+                break
+            shutil.copy(self.out / "later" / "differences.txt", self.out / _SIGNED)
+        return answer
 
     async def _finish(self, name: str) -> None:
         for _ in range(TRIES):
             await self._until_covered()
-            answer = await self._do(name, "handback", "--no-compare", "--again", "--watch", "0", "--out", "later")
+            answer = await self._release(name, "--again", "--watch", "0")
             if answer.get("stage") == "open" and self._lit().isdisjoint(answer["left"]):
                 break
         self._note_daemons(f"{name}: daemons")

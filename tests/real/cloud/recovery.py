@@ -1,5 +1,6 @@
 """Rollcall as an operator uses it: only the `rollcall` command, a three-replica store, and an agent on each machine."""
 
+import contextlib
 import csv
 import json
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 import tomli_w
 
 from rollcall.openstack.repair.safeguards import IS_VERIFIED
-from tests.real.lab.nodes import lab_folder, wait_for
+from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 
 ROLLCALL = Path(sys.executable).with_name("rollcall")
@@ -111,13 +112,7 @@ class Operator:
         )
 
     def hand_back(self, *options, repair=None, without=()):
-        arguments = (
-            "handback",
-            f"--repair={repair}" if repair else "--no-compare",
-            "--out",
-            self.folder / "handback",
-            *options,
-        )
+        arguments = "handback", *[f"--repair={repair}"] * bool(repair), "--out", self.folder / "handback", *options
         with ThreadPoolExecutor(1) as pool:
             command, marks = pool.submit(self.ask, *arguments), {}
             while wait([command], 0.2).not_done:
@@ -126,6 +121,13 @@ class Operator:
         assert marks.keys() == {(node, program) for node, program in self.cloud.daemons if node.name not in without}
         self.cloud.wait_until_at_work(marks)
         return answer
+
+    def signed_dump(self):
+        """The options that hand back to the databases as they are now, despite what `compare` finds."""
+        dump, signed = self.dump_again(), self.folder / "signed.txt"
+        with contextlib.suppress(CommandFailed):
+            self.run("compare", dump, "--out", signed)
+        return "--backup", dump, "--accept", signed
 
     def export(self, name, dump, *options):
         """The repair's folder. The tables beside it are for whoever looks into a failure."""

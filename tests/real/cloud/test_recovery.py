@@ -104,9 +104,11 @@ def test_in_a_second_incident_a_stale_record_costs_one_vm_and_its_host_is_held_a
     before = {name: processes(node) for name, node in cloud.hypervisors.items()}
     active = {vm for vm, server in scene.listed().items() if server["status"] == "ACTIVE"}
     first, second = (min(active.intersection(before[name])) for name in ("hv1", "hv2"))
+    operator.run("handback", "--out", operator.folder / "handback")
+    right = operator.signed_dump()
     cloud.database.execute(f"UPDATE nova.instances SET vm_state = 'stopped' WHERE uuid IN ('{first}', '{second}')")
     others = (f"--except={node.name}" for node in (cloud.network, cloud.storage))
     with pytest.raises(CommandFailed, match=f"hv1: vm {first}: power running -> stopped"):
-        operator.hand_back("--watch", 400, *others)
+        operator.hand_back("--watch", 400, *others, *right)
     assert all(host["fenced"] for host in operator.hosts().values())
     assert processes(cloud.hypervisors["hv2"]) == before["hv2"]

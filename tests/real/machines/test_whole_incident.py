@@ -107,20 +107,25 @@ def test_the_whole_incident_and_the_next(hv1, hv2):
         hv2.path("/run/nova/stale").write_text(HARMED.name)
         harm = f"gave 1: .*hv2: [^\n]*({HARMED.vm}|{HARMED.port})"
         site.fails(harm, *handback, 300, "--backup", out / "export", "--except", "hv1")
-        site.fails(harm, *handback, 0, "--no-compare")
+        site.fails(harm, *handback, 0, "--backup", out / "export")
         assert daemon_of(hv2)[1] and daemon_of(hv1) == held
         hv2.path("/run/nova/stale").unlink()
 
+        def despite_findings(*options):
+            options = *handback, 1, "--backup", out / "export", *options
+            site.fails("database-differs", *options)
+            return site.ask(*options, "--accept", (out / "differences.txt").rename(site.folder / "signed.txt"))
+
         hv2.stop("agent")
         wait_for("hv2 to be silent", lambda: site.ask("status")["hosts"].get("silent") == 1)
-        assert site.ask(*handback, 1, "--no-compare", "--again")["left"] == {"hv2": "its daemons are held"}
+        assert despite_findings("--again")["left"] == {"hv2": "its daemons are held"}
         assert site.ask("status")["phase"] == "standby"
         restarted = wait_for("hv1's new daemon", lambda: (now := daemon_of(hv1)) and now[0] != held[0] and now)
         assert not restarted[1] and daemon_of(hv2)[1]
         site.start_agent(hv2)
         site.wait_until_covered()
         assert "not-handed-back" in [item["id"] for item in site.ask("queue")] and daemon_of(hv2)[1]
-        assert site.ask(*handback, 1, "--no-compare")["left"] == {}
+        assert despite_findings()["left"] == {}
         assert not wait_for("hv2's daemon", lambda: daemon_of(hv2))[1]
         site.run("standby", "--backup", out / "export")
         assert provision(client).outcome == "refused"
