@@ -69,7 +69,7 @@ class Upgrade:
 
     def take(self, entry: log.Entry) -> Handover | None:
         """None if the store is to apply it as usual."""
-        if entry.kind == "data" and (prefix := entry.data[: len(_PREFIX)]) in _CONVERTED_TO:
+        if entry.kind == "data" and (prefix := bytes(entry.data[: len(_PREFIX)])) in _CONVERTED_TO:
             return self._take_part(entry, is_late=_CONVERTED_TO[prefix] <= self._reached)
         if self._held:
             if is_old(entry):
