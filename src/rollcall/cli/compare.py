@@ -51,7 +51,7 @@ def read(paths: list[Path], unchecked: bool, exact_ids: bool) -> "Backup":
 
 
 def show(found: Sequence[Difference], limit: int) -> None:
-    counts, headings = Counter((each.kind, each.change) for each in found), differences.FINDINGS
+    counts, headings = Counter[tuple[str, str]]((each.kind, each.change) for each in found), differences.FINDINGS
     kinds = dict.fromkeys(kind for kind, _ in counts)
     print_table(["kind", *headings.values()], ([kind, *(f"{counts[kind, by]:,}" for by in headings)] for kind in kinds))
     say()
