@@ -14,4 +14,5 @@
 
 **A second shape.** An agent of 0.5.0 named no machine, and is silent until it is upgraded. Its network role was then not watched with the hypervisor beside it.
 Now a silent agent that names no machine keeps each daemon that it had found held on all hosts that lack its role. That costs those hosts' release until it answers or is retired.
+The first version also held hosts that name no machine themselves, and so left all of the drill's switches held beside its dark rack.
 The test is tests/handback/test_role_with_no_machine.py.
