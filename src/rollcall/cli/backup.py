@@ -94,6 +94,8 @@ def restore(
         if aside
         else f"Restored {names}."
     )
+    for lacking, used in restored.collations.items():
+        say(f"This server lacks the collation {lacking}, so the tables have {used}.", color="yellow")
     if restored.left_out:
         accounts = " `mysql` has the old server's accounts: create those anew." * ("mysql" in restored.left_out)
         say(f"Left out {', '.join(restored.left_out)}.{accounts}", color="yellow")

@@ -1,6 +1,7 @@
 """Kolla's backups: compressed streams of mariadb-backup, a full one and its increments."""
 
 import gzip
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 
 from rollcall.backup.openstack import convert
 from rollcall.database.mysql.physical import write_dump
+from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import dump_text, read_table
 from tests.real.lab.database import Database
@@ -49,3 +51,28 @@ def test_one_that_is_cut_off_or_lacks_its_base_gives_none(backups, tmp_path):
         with pytest.raises(BadInput, match="cut"):
             write_dump([cut], tmp_path / "cloud.sql")
     assert list(tmp_path.iterdir()) == [cut]
+
+
+def backed_up(tmp_path, settings, *options):
+    def install(data):
+        subprocess.run(["mariadb-install-db", "--no-defaults", f"--datadir={data}", *settings], check=True)
+        return settings
+
+    with scratch_server(install) as server, (tmp_path / "full.xbs").open("wb") as stream:
+        server.execute(["CREATE DATABASE k; CREATE TABLE k.t (n TEXT); INSERT INTO k.t VALUES ('ledger');"], "filling")
+        server.execute(["SET GLOBAL innodb_flush_log_at_trx_commit = 1; FLUSH ENGINE LOGS;"], "flushing")
+        command = ["mariadb-backup", *server.options, "--backup", "--stream=xbstream", *options]
+        subprocess.run(command, stdout=stream, check=True, cwd=tmp_path)
+    return tmp_path / "full.xbs"
+
+
+def test_a_backup_is_opened_with_its_own_settings(tmp_path):
+    settings = ["--innodb-data-file-path=ibdata1:20M;ibdata2:12M:autoextend", "--innodb-page-size=8k"]
+    write_dump([backed_up(tmp_path, settings)], tmp_path / "k.sql")
+    assert "'ledger'" in (tmp_path / "k.sql").read_text()
+
+
+@pytest.mark.skipif(shutil.which("qpress") is not None, reason="it could be decompressed")
+def test_a_compressed_backup_asks_for_qpress(tmp_path):
+    with pytest.raises(BadInput, match="qpress"):
+        write_dump([backed_up(tmp_path, [], "--compress")], tmp_path / "k.sql")

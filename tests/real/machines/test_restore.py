@@ -204,3 +204,26 @@ def test_a_dump_with_a_view_or_trigger_is_not_loaded_aside(awkward, server, tmp_
     with pytest.raises(BadInput, match="only tables"):
         aside.load_aside([dump], server, 2)
     assert b"CREATE" not in dumped(server)
+
+
+def small_dump(tmp_path, statements):
+    (dump := tmp_path / "monday.sql").write_text(f"{samples.OPENING}{statements}{samples.CLOSING}")
+    return dump
+
+
+def test_gtids_and_a_stray_folder_do_not_keep_a_dump_from_being_loaded_aside(server, tmp_path):
+    dump = small_dump(
+        tmp_path,
+        "SET @MYSQLDUMP_TEMP_LOG_BIN = @@SESSION.SQL_LOG_BIN;\nSET @@SESSION.SQL_LOG_BIN= 0;\n"
+        "CREATE DATABASE `#mysql50#lost+found`;\nUSE `#mysql50#lost+found`;\n"
+        "CREATE DATABASE `k`;\nUSE `k`;\nCREATE TABLE `t` (n INT);\nINSERT INTO `t` VALUES (7);\n"
+        "SET @@SESSION.SQL_LOG_BIN = @MYSQLDUMP_TEMP_LOG_BIN;\n",
+    )
+    assert aside.load_aside([dump], server, 2) == restoring.Restored(["k"], ["#mysql50#lost+found"])
+    assert aside.move_into_place([dump], server).databases == ["k"]
+
+
+def test_a_collation_that_the_server_lacks_gives_way_to_one_that_keeps_values_apart(server, tmp_path):
+    table = "CREATE TABLE `t` (n VARCHAR(9) PRIMARY KEY) CHARSET=utf8mb4 COLLATE=utf8mb4_0900_ai_ci;\n"
+    dump = small_dump(tmp_path, f"{table}INSERT INTO `t` VALUES ('a 🔴'),('a 🟢'),('b'),('b ');\n")
+    assert restoring.restore([dump], server, 2).collations == {"utf8mb4_0900_ai_ci": "utf8mb4_unicode_520_nopad_ci"}

@@ -1,4 +1,4 @@
-"""A server, reached through MariaDB's own client, which knows the operator's option files and every way to log in."""
+"""A server, reached through the usual client, which knows the operator's option files and every way to log in."""
 
 import os
 import shutil
@@ -22,13 +22,13 @@ _OPTIONS = (
 
 
 class Server:
-    def __init__(self, options: Sequence[str], title: str) -> None:
+    def __init__(self, options: Sequence[str], title: str, client: str = "") -> None:
         self.options = options
-        self._title = title
+        self._title, self._client = title, client
 
     def execute(self, script: Iterable[str], what: str) -> str:
         """Returns what the client prints."""
-        command = [program("mariadb"), *self.options, *_OPTIONS]
+        command = [self._client or find("mariadb") or find("mysql") or program("mariadb"), *self.options, *_OPTIONS]
         with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
             client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, stderr=errors)
             assert client.stdin
@@ -52,9 +52,24 @@ def operators_server(defaults_file: Path | None) -> Server:
     return Server([f"--defaults-file={defaults_file}"] if defaults_file else [], "the database server")
 
 
+def find(name: str) -> str | None:
+    """Returns the path of a program, which may be where only root's PATH looks."""
+    return shutil.which(name, path=os.pathsep.join((os.environ.get("PATH", ""), "/usr/sbin", "/usr/libexec")))
+
+
+def is_mysql(path: str) -> bool:
+    """Returns whether a program is MySQL's own. MariaDB installs its programs under MySQL's names too."""
+    return b"MariaDB" not in subprocess.run([path, "--no-defaults", "--version"], capture_output=True).stdout
+
+
 def program(name: str) -> str:
-    folders = os.pathsep.join((os.environ.get("PATH", ""), "/usr/sbin", "/usr/libexec"))
-    if not (path := shutil.which(name, path=folders)):
-        step = "Install MariaDB's server and client on this machine. The service need not run."
-        raise RollcallError(f"{name} is not installed", code="no-mariadb", next_step=step)
-    return path
+    """Returns the path of one of MariaDB's programs."""
+    if path := find(name):
+        return path
+    step = "Install MariaDB's server and client on this machine. The service need not run."
+    if any(map(is_mysql, filter(None, map(find, ("mysqld", "mysql"))))):
+        step = (
+            "This machine has MySQL, which MariaDB's packages would remove. Run this on another machine, "
+            "or unpack MariaDB's binary tarball and add its bin folder to PATH."
+        )
+    raise RollcallError(f"{name} is not installed", code="no-mariadb", next_step=step)

@@ -2,7 +2,7 @@
 
 import os
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
@@ -15,6 +15,7 @@ from rollcall.database.mysql.statements import SERVERS_OWN, Piece, SeemsLimited,
 from rollcall.model.errors import BadInput
 
 PORTION_BYTES = 16 << 20
+_STRAY_FOLDER = "#mysql50#"  # Such as lost+found. A server lists it as a database, and can make none of that name.
 _BEGIN, _END = "DELIMITER ;;\n", "DELIMITER ;\n"
 
 # A dump's opening and closing lines. Those around each table's definition are in lower case.
@@ -22,7 +23,8 @@ _OF_SESSION = re.compile(r"/\*M?!(?:40\d{3}|50503|100616) SET (?!@saved_|charact
 _SETTING = re.compile(r"/\*!\d+ SET |SET (?:@saved_|character_set_client)")
 # The old server's place in its log, what would hold up the other connections, and all that could remove data.
 _LEFT_OUT = re.compile(
-    r"SET @@GLOBAL\.GTID_PURGED|SET GLOBAL gtid_slave_pos|SET @@SESSION\.SQL_LOG_BIN|(?:CHANGE|STOP|START) "
+    r"SET @@GLOBAL\.GTID_PURGED|SET GLOBAL gtid_slave_pos|SET @@SESSION\.SQL_LOG_BIN|SET @MYSQLDUMP_TEMP_LOG_BIN"
+    r"|(?:CHANGE|STOP|START) "
     r"|(?:UN)?LOCK TABLES|/\*!40000 (?:ALTER TABLE|DROP DATABASE) |DROP (?:TABLE|DATABASE) "
     r"|(?i:SET (?:@OLD_)?AUTOCOMMIT|COMMIT)"
 )
@@ -63,8 +65,7 @@ class Parts:
         session: list[str] = []
         used, compressor = None, zstandard.ZstdCompressor(1)
         for piece in read_pieces(dump, unchecked=unchecked, seems_limited=seems_limited):
-            # MariaDB lacks MySQL's default collation.
-            text = f"{piece.text if piece.table else piece.text.replace('utf8mb4_0900_ai_ci', 'utf8mb4_general_ci')};\n"
+            text = f"{piece.text};\n"
             scripts = self.definitions.setdefault(piece.path, []), self.routines.setdefault(piece.path, [])
             if not piece.in_routine and (_OF_SESSION.match(text) or _SETTING.match(text)):
                 session = [*session, text] if _OF_SESSION.match(text) else session
@@ -84,6 +85,12 @@ class Parts:
                         raise BadInput(one_line(problem), next_step="Skip --aside. The later restore will load it.")
                     _append(scripts[piece.in_routine or bool(_STORED.match(text))], text)
         self._spool.flush()
+
+    def rewrite(self, change: Callable[[str], str]) -> None:
+        """Applies a change to every statement but those that add rows."""
+        self.databases = {name: change(text) for name, text in self.databases.items()}
+        for scripts in (self.definitions, self.routines):
+            scripts.update({path: list(map(change, script)) for path, script in scripts.items()})
 
     def keep_only_triggers(self) -> None:
         """For a server with no system tables, which stores no routine or event. A trigger that names one goes too."""
@@ -112,7 +119,7 @@ class Parts:
         name = (
             made[1].replace("``", "`") if made else "mysql" if _OF_ACCOUNTS.match(text) else piece.database or unnamed
         )
-        if name in SERVERS_OWN or (self._only and name not in self._only):
+        if name in SERVERS_OWN or name.startswith(_STRAY_FOLDER) or (self._only and name not in self._only):
             self.left_out.add(name)
             return ""
         settings = text[made.end() :] if made else ";\n"

@@ -1,6 +1,7 @@
 """Turns a copy of a server's own files, as mariadb-backup makes for Kolla, into a dump."""
 
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,10 +13,12 @@ from typing import BinaryIO
 
 from rollcall.common import disk
 from rollcall.common.display import one_line
-from rollcall.database.mysql.client import program
+from rollcall.database.mysql.client import find, program
 from rollcall.database.mysql.scratch import scratch_server
 from rollcall.database.unpacking import DAMAGE, XBSTREAM, decompressed
 from rollcall.model.errors import BadInput
+
+_LAYOUT = re.compile(r"^(innodb_(?:data_file_path|page_size|undo_tablespaces|checksum_algorithm))=(\S+)$", re.MULTILINE)
 
 
 def write_dump(backups: Sequence[Path], out: Path) -> list[str]:
@@ -37,18 +40,42 @@ def write_dump(backups: Sequence[Path], out: Path) -> list[str]:
     return list(map(one_line, broken))
 
 
-def _prepare(backups: Sequence[Path], data: Path) -> None:
+def _prepare(backups: Sequence[Path], data: Path) -> list[str]:
+    """Makes a server's files of the backups, and returns the options under which it can open them."""
     for number, backup in enumerate(backups):
         folder = data.with_name(f"increment-{number}") if number else data
         try:
             _unpack(backup, folder)
         except (EOFError, *DAMAGE) as error:
             raise BadInput(f"cannot read {backup}: {error}") from error
+        _decompress(backup, folder)
         # mbstream takes a stream that ends between two files for whole. This file comes last.
         if not any((folder / f"{tool}_info").exists() for tool in ("xtrabackup", "mariadb_backup")):
             raise BadInput(f"{backup} is cut off, or is no backup by mariadb-backup")
         increment = [f"--incremental-dir={folder}"] * bool(number)
-        _run(backup, "mariadb-backup", "--no-defaults", "--prepare", f"--target-dir={data}", *increment)
+        prepare = ("--no-defaults", "--prepare", f"--target-dir={data}", *increment, *_layout(data))
+        _run(backup, "mariadb-backup", *prepare)
+    return _layout(data)
+
+
+def _layout(data: Path) -> list[str]:
+    """Returns the backup's own settings on the form of its files. Any others could load code or write elsewhere."""
+    saved = data / "backup-my.cnf"
+    found = dict(_LAYOUT.findall(saved.read_text(errors="replace"))) if saved.exists() else {}
+    # The backup has all files in its own folder, wherever the server kept them.
+    return [f"--{name}={re.sub('[^;]*/', '', value)}" for name, value in found.items()]
+
+
+def _decompress(backup: Path, folder: Path) -> None:
+    """Undoes mariadb-backup's own --compress, if it was used."""
+    if not any(folder.glob("*_info.qp")):
+        return
+    if not find("qpress"):
+        raise BadInput(
+            f"{backup} was made with --compress, and qpress, which undoes that, is not installed",
+            next_step="Install qpress, which MariaDB's and Percona's repositories have, and run this again.",
+        )
+    _run(backup, "mariadb-backup", "--no-defaults", "--decompress", "--remove-original", f"--target-dir={folder}")
 
 
 def _unpack(backup: Path, folder: Path) -> None:

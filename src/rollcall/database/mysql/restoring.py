@@ -5,7 +5,7 @@ import shlex
 import tempfile
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +18,7 @@ from rollcall.model.errors import BadInput, Refused
 
 UNFINISHED = "rollcall_unfinished_restore"  # A table that `backup restore` keeps in each database until all are whole.
 _ATTEMPTS = 5
+_OF_MYSQL = re.compile(r"\butf8mb4_(?:\w+_)?0900_\w+")
 _GAVE_WAY = re.compile(r": ERROR (1205|1213) ")  # To another connection's lock. Nothing of the portion was kept.
 
 
@@ -25,6 +26,7 @@ _GAVE_WAY = re.compile(r": ERROR (1205|1213) ")  # To another connection's lock.
 class Restored:
     databases: list[str]
     left_out: list[str]
+    collations: dict[str, str] = field(default_factory=dict)  # Those that the server lacks, with their stand-ins.
 
 
 def restore(
@@ -48,19 +50,41 @@ def restore(
             parts.keep_only_triggers()
         if (lacking := sorted(set(only) - parts.databases.keys())) or not parts.databases:
             raise BadInput(one_line(f"the dumps have no database {' or '.join(lacking) or 'to restore'}"))
-        require_vacant(server, parts.databases)
-        marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
-        marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
-        _run(server, [*parts.databases.values(), *marking], "creating the databases")
-        for path, script in parts.definitions.items():
-            _run(server, script, str(path))
-        with ThreadPoolExecutor(connections) as pool:
-            list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
-        for path, script in parts.routines.items():
-            _run(server, script, f"a view, trigger or routine of {path}")
-        if not prefix:
-            _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
-    return Restored(list(parts.databases), sorted(parts.left_out))
+        return load(parts, server, connections, prefix)
+
+
+def load(parts: Parts, server: Server, connections: int, prefix: str = "") -> Restored:
+    """Loads dumps that have been read to their end."""
+    require_vacant(server, parts.databases)
+    replaced = _replace_collations(parts, server)
+    marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
+    marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
+    _run(server, [*parts.databases.values(), *marking], "creating the databases")
+    for path, script in parts.definitions.items():
+        _run(server, script, str(path))
+    with ThreadPoolExecutor(connections) as pool:
+        list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
+    for path, script in parts.routines.items():
+        _run(server, script, f"a view, trigger or routine of {path}")
+    if not prefix:
+        _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
+    return Restored(list(parts.databases), sorted(parts.left_out), replaced)
+
+
+def _replace_collations(parts: Parts, server: Server) -> dict[str, str]:
+    """Gives each of MySQL 8's collations that the server lacks the nearest one that it has, and returns those."""
+    known = {name for (name,) in server.select(["collation_name"], "information_schema.collations")}
+    replaced: dict[str, str] = {}
+
+    def nearest(found: re.Match[str]) -> str:
+        if found[0] in known:
+            return found[0]
+        # Unlike general_ci, these tell one emoji from another, so values that were unique stay so.
+        choices = ("unicode_520_nopad_ci", "unicode_520_ci") if found[0].endswith("_ai_ci") else ("nopad_bin", "bin")
+        return replaced.setdefault(found[0], f"utf8mb4_{choices[f'utf8mb4_{choices[0]}' not in known]}")
+
+    parts.rewrite(partial(_OF_MYSQL.sub, nearest))
+    return replaced
 
 
 def require_vacant(server: Server, databases: Collection[str]) -> None:

@@ -6,8 +6,7 @@ import pwd
 import shutil
 import subprocess
 import tempfile
-import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -17,12 +16,13 @@ import psutil
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import TRANSFER, Server, program
 from rollcall.database.mysql.restoring import restore
+from rollcall.database.processes import serving
 from rollcall.model.errors import BadInput, RollcallError
 
-_START_S = 600
+READY = "ready for connections"
 _MAX_CONNECTIONS = 8
 _SETTINGS = (
-    *("--skip-networking", "--character-set-server=utf8mb3", "--max-allowed-packet=1G"),
+    *("--skip-networking", "--max-allowed-packet=1G"),
     *("--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0", "--innodb-flush-method=nosync"),
 )
 
@@ -35,7 +35,7 @@ class Scratch(Server):
 
     def restore(self, *dumps: Path) -> None:
         """The repair has checked the tables that it reads."""
-        restore(dumps, self, _connections(), unchecked=True, routines=False)
+        restore(dumps, self, connections(), unchecked=True, routines=False)
 
     def dump(self, *options: str) -> Path:
         stored = ("--routines", "--events") * _has_system_tables(self.folder)
@@ -62,7 +62,7 @@ class Scratch(Server):
         )
         tables = sorted(each for each in found if each[1] in names)
         parts = [self.folder / f"table-{number}.sql" for number in range(len(tables))]
-        with (path := self.folder / "tables.sql").open("wb") as whole, ThreadPoolExecutor(_connections()) as pool:
+        with (path := self.folder / "tables.sql").open("wb") as whole, ThreadPoolExecutor(connections()) as pool:
             for part in pool.map(lambda part, table: self._dump(part, "--", *table), parts, tables):
                 with part.open("rb") as file:
                     shutil.copyfileobj(file, whole)
@@ -77,7 +77,7 @@ class Scratch(Server):
         return path
 
 
-def _connections() -> int:
+def connections() -> int:
     return min(len(os.sched_getaffinity(0)), _MAX_CONNECTIONS)
 
 
@@ -107,31 +107,23 @@ def _sizes(dump_bytes: int) -> list[str]:
     return [f"--innodb-buffer-pool-size={pool >> 20}M", f"--innodb-log-file-size={log >> 20}M"]
 
 
+def settings(folder: Path, dump_bytes: int) -> list[str]:
+    """Returns the options that keep a server of either make in this folder, off the network, and quick."""
+    places = (f"--datadir={folder}/data", f"--socket={folder}/socket", f"--secure-file-priv={folder}")
+    temporary = f"--tmpdir={folder}"  # A starting server deletes any other's temporary tables that it finds there.
+    return ["--no-defaults", *places, temporary, *_SETTINGS, *_sizes(dump_bytes)]
+
+
 @contextmanager
-def scratch_server(fill: Callable[[Path], None] = lambda _: None, dump_bytes: int = 0) -> Iterator[Scratch]:
-    """`fill` may put a server's files into the folder from which it starts. `dump_bytes` are what it is to load."""
+def scratch_server(
+    fill: Callable[[Path], Sequence[str] | None] = lambda _: None, dump_bytes: int = 0
+) -> Iterator[Scratch]:
+    """`fill` may put a server's files into the folder from which it starts, and return the options that they need.
+
+    `dump_bytes` are what it is to load."""
     with tempfile.TemporaryDirectory(prefix="rollcall-") as name:
-        folder, log = Path(name), Path(name, "log")
-        (folder / "data").mkdir()
-        fill(folder / "data")
-        places = (f"--datadir={folder}/data", f"--socket={folder}/socket", f"--secure-file-priv={folder}")
-        temporary = f"--tmpdir={folder}"  # A starting server deletes any other's temporary tables that it finds there.
-        command = [program("mariadbd"), "--no-defaults", f"--user={getpass.getuser()}", *places, temporary, *_SETTINGS]
-        command += [*_sizes(dump_bytes), _way_in(folder)]
-        with log.open("w") as output:  # It ends with us, however we end.
-            server = subprocess.Popen(["setpriv", "--pdeathsig=KILL", *command], stdout=output, stderr=output)
-        try:
-            deadline = time.monotonic() + _START_S
-            while "ready for connections" not in (said := log.read_text(errors="replace")):
-                if server.poll() is not None or time.monotonic() > deadline:
-                    raise RollcallError(
-                        "the scratch server did not start",
-                        code="no-scratch-server",
-                        evidence=said.splitlines()[-5:],
-                        next_step="Set TMPDIR to a short path with room for the restored databases.",
-                    )
-                time.sleep(0.05)
+        (folder := Path(name)).joinpath("data").mkdir()
+        needed = fill(folder / "data") or ()
+        command = [program("mariadbd"), *settings(folder, dump_bytes), f"--user={getpass.getuser()}", *needed]
+        with serving([*command, "--character-set-server=utf8mb3", _way_in(folder)], folder, READY):
             yield Scratch(folder)
-        finally:
-            server.kill()
-            server.wait()
