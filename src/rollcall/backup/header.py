@@ -18,6 +18,7 @@ SEARCH_LINES = 50
 _MEANINGFUL = {
     "hosts": ("aliases", "known_as", "roles"),
     "subnets": ("allocation_pools", "gateway_ip", "gateways", "cidrs", "kept_back"),
+    "vms": ("keeps_domain",),
     "ips": ("held_for",),
     "volumes": ("backend_id", "held_for"),
 }

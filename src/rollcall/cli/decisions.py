@@ -378,6 +378,7 @@ def abandon(
 ) -> None:
     """Declare that a VM, or a port with no VM, which left its host and was not seen deleted is gone.
 
+    So is a VM that the backup has as stopped, and that no host has.
     For an address or a volume: its uncertain binding or export will stay as it is.
     """
     client = connect(config)

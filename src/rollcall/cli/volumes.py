@@ -1,6 +1,6 @@
 """`rollcall volume`: the operator's word on volumes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
@@ -8,7 +8,7 @@ import typer
 from rollcall.cli.common import ConfigOption, JsonOption, WhyOption, connect, in_turn, print_json, say
 from rollcall.model import requests
 from rollcall.model.errors import BadInput
-from rollcall.model.views import Decided
+from rollcall.model.views import Decided, Reading
 
 if TYPE_CHECKING:
     from rollcall.client import Client
@@ -45,19 +45,26 @@ def kind(
     _tell(decisions, f"Volumes declared {kind}-attach", json)
 
 
-def _reserved(client: "Client") -> list[str]:
-    volumes, cursor = set[str](), "start"
+def _each_reserved(client: "Client", kind: requests.Kind) -> Iterator[Reading]:
+    cursor = "start"
     while cursor:
-        page = client.listing(requests.Filter(kind="attachment", state="reserved", limit=10_000, cursor=cursor))
-        volumes.update(reading.within for reading in page.readings)
+        page = client.listing(requests.Filter(kind=kind, state="reserved", limit=10_000, cursor=cursor))
+        yield from page.readings
         cursor = page.next
-    return sorted(volumes)
+
+
+def _reserved(client: "Client") -> list[str]:
+    """Returns the reserved volumes, but for those of a VM that the backup has as stopped."""
+    uses, stopped = list(_each_reserved(client, "attachment")), {vm.id for vm in _each_reserved(client, "vm")}
+    return sorted({use.within for use in uses} - {use.within for use in uses if use.id in stopped})
 
 
 @app.command()
 def release(
     volumes: Annotated[list[str] | None, typer.Argument(metavar="[VOLUME]...")] = None,
-    every: Annotated[bool, typer.Option("--all", help="Every volume that is reserved.")] = False,
+    every: Annotated[
+        bool, typer.Option("--all", help="Every volume that is reserved, but for those of stopped VMs.")
+    ] = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,

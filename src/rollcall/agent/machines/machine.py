@@ -213,6 +213,8 @@ class Machine:
             )
         if any("volumes" in reading.tables for reading in readings):
             fields["omits"] = " ".join(word for word in fields["omits"].split() if word != "volumes")
+        if described.kind == "hypervisor":  # Its cloud may keep nothing here for a stopped VM.
+            fields["omits"] = " ".join(sorted({*fields["omits"].split(), "stopped"}))
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
         fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)

@@ -104,6 +104,9 @@ class Evidence:
         self.subnets = {fact["subnet"]: fact for fact in _read(folder, "subnets")}
         self.vms = {fact["vm"]: fact for fact in _read(folder, "vms")}
         self.ports = {fact["port"]: fact for fact in _read(folder, "ports")}
+        for fact in (*self.vms.values(), *self.ports.values()):
+            if fact["state"] == "reserved" and fact["source"].startswith(("backup", "agent:")):  # nova keeps domains.
+                fact["state"] = "absent"
         self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
         self.addresses = _addresses(folder, unshown.ips)
         # The dump may be older than a renumbering, so DHCP's entry decides between both ports, as in a conflict.

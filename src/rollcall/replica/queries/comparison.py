@@ -30,6 +30,7 @@ from rollcall.replica.queries import census, diff, readings, reservations, set_a
 from rollcall.replica.rules.addresses.unseen import is_still_kept
 from rollcall.replica.rules.grants import owners
 from rollcall.replica.rules.grants.reservations import port_with
+from rollcall.replica.rules.moves import stopped
 from rollcall.replica.rules.world import World
 
 _ANY_PORT = "\0"  # No id has this.
@@ -65,10 +66,13 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     last_owners, listed_before, reserved_for = _last_owners(copy), _merged_rows(copy), _held(copy)
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     portless = shorthand.held_for_nobody(copy, holders)
+    at_rest = _of_stopped_vms(copy)
+    unproven_vms = set() if copy.state.in_incident else in_doubt
     _replace_backup(copy, parts)
     needs_no_row = {("ips", key) for key in shorthand.never_given_out(copy, portless)}
     reserved -= needs_no_row
     excused = _excused(copy, unproven) | (renumbered & unproven) | (needs_no_row & unproven)
+    excused |= unproven_vms & at_rest.keys()
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize, with_reservations=False).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
@@ -93,6 +97,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         *_rival_subnets(copy, subnets),
         *_contradictions(copy, parts, listed_before),
         *_on_another_vm(copy, reserved_for),
+        *_unlike_stopped_vms(copy, at_rest),
     )
     for each in doubts:
         if (name := (each.kind, each.id, each.within)) not in listed:
@@ -270,6 +275,29 @@ def _on_another_vm(copy: World, reserved_for: dict[tuple[str, Key], Provision]) 
             vms = {claim.row.vm for claim in copy.claims.current("ports", (row.port,))} - {request.vm}
             if any(vms) or (vms and not is_shown):
                 yield _doubt(table, key, f"the store holds it reserved, but not for port {row.port}")
+
+
+def _of_stopped_vms(world: World) -> dict[tuple[str, Key], Row]:
+    """Returns the backup's rows of the stopped VMs that no host has, and of their ports and attachments."""
+    tables = "vms", "ports", "attachments"
+    found = ((table, row) for table in tables for row in world.backup.columns.rows(table, stopped.rows(world, table)))
+    return {(table, row_key(table, row)): row for table, row in found}
+
+
+def _unlike_stopped_vms(copy: World, on_record: dict[tuple[str, Key], Row]) -> Iterator[Difference]:
+    """No machine shows these, so the database must have them as the store does, and no others."""
+    listed = _of_stopped_vms(copy)
+    for name in sorted(on_record.keys() | listed.keys()):
+        (table, key), old, new = name, on_record.get(name), listed.get(name)
+        if table == "attachments" or copy.claims.current(table, key):  # The first are among the reserved.
+            continue
+        if not old:
+            yield _doubt(table, key, "only the database has it, as stopped or a stopped VM's, and no machine shows it")
+        elif not new:
+            yield _doubt(table, key, "the store keeps it, as stopped or a stopped VM's. Add it, or abandon the VM")
+        elif other := [at for at in diff.differing(table, old, new) if COLUMNS[table][at] != "host"]:
+            values = ", ".join(f"{COLUMNS[table][at]} {old[at]}" for at in other)
+            yield _doubt(table, key, f"the store has {values}, which no machine shows")
 
 
 def _merged_rows(world: World) -> dict[str, dict[str, Row]]:

@@ -35,7 +35,7 @@ from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.sides import disputed
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE, hiding_sharing
-from rollcall.replica.rules.moves import traced
+from rollcall.replica.rules.moves import stopped, traced
 from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
@@ -56,6 +56,9 @@ def _suspects(world: World, found: census.Survey) -> census.Census:
     if table == "ips":  # Of some reserved addresses only the history is left, which must not pass for a holder.
         reserved = np.flatnonzero((label == census.RESERVED) & (claim >= 0))
         claim[reserved[view(world.claims.status[table])[claim[reserved]] != CURRENT]] = -1
+    if len(kept := stopped.hashes(world, table)):  # For all that anyone can tell, these are as the backup has them.
+        is_kept = within(found.rest.hashes(world, range(KEY_WIDTH[table])), kept)
+        label[is_kept & (label == census.RESERVED)] = census.NO_ENTRY
     if table == "attachments":
         label[label == census.RESERVED] = census.ABSENT
     same = world.claims.columns.same(table, _compared(table), slice(None), world.backup.columns, found.backup)

@@ -22,7 +22,7 @@ from rollcall.replica.queries import census, conflicts, diff, readings, shorthan
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.conflicts.troubles import PARENT_TABLE
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import stopped, traces
 from rollcall.replica.rules.verdicts import verdicts, whereabouts
 from rollcall.replica.rules.world import World
 
@@ -160,12 +160,12 @@ def _unlisted(world: World, table: str, rows: list[Claim]) -> _Found | None:
 
 
 def _missing(world: World, table: str, key: Key, parent: str) -> _Found | None:
-    """A detached port, a reserved address and a shelved VM are on no machine by design."""
+    """A detached port, a reserved address and a stopped VM with no domain are on no machine by design."""
     if table in PARENT_TABLE and not (parent and world.claims.current(PARENT_TABLE[table], (parent,))):
         return None
     verdict, rows = verdicts.judge(world, table, key), world.claims.find(table, key)
     hosts = whereabouts.hosts(world, table, verdict.backup)
-    if table == "vms" and not hosts and all(row.power == "stopped" for row in verdict.backup):
+    if table == "vms" and stopped.is_kept(world, key[0]):
         return None
     if verdict.state == "unknown":  # In a large fleet some host is always silent. That must not hide everything.
         if verdict.reason != "unconfirmed" or absences.unheard_holders(world, table, verdict.backup):

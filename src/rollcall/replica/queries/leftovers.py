@@ -19,7 +19,7 @@ from rollcall.replica.rules.addresses import unbinding, unplaced, unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.grants.grounds import Promised, is_open_to_all
 from rollcall.replica.rules.grants.holders import blind_to_guests
-from rollcall.replica.rules.moves import traced, traces
+from rollcall.replica.rules.moves import stopped, traced, traces
 from rollcall.replica.rules.verdicts import left_out, unsure, verdicts
 from rollcall.replica.rules.world import World
 
@@ -130,7 +130,7 @@ def _is_at_rest(rows: Lookups, volume: str, travelling: set[str], absent: Callab
     if any((volume, claim.row.vm) in world.troubles.found["attachments"] for claim in attachments):
         return False
     holders = {row[:2] for row in [claim.row for claim in attachments] + world.backup.find("attachments", (volume,))}
-    if any(vm in travelling for _, vm in holders):
+    if any(vm in travelling or stopped.has_not_run_since(world, vm) for _, vm in holders):
         return False
     attached = {claim.row[:2]: claim for claim in attachments if not claim.ending}
     if not all(claim.source.reachable and not claim.source.legacy for claim in attached.values()):

@@ -29,7 +29,7 @@ from rollcall.replica.rules.addresses import unplaced, unseen
 from rollcall.replica.rules.conflicts.troubles import hiding_sharing
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import Windows
-from rollcall.replica.rules.moves import suspects, traced, traces
+from rollcall.replica.rules.moves import stopped, suspects, traced, traces
 from rollcall.replica.rules.verdicts import by_path, put_away, unsure, verdicts, whereabouts
 from rollcall.replica.rules.world import World
 
@@ -247,6 +247,8 @@ class Likeness:
         self._traits.add(at[found.holds(table, keys)])
         self._traits.add(at[found.awaits(table, keys)])
         self._traits.add(at[within(keys, world.lookalikes.keys(table))])
+        if table in ("vms", "ports"):
+            self._traits.add(at[within(keys, stopped.hashes(world, table))])
         noted: list[dict[Any, int]] = [dict.fromkeys(unsure.hidden_keys(world, table), 1)]
         if table == "ips":
             lasting = world.spaces.gateway_keys(), unplaced.unplaced_keys(world)

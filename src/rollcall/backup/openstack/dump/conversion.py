@@ -34,7 +34,7 @@ READ = (
 ATTRIBUTES = {
     "hosts": ("openstack_host", "roles"),
     "subnets": ("cidrs", "neutron_subnets", "gateways", "gateway_ip", "allocation_pools"),
-    "vms": ("user",),
+    "vms": ("user", "keeps_domain"),
     "ips": ("held_for",),
     "volumes": ("backend_id", "held_for"),
 }
@@ -297,7 +297,8 @@ class _Cloud:
         for vm in self._instances():
             if host := self.vm_hosts.get(vm.uuid):
                 name, power = vm.display_name.translate(_WITHOUT_RESERVED), POWER_STATES.get(vm.power_state, "stopped")
-                yield vm.uuid, host, name, vm.project_id, vm.vcpus, vm.memory_mb, power, vm.user_id
+                keeps_domain = "true" * (power == "stopped")
+                yield vm.uuid, host, name, vm.project_id, vm.vcpus, vm.memory_mb, power, vm.user_id, keeps_domain
 
     def ports(self) -> Iterator[Row]:
         """Only the ports of VMs. Of the others (routers, floating IPs, unbound ports), `ips` keeps the addresses."""

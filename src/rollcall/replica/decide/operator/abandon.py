@@ -5,7 +5,7 @@ from rollcall.replica.decide.operator.common import Result
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import pending
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import stopped, traces
 from rollcall.replica.rules.world import World
 
 
@@ -22,6 +22,9 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
         if traced or world.troubles_of(table, (name,)).flying[table].get((name,)) == (table, (name,)):
             ruling.effects.append(effects.Abandoned(table, name, state.index))
             return f"Gave up waiting for {noun} {name} to arrive", 1
+    if stopped.is_kept(world, name):
+        ruling.effects.append(effects.Abandoned("vms", name, state.index))
+        return f"Gave up the stopped VM {name}", 1
     if name in pending.abandonable(world):
         ruling.effects.append(effects.ActionsAbandoned(name))
         return f"Gave up waiting for an action on {name}", 1

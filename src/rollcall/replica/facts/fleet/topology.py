@@ -93,7 +93,7 @@ class Topology:
         self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
         self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
-        self.omitting = Pairs()  # By `cables`, `service-ports` and `volumes`: the hosts that do not list them all.
+        self.omitting = Pairs()  # By each word of `omits`, such as `cables`: the hosts that do not list them all.
         self.unjoined: set[str] = set()  # Subnets that this entry has changed. See `renaming.rejoin_described`.
         self.leasing = Pairs()  # By `NETWORK/FIRST-LAST`: the hypervisors that lease those addresses to any card.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.

@@ -14,7 +14,7 @@ from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.rows.chains import Flags, Layer, distinct, under, within
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import stopped, traces
 from rollcall.replica.rules.moves.departures import NO_CAUSE
 from rollcall.replica.rules.world import World
 
@@ -137,6 +137,7 @@ def among_unreported(world: World, stretch: slice) -> Suspects:
     odd = world.claims.columns.index["vms"].newest(vms) >= 0
     if state.map.retired:  # What was written off with a host has only some kinds of trace.
         odd |= within(listed.hashes("vms", 1, rows), hashed([*state.map.retired]))
+    odd |= within(vms, stopped.vms(world))
     doubtful |= sure & odd
     sure &= ~odd
     names = _names(listed, rows[sure])

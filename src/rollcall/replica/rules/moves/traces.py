@@ -17,7 +17,7 @@ from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.moves import latecomers
+from rollcall.replica.rules.moves import latecomers, stopped
 from rollcall.replica.rules.moves.departures import Leaving, Travels, went_along
 from rollcall.replica.rules.world import World
 
@@ -227,6 +227,8 @@ def _left_with_no_cause(world: World, vm: str) -> Leaving | None:
     """If a host has it, that may be a forgotten copy. This matters only to what the copy lacks."""
     rows = world.claims.find("vms", (vm,))
     holders = [claim.source.host for claim in rows if not claim.ending]
+    if not holders and stopped.has_not_run_since(world, vm):
+        return None
     if vm in world.state.moves.traced or any(claim.ending and claim.ending.why != "changed" for claim in rows):
         left = _in_common(travels(world, "vms", vm).vanished())
     else:

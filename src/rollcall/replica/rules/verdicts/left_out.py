@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from rollcall.model.tables import Key, Row
 from rollcall.replica.facts.backup.held import held_rows
 from rollcall.replica.facts.fleet import ranges
+from rollcall.replica.rules.moves import stopped
 from rollcall.replica.rules.world import World
 
 
@@ -18,4 +19,5 @@ def holder(world: World, listed: Sequence[Row]) -> str:
 
 
 def addresses(world: World) -> list[Key]:
-    return [row[:2] for row in held_rows(world.backup.columns) if holder(world, [row])]
+    """Returns those that only a release by name frees, a stopped VM's included."""
+    return [row[:2] for row in held_rows(world.backup.columns) if holder(world, [row])] + stopped.keys(world, "ips")

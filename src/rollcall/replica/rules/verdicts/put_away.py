@@ -12,7 +12,7 @@ from rollcall.replica.facts.fleet.retirements import has_reported
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import stopped, traces
 from rollcall.replica.rules.verdicts import whereabouts
 from rollcall.replica.rules.world import World
 
@@ -23,20 +23,12 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
     if operator.released_attachments.get((volume, vm), -1) > last_mention(rows):
         return False
     if vm in operator.abandoned:
-        if not (backup and _is_newer_than(world, operator.abandoned[vm])) or claims.current("vms", (vm,)):
+        if not (backup and stopped.backup_is_newer(world, operator.abandoned[vm])) or claims.current("vms", (vm,)):
             return False
     elif not (_vanished(world, key) if claims.find("vms", (vm,)) else _was_never_seen(world, backup)):
         return False
     is_gone = not claims.current("volumes", (volume,)) and absences.anywhere(world, "volumes").whole()
     return not (is_gone or claims.current("attachments", (volume,)))
-
-
-def _is_newer_than(world: World, index: int) -> bool:
-    """Whether the backup came to a standby, or took the place of a standby's, after that log position."""
-    backup, standby = world.state.backup, world.state.standby
-    arrivals = standby.arrivals or (standby.interrupted[2] if standby.interrupted else [])
-    came = max(backup.index, arrivals[-1].index if arrivals else 0)  # The same rows may have come again.
-    return index < came and bool(backup.taken_at or standby.interrupted)
 
 
 def _vanished(world: World, key: Key) -> bool:
@@ -48,18 +40,13 @@ def _vanished(world: World, key: Key) -> bool:
     last = max(ends, key=lambda end: end.log_index)
     if not (outlives(world, last) or traces.travels(world, "vms", vm).vanished()):
         return False
-    is_listed_since = _may_precede_the_backup(world, last) and bool(world.backup.find("attachments", key))
+    is_listed_since = stopped.may_precede_the_backup(world, last) and bool(world.backup.find("attachments", key))
     return is_listed_since or key in traces.belongings(world, vm)["attachments"]
 
 
 def outlives(world: World, ending: Ending) -> bool:
     """Whether a VM of the backup lives on although its row ended so. A host sees only its domain deleted."""
-    return ending.why == "deleted" and _may_precede_the_backup(world, ending)
-
-
-def _may_precede_the_backup(world: World, ending: Ending) -> bool:
-    """The store may have heard of it long afterwards. It knows only after which roll call the row left."""
-    return ending.at < world.state.backup.taken_at or _is_newer_than(world, ending.after)
+    return ending.why == "deleted" and stopped.may_precede_the_backup(world, ending)
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:

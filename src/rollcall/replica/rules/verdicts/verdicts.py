@@ -18,7 +18,7 @@ from rollcall.replica.rules.conflicts.troubles import Trouble, is_shared
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import Windows, join
-from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.moves import stopped, traces
 from rollcall.replica.rules.moves.departures import Leaving
 from rollcall.replica.rules.verdicts import by_path, lookalikes, put_away, unsure, whereabouts
 from rollcall.replica.rules.world import World
@@ -101,6 +101,9 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if (verdict.state != "unknown" or verdict.proven) and (hosts := traces.awaited(world, table, key, rows, backup)):
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
+    if table in ("vms", "ports") and verdict.state == "absent" and (vm := stopped.keeps(world, table, key)):
+        because = f"no host has it, but the backup has VM {vm} as stopped, and its cloud may keep no domain for that"
+        return Verdict("reserved", "", because, shown, backup)
     if table == "attachments" and verdict.state == "absent" and put_away.keeps(world, key, rows, backup):
         because = "no host has its VM, but nobody saw that deleted, so it may be shelved or stopped with no domain"
         return Verdict("reserved", "", because, shown, backup)

@@ -1,0 +1,112 @@
+"""The VMs that the backup has as stopped, and that no machine would show.
+
+CloudStack, oVirt and OpenNebula keep no domain for a stopped VM, so no roll call can prove one gone. It is *kept*, with
+all that the backup gives it, until it is seen deleted or the operator abandons it.
+"""
+
+from weakref import WeakKeyDictionary
+
+import numpy as np
+
+from rollcall.model.made_up import attribute
+from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
+from rollcall.replica.columns.column import Hashes, Numbers, view
+from rollcall.replica.columns.hashing import hash_keys
+from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.rows.chains import under, within
+from rollcall.replica.facts.rows.reported import CURRENT
+from rollcall.replica.facts.rows.state import Ending
+from rollcall.replica.rules.world import World
+
+STOPPED = "stopped"  # A VM's power, and the word in `omits` of a host that may have such a VM unseen.
+TABLES = ("vms", "ports", "ips", "attachments")
+_listed = WeakKeyDictionary[Columns, Numbers]()  # A backup's columns never change.
+
+
+def is_kept(world: World, vm: str) -> bool:
+    omitting = world.topology.omitting[STOPPED]
+    rows = (row for row in world.backup.find("vms", (vm,)) if row.power == STOPPED)
+    if not any(not row.host or (row.host in omitting and not _keeps_domain(row.attributes)) for row in rows):
+        return False
+    if (abandoned := world.state.operator.abandoned.get(vm)) and not backup_is_newer(world, abandoned):
+        return False
+    ends = [claim.ending for claim in world.claims.find("vms", (vm,))]
+    told = (end for end in ends if end and end.why in ("", "deleted"))
+    last = max(told, key=lambda end: end.log_index, default=None)
+    return all(ends) and not (last and last.why and not may_precede_the_backup(world, last))
+
+
+def _keeps_domain(attributes: str) -> bool:
+    """nova keeps the domain of a stopped VM for as long as that has a host. A backup may say so of any VM."""
+    return attribute((attributes,), "manager") == "nova" or attribute((attributes,), "keeps_domain").lower() == "true"
+
+
+def has_not_run_since(world: World, vm: str) -> bool:
+    """Returns whether it is kept, and no host had it after the backup. Its bindings and exports are then no traces."""
+    ends = (claim.ending for claim in world.claims.find("vms", (vm,)))
+    return is_kept(world, vm) and all(end and may_precede_the_backup(world, end) for end in ends)
+
+
+def keeps(world: World, table: str, key: Key) -> str:
+    """Returns the kept VM that this is, or that the backup gives it to."""
+    if table == "vms":
+        return key[0] * is_kept(world, key[0])
+    rows = world.backup.find(table, key) if table in TABLES else ()
+    parents = (("ports", row.port) if table == "ips" else ("vms", row.vm) for row in rows)
+    return next(filter(None, (keeps(world, parent, (id,)) for parent, id in parents if id)), "")
+
+
+def vms(world: World) -> Hashes:
+    """Returns all that are kept. Only those that a host or the operator has named are judged one by one."""
+    listed, rows = world.backup.columns, _stopped_rows(world.backup.columns)
+    if not len(rows):
+        return np.zeros(0, np.uint64)
+    rows = rows[within(listed.hashes("vms", 1, rows), hash_keys([("",), *zip(world.topology.omitting[STOPPED])]))]
+    keys, claims = view(listed.keys["vms"])[rows], world.claims
+    newest = claims.columns.index["vms"].newest(keys)
+    is_named = (newest >= 0) | within(keys, hash_keys(list(zip(world.state.operator.abandoned))))
+    is_running = newest >= 0
+    is_running[is_running] = view(claims.status["vms"])[newest[is_running]] == CURRENT
+    judged = [key for key in listed.rows("vms", rows[is_named & ~is_running], 1) if is_kept(world, key[0])]
+    return np.append(keys[~is_named], hash_keys(judged))
+
+
+def _stopped_rows(listed: Columns) -> Numbers:
+    if listed not in _listed:
+        rows = listed.scan("vms", COLUMNS["vms"].index("power"), STOPPED)
+        texts, places = listed.values("vms", len(COLUMNS["vms"]), rows)
+        has_domain = np.array(list(map(_keeps_domain, texts)), np.bool_)[places]
+        _listed[listed] = rows[~has_domain | blanks.are_empty(listed, "vms", "host", rows)]
+    return _listed[listed]
+
+
+def rows(world: World, table: str) -> Numbers:
+    """Returns the backup's rows for which `keeps` finds a VM."""
+    backup = world.backup
+    if table not in TABLES or not len(parents := vms(world)):
+        return np.zeros(0, np.int64)
+    if table == "ips":
+        parents = view(backup.columns.keys["ports"])[under(backup.by_parent("ports"), parents).rows]
+    return under(backup.columns.index[table] if table == "vms" else backup.by_parent(table), parents).rows
+
+
+def keys(world: World, table: str) -> list[Key]:
+    return world.backup.columns.rows(table, rows(world, table), KEY_WIDTH[table])
+
+
+def hashes(world: World, table: str) -> Hashes:
+    return world.backup.columns.hashes(table, range(KEY_WIDTH[table]), rows(world, table))
+
+
+def backup_is_newer(world: World, index: int) -> bool:
+    """Whether the backup came to a standby, or took the place of a standby's, after that log position."""
+    backup, standby = world.state.backup, world.state.standby
+    arrivals = standby.arrivals or (standby.interrupted[2] if standby.interrupted else [])
+    came = max(backup.index, arrivals[-1].index if arrivals else 0)  # The same rows may have come again.
+    return index < came and bool(backup.taken_at or standby.interrupted)
+
+
+def may_precede_the_backup(world: World, ending: Ending) -> bool:
+    """The store may have heard of it long afterwards. It knows only after which roll call the row left."""
+    return ending.at < world.state.backup.taken_at or backup_is_newer(world, ending.after)

@@ -1,0 +1,126 @@
+"""A VM that the backup has as stopped is not gone merely because no machine shows it."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.replica.queries import diff, drift, queue
+from rollcall.replica.queries.scopes import Scopes
+from tests.handback.compared import findings
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.ledger.plain import exported, refusal, states
+from tests.sim.truth import merged
+from tests.standby.nights import SUBNET, Nights
+
+IP, WEB = "10.0.0.3", vm("web", "a", ip="10.0.0.2")
+OMITTING = rows(hosts=[host_row("a") | {"omits": "stopped"}])
+DISK = rows(volumes=[{"volume": "disk", "host": "st", "multiattach": "false"}])
+BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": "idle-port", "host": "sw"}])
+HOSTS = pytest.mark.parametrize("host", ["", "a"])
+
+
+def idle(host, power="stopped", **more):
+    own = {"vm": "idle", "host": host, "project": "acme", "vcpus": "2", "ram_mb": "1024", "power": power}
+    return vm("idle", host, ip=IP, volume="disk") | rows(vms=[own | more])
+
+
+def database(*listed, registrar=""):
+    hosts = [host_row(name) for name in ("a", "st", *filter(None, [registrar]))]
+    return merged(rows(hosts=hosts, subnets=[SUBNET | {"registrar": registrar}]), WEB, DISK, *listed)
+
+
+def join(desk, *parts, own=OMITTING):
+    desk.connect("a")
+    desk.report("a", merged(own, WEB, *parts))
+    desk.join("st", DISK)
+
+
+def rebuilt(backup, *parts, **options):
+    join(desk := Desk(backup), *parts, **options)
+    desk.settle()
+    return desk
+
+
+def all_of_it(desk):
+    return [states(desk, kind).get(id) for kind, id in (("vm", "idle"), ("port", "idle-port"), ("ip", IP))] + [
+        desk.read("attachment", "idle", "disk")
+    ]
+
+
+def titles(desk):
+    return [item.title for item in queue.queue(desk.world)]
+
+
+@HOSTS
+def test_it_keeps_all_that_it_has_until_it_is_abandoned(host):
+    desk = rebuilt(database(idle(host)))
+    assert "Stopped VMs that no host has: 1" in titles(desk) and len(titles(desk)) == 1
+    desk.decide(requests.Release())
+    desk.restart()
+    assert all_of_it(desk) == ["reserved"] * 4 and Scopes(desk.world).get("cloud").state == "complete"
+    assert {row["vm"]: row["state"] for row in exported(desk, "vms")} == {"web": "live", "idle": "reserved"}
+    assert diff.diff(desk.world, "", 100).differences == []
+    assert refusal(desk, "one", subnet="s", ip=IP) and refusal(desk, "two", subnet="s", volume="disk")
+
+    desk.decide(requests.Abandon(vm="idle"))
+    desk.roll_call()
+    desk.decide(requests.Release())
+    assert all_of_it(desk) == ["absent"] * 4 and titles(desk) == []
+    assert refusal(desk, "three", subnet="s", ip=IP, volume="disk") == ""
+
+
+@HOSTS
+def test_only_the_right_database_passes(host):
+    desk = rebuilt(database(idle(host)))
+    assert findings(desk, database(idle(host))) == {}
+    assert "vm idle" in findings(desk, database(idle(host) | {"vms": []}))
+    assert "vm idle" in findings(desk, database(idle(host, project="bolt")))
+    assert "vm idle" in findings(desk, database(idle(host, power="running")))
+    assert "port idle-port" in findings(desk, database(idle(host) | {"ports": []}))
+    assert "vm ghost" in findings(desk, database(idle(host), vm("ghost", host, power="stopped")))
+
+
+@HOSTS
+def test_its_binding_is_neither_a_trace_nor_a_leftover(host):
+    join(desk := Desk(database(idle(host), registrar="sw")))
+    bound = rows(
+        subnets=[SUBNET | {"registrar": "sw"}],
+        ips=[{"subnet": "s", "ip": "10.0.0.2", "port": "web-port", "host": "sw"}],
+    )
+    desk.join("sw", bound, BINDING)
+    desk.settle()
+    assert all_of_it(desk) == ["reserved"] * 4 and titles(desk) == ["Stopped VMs that no host has: 1"]
+    assert diff.diff(desk.world, "", 100).differences == []
+    assert findings(desk, database(idle(host), registrar="sw")) == {}
+
+
+@pytest.mark.parametrize(("why", "state"), [("", "reserved"), ("deleted", "absent")])
+def test_one_that_was_started_since_is_gone_only_if_it_was_seen_deleted(why, state):
+    desk = rebuilt(database(idle("")), running := idle("a", "running"))
+    desk.report("a", removed=running, why=why)
+    desk.roll_call()
+    assert states(desk, "vm")["idle"] == states(desk, "port")["idle-port"] == state
+
+
+@pytest.mark.parametrize(
+    ("listed", "own"),
+    [
+        (idle("a", manager="nova"), OMITTING),
+        (idle("a", keeps_domain="true"), OMITTING),
+        (idle("a"), rows(hosts=[host_row("a")])),
+        (idle("a", "running"), OMITTING),
+    ],
+)
+def test_it_is_gone_if_its_host_would_show_it(listed, own):
+    assert states(rebuilt(database(listed), own=own), "vm")["idle"] == "absent"
+
+
+@HOSTS
+def test_a_standby_finds_nothing_wrong_with_one_that_it_saw_powered_off(host):
+    desk = Nights(WEB, DISK, running := idle("a", "running"), hosts=("a", "st"))
+    join(desk, running)
+    desk.report("a", removed=running)
+    desk.nights(3, WEB, DISK, idle(host))
+    assert drift.find(desk.world) == [] and findings(desk, database(idle(host))) == {}
+    desk.rebuild()
+    Desk.decide(desk, requests.Release())
+    assert all_of_it(desk) == ["reserved"] * 4
