@@ -254,8 +254,10 @@ def test_start_up_imports_nothing_heavy(modules, heavy):
 
 def test_releasing_every_volume_names_each_once_in_decisions_that_fit(replicas, cli):
     async def listing(wanted):
+        if wanted.kind == "vm":  # Its volume is left alone.
+            return views.Listing(total=1, readings=[views.Reading(kind="vm", id="vm7", state="reserved")], index=1)
         first = 0 if wanted.cursor == "start" else 400
-        kept = [views.Reading(kind="attachment", id="vm", within=f"v{n:03}", state=wanted.state) for n in range(700)]
+        kept = [views.Reading(kind="attachment", id=f"vm{n}", within=f"v{n}", state=wanted.state) for n in range(700)]
         return views.Listing(
             total=700, readings=kept[first : first + 401], index=1, next="" if first else f"0.{'a' * 16}.400"
         )
@@ -263,4 +265,4 @@ def test_releasing_every_volume_names_each_once_in_decisions_that_fit(replicas, 
     replicas.script(listing=listing)
     assert cli("volume release").code == cli("volume release a --all").code == 2
     assert cli("volume release --all").code == 0
-    assert [len(decision.what.volumes) for decision, _ in replicas.got("decide")] == [500, 200]
+    assert [len(decision.what.volumes) for decision, _ in replicas.got("decide")] == [500, 199]

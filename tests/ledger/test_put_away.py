@@ -29,8 +29,8 @@ def is_given(desk, volume="root"):
 
 @pytest.mark.parametrize(
     "backup",
-    [OLD, vm("old", "", "stopped", volume="root"), {"attachments": OLD["attachments"]}],
-    ids=["shelved since", "stopped on no host", "from an export, which drops the absent VM"],
+    [OLD, vm("old", "", volume="root"), {"attachments": OLD["attachments"]}],
+    ids=["shelved since", "on no host", "from an export, which drops the absent VM"],
 )
 def test_it_is_kept_until_one_command_that_the_queue_prints(backup):
     desk = cloud(backup)
