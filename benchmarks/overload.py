@@ -6,6 +6,7 @@ three. Requests all go to the leader, from callers that ignore the retry hint. E
 
 import argparse
 import asyncio
+import json
 import multiprocessing
 import tempfile
 import threading
@@ -50,11 +51,11 @@ def write_estate(folder):
     return handmade.write_estate(folder, live, handmade.backup_of(live))
 
 
-def request(kind, number):
+def request(kind, number, era=""):
     if kind != "provisions":
         return calls.read(Ref(kind="vm", id=f"vm{number % HOSTS}"))
     vm = str(uuid.uuid4())
-    return calls.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=1, subnet=f"s{number % RACKS}"))
+    return calls.provision(Provision(request=f"{era}-{vm}", vm=vm, vcpus=1, ram_mb=1, subnet=f"s{number % RACKS}"))
 
 
 async def call(kind, server, credentials, seconds, rate):
@@ -65,10 +66,11 @@ async def call(kind, server, credentials, seconds, rate):
     free, counts, sent = lines * (depth if rate else 1), Counter(), 0
     for line in lines:
         await line.send(request("reads", 0))
+    era = json.loads((await lines[0].send(calls.ERA)).body)
     start = time.monotonic() + WARM_UP_S
 
     async def send(line, number):
-        reply = await line.send(request(kind, number))
+        reply = await line.send(request(kind, number, era))
         free.append(line)
         freed.set()
         if start < time.monotonic() < start + seconds:

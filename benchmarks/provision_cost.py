@@ -99,7 +99,8 @@ def measure(random: Random, at_once: int, subnets: int, storm: int) -> str:
     while len(took) < REQUESTS:
         while len(waiting) < at_once and (number := len(waiting) + len(took)) < REQUESTS:
             (n,) = random.choices(range(subnets), [1 / (1 + n) ** 2 for n in range(subnets)])
-            request = Provision(request=f"r{number}", vm=new_id(str(number)), vcpus=1, ram_mb=1, subnet=f"r{n}")
+            id = f"{cluster.state.gaps.era}-{number}"
+            request = Provision(request=id, vm=new_id(str(number)), vcpus=1, ram_mb=1, subnet=f"r{n}")
             with cluster.timing(0) as node:
                 cluster.proposed.append(entries.encode(node.ask(request, ""), 0))
             waiting[request.vm], subnet_of[request.vm] = cluster.turns, request.subnet

@@ -1,5 +1,7 @@
 # Witnesses show that a caller's id is new
 
+What follows of request ids with no era held in 0.6.0. They are [no longer served](ids-need-an-era.md).
+
 ## Problem
 
 An id with [an era](eras.md) says when it was made. A chosen request id, or a random UUID as `vm`, does not. The store took each for new unless a VM showed
@@ -60,7 +62,7 @@ A store that is resumed from a snapshot of its memory has no cold start, and thi
 
 ## Tests
 
-tests/ledger/test_lost_history_and_chosen_ids.py crosses three kinds of request id and three of VM id with 15 histories. The simulator now holds a chosen id to every answer
+tests/ledger/test_lost_history_and_vm_ids.py crosses three kinds of request id and three of VM id with 15 histories. The simulator now holds a chosen id to every answer
 that any history gave it, and lets no `created` change.
 
 Some checks required the wrong answers, and were replaced.

@@ -11,4 +11,4 @@ After a restore in that moment the id would have passed for new.
 
 **Cost.** The cancel of a chosen id waits for one more call of three hosts.
 
-**Test.** tests/ledger/test_cancel_waits_for_a_witness.py
+**Test.** None is left, since [such ids are no longer served](../ids-need-an-era.md).

@@ -11,5 +11,5 @@
 
 **Fix.** [Witnesses](../witnesses.md) show whether a cold start lost anything. That page has the options and the costs. [One case is left](no-record-of-an-id-is-left.md).
 
-**Tests.** tests/ledger/test_lost_history_and_chosen_ids.py. The five scripts of this cause ran right afterwards, unadapted, and so did their controls.
+**Tests.** tests/ledger/test_lost_history_and_vm_ids.py. The five scripts of this cause ran right afterwards, unadapted, and so did their controls.
 In our copy of the testers' rigs, request ids that were random UUIDs now have an era, except where that is a script's subject.

@@ -1,6 +1,6 @@
 # A caller's id passes for new once every record of it is out of reach
 
-**Found by** reading. Given up: no fix keeps such ids working.
+**Found by** reading. Fixed for request ids, which [now need an era](../ids-need-an-era.md). A UUID that a caller gives to two VMs is left to the caller's word.
 
 **How it shows.** A chosen request id is granted after its refusal, or makes its deleted VM again. Or a random UUID is given to a second VM, while the first is on a silent host.
 That takes one of these:
@@ -13,4 +13,4 @@ That takes one of these:
 beside a dark rack. [Witnesses](../witnesses.md) cover every loss of which one that answers has a record. The rest ends only if such ids are never served.
 An id with an era, with `vm` left out, is safe in both.
 
-**Test.** The expected failure in tests/ledger/test_lost_history_and_chosen_ids.py.
+**Test.** tests/ledger/test_lost_history_and_vm_ids.py turns such an id down after each of 15 histories.

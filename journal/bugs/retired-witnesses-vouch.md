@@ -18,4 +18,4 @@ If a host dies in a cold start beside a dark rack, random UUIDs wait for that ra
 **Bound.** A witness is known by its name. If the machine that had the name comes back after a restore, while its successor is silent, it vouches as before.
 
 **Tests.** tests/outsider/test_retired_witnesses_vouch.py, whose set-up required the first grant and now requires exactly one of the two. tests/sim/test_suspension.py crosses the words on the host with those on the witnesses.
-One case of tests/ledger/test_lost_history_and_chosen_ids.py required the wrong answer, and now requires the refusal.
+One case of tests/ledger/test_lost_history_and_vm_ids.py required the wrong answer, and now requires the refusal.

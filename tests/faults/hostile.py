@@ -127,12 +127,12 @@ def some(random, choices):
     return random.choices(choices, k=random.choice([0, 1, 1, 2]))
 
 
-def provision(random):
+def provision(random, era):
     def maybe(choices):
         return random.choice(choices) if random.random() < 0.3 else ""
 
     return requests.Provision(
-        request=f"request-{random.randrange(40)}",
+        request=f"{era}-{random.randrange(40)}",
         vm=random.choice([*NAMES, *map(str, range(20))]),
         vcpus=random.choice([1, 1, 1, 10**12 - 1]),
         ram_mb=1,

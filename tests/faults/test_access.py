@@ -149,7 +149,7 @@ def test_a_replica_that_lags_takes_no_write_from_a_client_just_revoked(rig, tmp_
     who = pki.identity(pki.load_certificate(tmp_path / "leaver/credentials/cert.pem"))
     leader, lagging, _ = rig.roles()
     log = live.those(rig.processes(lagging), lambda process: process.name() == "rollcall-log")[0]
-    wanted = requests.Provision(request="late", vm="late", vcpus=1, ram_mb=512, subnet="front")
+    wanted = requests.Provision(request=rig.client.new_request_id(), vm="late", vcpus=1, ram_mb=512, subnet="front")
 
     async def write():
         async with AsyncClient.from_file(path).only(rig.cluster.replicas[lagging].api, 60) as client:

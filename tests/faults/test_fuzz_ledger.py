@@ -120,7 +120,7 @@ class Fuzzer:
             self.desk.send(item or gateway.Said(number, said))
 
     def provision(self):
-        self.desk.commit(entries.Ask(hostile.provision(self.random)))
+        self.desk.commit(entries.Ask(hostile.provision(self.random, self.desk.state.gaps.era)))
         self.plan()
 
     def decide(self):

@@ -1,6 +1,7 @@
 """Disks that go back in time, under the whole system."""
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.model.errors import Unavailable
 from rollcall.model.requests import AddSubnet, Provision, Ref
@@ -8,7 +9,7 @@ from tests.faults.rig import until
 
 
 def provision(client, vm, **terms):
-    return client.provision(Provision(vm=vm, vcpus=1, ram_mb=512, **{"request": vm, "subnet": "front", **terms}))
+    return client.provision(Provision(vm=vm, vcpus=1, ram_mb=512, **{"subnet": "front", **terms}))
 
 
 def create(rig, vm, **terms):
@@ -65,7 +66,8 @@ def test_the_write_that_stock_raft_loses_is_kept(rig, disk):
     for number in rig.roles():
         with rig.at(number) as client:
             assert has_subnet(client, "new")
-            assert provision(client, "acknowledged", subnet="new") == made
+            again = provision(client, "acknowledged", request=made.request, subnet="new")
+            assert replace(again, ignored=False) == made
     create(rig, "later", subnet="new")
 
 
@@ -91,12 +93,13 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
     rig.client.decide(AddSubnet(subnet="tiny", network="net", cidr="10.9.0.1/32"))
     rig.replicas.keep_old_disks()
     made = create(rig, "after-the-copy", subnet="tiny")
+    before = rig.client.new_request_id()
     rig.fault("kill_replica", "all")
     changes = rig.site.changes()
     rig.fault("start_replica", "all", "old")
 
     # Asked at once: the old copy holds the subnet as sealed, its one address as free and every agent as covered.
-    early = provision(rig.client, "too-early", subnet="tiny")
+    early = provision(rig.client, "too-early", request=before, subnet="tiny")
     assert (early.outcome, early.problem.code) == ("uncertain", "vm-may-exist")
     assert "rolled back" in early.problem.message
     assert "rollcall epoch advance" in early.problem.next_step
@@ -109,6 +112,6 @@ def test_a_whole_store_restored_from_an_old_copy_provisions_nothing_until_the_ep
     assert rig.command("epoch", "advance")[0] == 0
     reads_live(rig, "vm", "after-the-copy")
     assert rig.client.read(Ref(kind="ip", id=made.ip, within="tiny")).fields["port"] == made.port
-    create(rig, "recovered", request="")
-    assert provision(rig.client, "second", request="", subnet="tiny").problem.code == "subnet-full"
+    create(rig, "recovered")
+    assert provision(rig.client, "second", subnet="tiny").problem.code == "subnet-full"
     assert rig.client.read(Ref(kind="vm", id=early.vm)).state != "live"

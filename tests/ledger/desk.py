@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rollcall.model import blocks, requests
 from rollcall.model.protocol import agent, gateway, leases, log
-from rollcall.model.request_ids import vm_for
+from rollcall.model.request_ids import era_name, vm_for
 from rollcall.model.signed import Generation, sign
 from rollcall.model.tables import make_row
 from rollcall.replica.control.follow import follow
@@ -31,6 +31,7 @@ from rollcall.replica.rules.world import World
 from tests.sim.truth import merged
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+ERA = era_name(b"nonce-1")  # A desk's first.
 
 
 def rows(**tables):

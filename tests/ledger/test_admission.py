@@ -6,6 +6,7 @@ from random import Random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from rollcall.model import requests
 from rollcall.model.errors import QueueFull, Unavailable
@@ -16,7 +17,7 @@ from rollcall.replica.decide.planner import Planner
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.store.service import StoreService
-from tests.ledger.desk import Desk, host_row, new_id, rows
+from tests.ledger.desk import ERA, Desk, host_row, new_id, rows
 
 STEP_S = 0.05
 HYPERVISORS = {"a": "r1", "b": "r1", "c": "r2"}
@@ -47,7 +48,7 @@ class Replica:
 
     def request(self, subnet, **terms):
         self.count += 1
-        id = f"request-{self.count}"
+        id = f"{ERA}-{self.count}"
         return requests.Provision(request=id, vm=new_id(id), vcpus=1, ram_mb=1, subnet=subnet, **terms)
 
     def take(self, request):
@@ -151,7 +152,7 @@ def test_a_subnet_that_fills_the_replica_leaves_the_others_their_share():
 
 def test_a_shed_request_is_never_proposed():
     replica, node = Replica(), Node(0, Random(1))
-    node.world = replica.desk.world
+    node.world, node.status = replica.desk.world, replace(node.status, serving=True)
     wanted = [replica.request("hot") for _ in range(admission.FIRST_PLACES + 1)]
 
     async def flood():

@@ -6,7 +6,7 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import new_id
-from tests.ledger.test_eras import HOSTS, answer, cloud, ending, entry_for, made, returns, through, wish
+from tests.ledger.test_eras import HOSTS, OF_A_LOST_ERA, answer, cloud, ending, made, returns, through, wish
 from tests.ledger.test_marked_vms import marked
 
 
@@ -16,22 +16,6 @@ def restored(id, **terms):
     through(desk, "cold objection advance")
     returns(desk, made(request))
     return desk, request
-
-
-@pytest.mark.parametrize(
-    ("first", "again"),
-    [
-        ({}, {}),
-        ({}, {"name": "web"}),
-        ({"vm": new_id("first")}, {"vm": new_id("again")}),
-    ],
-    ids=["same terms", "another name", "another random vm id"],
-)
-def test_a_chosen_id_never_doubles_a_living_vm(first, again):
-    desk, _ = restored("order-77", **first)
-    desk.commit(entry_for(desk, wish(desk, "order-77", **{"vm": ""} | again)))
-    desk.run(5)
-    assert desk.world.claims.count("vms") == 1
 
 
 def assert_reused(desk, request):
@@ -49,10 +33,9 @@ def test_an_id_whose_vm_runs_keeps_its_first_terms(id, vm, again):
     assert ending(desk, first) == "created"
 
 
-@pytest.mark.parametrize("id", ["ERA-1", "order-77"])
 @pytest.mark.parametrize("port", ["", "plugged-in-since"])
-def test_other_terms_do_nothing_even_once_the_first_vm_is_gone(id, port):
-    first = wish(desk := cloud(), id, vm="")
+def test_other_terms_do_nothing_even_once_the_first_vm_is_gone(port):
+    first = wish(desk := cloud(), vm="")
     again = wish(desk, first.request, vm="", name="web")
     assert ending(through(desk, "cold objection advance"), again) == "uncertain"
     returns(desk, lost := made(first, port=port))
@@ -61,11 +44,7 @@ def test_other_terms_do_nothing_even_once_the_first_vm_is_gone(id, port):
     assert_reused(desk, again)
     desk.report("a", removed=lost, why="deleted")
     desk.run(3)
-    if id == "ERA-1":
-        assert ending(desk, again) == "lapsed"
-    else:
-        with pytest.raises(BadInput, match="other terms"):
-            answer(desk, again)
+    assert ending(desk, again) == "lapsed"
     assert not desk.world.claims.count("vms")
 
 
@@ -78,9 +57,9 @@ def test_a_named_vm_with_another_port_is_not_doubled_under_other_terms(id, again
 
 
 def test_a_new_store_sees_other_terms_in_a_binding():
-    first = wish(desk := cloud(HOSTS[1:]), "order-77", vm="")
+    first = wish(desk := cloud(HOSTS[1:]), OF_A_LOST_ERA, vm="")
     desk.report("sw", made(first, ("ips",), "sw"))
-    assert ending(desk, wish(desk, "order-77", vm="", name="web")) == "uncertain"
+    assert ending(desk, wish(desk, OF_A_LOST_ERA, vm="", name="web")) == "uncertain"
 
 
 def offered(desk):
@@ -109,6 +88,6 @@ def test_a_subnet_that_has_been_used_is_added_with_its_own_range_and_no_seal():
     assert ending(desk, wish(desk, "ERA-2", vm="", subnet="extra")) == "refused subnet-blocked"
     desk.decide(requests.Attest(hosts=["a"]))
     desk.run(3)
-    assert ending(desk, wish(desk, "chosen", vm="", subnet="extra")) == "uncertain"
+    assert ending(desk, wish(desk, OF_A_LOST_ERA, vm="", subnet="extra")) == "uncertain"
     assert ending(desk, wish(desk, "ERA-3", vm="", subnet="extra", ip="10.9.0.5")) == "refused ip-taken"
     assert ending(desk, wish(desk, "ERA-4", vm="", subnet="extra")) == "created"

@@ -7,7 +7,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.replica.decide.provision.placement import Placement
 from rollcall.replica.facts import entries
-from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
+from tests.ledger.desk import ERA, Desk, host_row, merged, new_id, rows, vm
 
 IP = "10.0.0.5"
 BARE = {"subnet": "s", "cidr": "10.0.0.0/24"}
@@ -158,7 +158,7 @@ def test_no_choice_made_beforehand_spares_that_subnets_hosts_the_call():
     desk = beside_a_dark_rack("n", "")
     desk.join("dark", rack="r2")
     desk.settle()
-    request = requests.Provision(request="r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
+    request = requests.Provision(request=f"{ERA}-r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
     desk.commit(entries.Ask(request, choice=Placement(Random(1)).choose(desk.world, request)))
     dark = desk.connections.pop("dark")
     desk.run(1)

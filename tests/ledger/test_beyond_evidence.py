@@ -32,7 +32,7 @@ def test_a_restored_store_does_not_refuse_a_request_whose_vm_is_on_a_silent_host
     desk = Desk(rows(hosts=[host_row("hv"), host_row("dark")], subnets=[SUBNET]))
     desk.join("hv")
     desk.settle()
-    assert outcome(desk, "made", request="order-74") == "uncertain"
+    assert outcome(desk, "made", request="era0123456789abcdef-74") == "uncertain"
 
 
 def test_hosts_that_all_left_a_rack_with_no_switch_on_record_take_no_vm_of_that_rack():

@@ -11,7 +11,6 @@ from rollcall.model.protocol.agent import Outcome
 from rollcall.model.request_ids import port_for, vm_for
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.control.node import Node
-from rollcall.replica.facts.requests import released
 from rollcall.replica.queries import provisions
 from rollcall.replica.queries.queue import queue
 from tests.ledger.desk import Desk, host_row, new_id, rows
@@ -23,6 +22,7 @@ SUBNETS = [
     {"subnet": "flat", "network": "l", "cidr": "10.2.0.0/16"},
 ]
 HOSTS = [host_row(*each) for each in {"a": "r1", "b": "r2", "sw": "r2", "st": "r2"}.items()]
+OF_A_LOST_ERA = "era0123456789abcdef-1"
 TOO_LARGE = {"ram_mb": 10**9}
 each_cold_start = pytest.mark.parametrize("events", ["cold", "cold advance", "cold objection advance", "cold cold"])
 
@@ -103,11 +103,10 @@ def ordered(desk, steps, id="ERA-1"):
 
 
 @each_cold_start
-@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
 @pytest.mark.parametrize("terms", [{}, {"vm": ""}, {"host": "a"}, TOO_LARGE], ids=str)
-def test_a_lost_request_is_neither_made_again_nor_refused_and_is_told_of_its_vm(events, id, terms):
+def test_a_lost_request_is_neither_made_again_nor_refused_and_is_told_of_its_vm(events, terms):
     """Its registrar has no binding to show for it."""
-    request = wish(desk := cloud(), id, **terms)
+    request = wish(desk := cloud(), **terms)
     through(desk, events)
     assert ending(desk, request) == "uncertain" and not desk.world.claims.count("ips")
     desk.decide(requests.Attest(hosts=["a"]))
@@ -119,11 +118,8 @@ def test_a_lost_request_is_neither_made_again_nor_refused_and_is_told_of_its_vm(
 
 @each_cold_start
 @pytest.mark.parametrize("until", ["it reports", "it is retired"])
-@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("chosen", "created")])
-def test_with_no_vm_only_a_chosen_id_goes_on(events, until, id, at_last):
-    """Unless a history is lost, which may have refused it, or made a VM and deleted it."""
-    at_last = "uncertain" if id == "chosen" and "objection" in events else at_last
-    request = wish(desk := cloud(), id)
+def test_with_no_vm_it_lapses(events, until):
+    request = wish(desk := cloud())
     through(desk, events)
     if until == "it reports":
         returns(desk)
@@ -131,7 +127,7 @@ def test_with_no_vm_only_a_chosen_id_goes_on(events, until, id, at_last):
     else:
         desk.decide(requests.Retire(hosts=["a"]))
     desk.run(3)
-    assert ending(desk, request) == at_last and desk.world.claims.count("vms") == (at_last == "created")
+    assert ending(desk, request) == "lapsed" and not desk.world.claims.count("vms")
 
 
 @each_cold_start
@@ -143,9 +139,8 @@ def test_a_request_of_the_new_era_waits_for_no_silent_host(events):
 
 
 @each_cold_start
-@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
-def test_its_vm_may_have_left_its_subnet_and_lost_its_port(events, id):
-    request = wish(desk := cloud(), id, subnet="far")
+def test_its_vm_may_have_left_its_subnet_and_lost_its_port(events):
+    request = wish(desk := cloud(), subnet="far")
     assert ending(through(desk, events), request) == "uncertain"
     returns(desk, made(request, ("vms", "ports"), port="plugged-in-since"))
     assert ending(desk, request) == "uncertain"
@@ -158,30 +153,9 @@ def test_a_derived_vm_id_passes_for_new_only_in_its_own_request():
     assert ending(desk, wish(desk, "ERA-2", vm="")) == "created"
 
 
-@pytest.mark.parametrize("story", ["a range is added again", "a host is named late"])
-def test_a_chosen_id_waits_although(story):
-    desk = through(cloud(), "cold advance")
-    desk.decide(requests.AddSubnet(subnet="t", network="m", cidr="10.9.0.0/24"))
-    if story == "a host is named late":
-        returns(desk)
-        desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in "bx"]))
-    found = answer(desk, wish(desk, "chosen", subnet="t"))
-    assert found.outcome == "uncertain" and "ERA-RANDOM" in found.problem.next_step
-
-
-@pytest.mark.parametrize("peers", ["b", "bx"])
-def test_also_if_the_answer_to_its_own_call_names_that_host(peers):
-    returns(desk := through(cloud(), "cold advance"))
-    desk.commit(entry_for(desk, request := wish(desk, "chosen", host="b")))
-    desk.report("sw", rows(links=[{"host": "sw", "peer": peer} for peer in peers]))
-    desk.roll_call()
-    assert ending(desk, request) == ("uncertain" if "x" in peers else "created")
-
-
-@pytest.mark.parametrize("id", ["ERA-1", "chosen"])
 @pytest.mark.parametrize("has_a_rival", [False, True])
-def test_what_a_replica_judged_before_the_cold_start_is_void(id, has_a_rival):
-    request = wish(desk := cloud(), id, host="b")
+def test_what_a_replica_judged_before_the_cold_start_is_void(has_a_rival):
+    request = wish(desk := cloud(), host="b")
     early = entry_for(desk, request)
     through(desk, "cold")
     if has_a_rival:
@@ -194,12 +168,12 @@ def test_what_a_replica_judged_before_the_cold_start_is_void(id, has_a_rival):
 def test_a_store_that_is_rolled_back_refuses_only_ids_of_its_own_era():
     old = wish(desk := cloud())
     through(desk, "cold objection")
-    assert ending(desk, old) == ending(desk, wish(desk, "chosen")) == "uncertain"
+    assert ending(desk, old) == "uncertain"
     assert ending(desk, wish(desk)) == "refused rolled-back"
 
 
-def test_a_chosen_id_is_not_refused_for_its_own_export():
-    request = wish(desk := through(cloud(), "cold"), "chosen", volume="v")
+def test_a_lost_request_is_not_refused_for_its_own_export():
+    request = wish(desk := through(cloud(), "cold"), OF_A_LOST_ERA, volume="v")
     desk.report("st", rows(exports=[{"volume": "v", "host": "st", "client": "a"}]))
     assert ending(desk, request) == "uncertain"
     returns(desk, made(request, ("vms", "ports", "ips", "attachments")))
@@ -214,24 +188,16 @@ def test_an_open_request_never_goes_on_and_keeps_what_it_reserved_until_the_repo
     through(desk, events)
     assert ending(desk, request) == "uncertain" and bool(desk.world.reserved.addresses) == bool(steps)
     assert ending(desk, wish(desk, vcpus=3)) == "refused vm-exists"
-    assert ending(desk, rival := wish(desk, "chosen", vcpus=3)) == "uncertain"
+    assert ending(desk, rival := wish(desk, OF_A_LOST_ERA, vcpus=3)) == "uncertain"
     returns(desk, made(request) if at_last == "created" else {})
     assert not (desk.state.requests.jobs or desk.world.reserved.addresses or desk.source("a").tasks)
     assert ending(desk, request) == at_last and desk.world.claims.count("vms") == (at_last == "created")
     assert not [item for item in queue(desk.world) if item.cause == "uncertain-provisions"]
-    if_it_is_new = "refused vm-exists" if at_last == "created" else "created"
-    assert ending(desk, rival) == ("uncertain" if "objection" in events else if_it_is_new)
-
-
-@pytest.mark.parametrize(("steps", "at_last"), [("", "created"), ("bind", "lapsed"), ("bind leave", "lapsed")])
-def test_an_open_chosen_id_starts_afresh_unless_it_was_granted(steps, at_last):
-    request = ordered(desk := cloud(), steps, "chosen")
-    returns(through(desk, "cold"))
-    assert not desk.world.claims.count("vms") and ending(desk, request) == at_last
+    assert ending(desk, rival) == "lapsed"
 
 
 @each_cold_start
-@pytest.mark.parametrize("id", ["ERA-2", "chosen"])
+@pytest.mark.parametrize("id", ["ERA-2", OF_A_LOST_ERA])
 @pytest.mark.parametrize("volume", ["", "v"])
 def test_an_open_request_is_not_credited_with_anothers_vm_however_alike(events, id, volume):
     """In the lost history its create failed, and another request got its VM id, host and address."""
@@ -269,33 +235,19 @@ def test_a_further_request_for_a_vm_id_always_gets_one_answer_that_names_the_fir
     assert ending(desk, first) == "created"
 
 
-@pytest.mark.parametrize("ids", ["ERA-", "chosen-"])
-def test_a_failed_create_leaves_no_doubt_for_a_retry_or_for_its_rival(ids):
-    first = ordered(desk := cloud(), "bind", f"{ids}1")
+def test_a_failed_create_leaves_no_doubt_for_a_retry_or_for_its_rival():
+    first = ordered(desk := cloud(), "bind", "ERA-1")
     desk.report("a", outcomes=[Outcome(sent(desk, "a").id, False, "no")])
     assert ending(desk, first) == "refused create-failed"
     desk.cut("a")
-    desk.commit(entry_for(desk, retry := wish(desk, f"{ids}2")))
-    assert ending(desk, wish(desk, f"{ids}3", vcpus=3)) == "refused vm-exists"
+    desk.commit(entry_for(desk, retry := wish(desk, "ERA-2")))
+    assert ending(desk, wish(desk, "ERA-3", vcpus=3)) == "refused vm-exists"
     assert ending(desk, retry) == "created"
 
 
-def test_nor_does_one_that_failed_before_an_upgrade():
-    request = wish(desk := cloud(), "chosen")
-    desk.report("sw", made(request, ("ips",), "sw", released.port_for(request.vm)))
-    returns(through(desk, "cold"))
-    assert ending(desk, request) == "created"
-
-
-def test_a_chosen_id_is_not_refused_for_a_vm_that_a_release_may_have_made_for_it():
-    request = wish(desk := through(cloud(), "cold"), "chosen")
-    returns(desk, made(request, port=released.port_for(request.vm)))
-    assert (ending(desk, request), ending(desk, wish(desk))) == ("uncertain", "refused vm-exists")
-
-
 @pytest.mark.parametrize("binding", ["none", "early", "late", "gone"])
-def test_a_new_store_does_not_take_the_registrars_word_that_a_chosen_id_is_new(binding):
-    request = wish(desk := cloud(HOSTS[1:]), "chosen")
+def test_a_new_store_does_not_take_the_registrars_word_that_an_id_of_another_era_has_no_vm(binding):
+    request = wish(desk := cloud(HOSTS[1:]), OF_A_LOST_ERA)
     if binding != "early":
         desk.commit(entry_for(desk, request))
     if binding != "none":
@@ -309,7 +261,7 @@ def test_a_new_store_does_not_take_the_registrars_word_that_a_chosen_id_is_new(b
 def test_but_not_an_attestation():
     (desk := cloud(HOSTS[1:])).decide(requests.Attest(hosts=["a"]))
     desk.run(3)
-    assert ending(desk, wish(desk, "chosen", subnet="flat")) == "uncertain"
+    assert ending(desk, wish(desk, OF_A_LOST_ERA, subnet="flat")) == "uncertain"
     assert answer(desk, wish(desk, subnet="flat")).proof == "attested"
 
 

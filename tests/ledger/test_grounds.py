@@ -13,7 +13,7 @@ from rollcall.model.signed import Approval, contents, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
-from tests.ledger.desk import KEY, Desk, host_row, rows, vm, wanted
+from tests.ledger.desk import ERA, KEY, Desk, host_row, rows, vm, wanted
 from tests.ledger.test_second_thoughts import BINDING, CONFLICTS, EXPORT, cloud
 from tests.sim.truth import merged
 
@@ -251,12 +251,12 @@ def test_a_leftover_stays_while_an_old_daemon_may_be_rebooting_its_user(host, re
 
 
 @pytest.mark.parametrize(
-    ("host", "record"), [("st", EXPORT), ("sw", binding(port_for(wanted("web", request="r", volume="d"))))]
+    ("host", "record"), [("st", EXPORT), ("sw", binding(port_for(wanted("web", request=f"{ERA}-r", volume="d"))))]
 )
 def test_what_a_waiting_provision_may_use_is_no_leftover(host, record):
     desk = cloud(**{host: record})
     file = approved(desk, LEFTOVERS)
-    desk.ask("web", request="r", volume="d")
+    desk.ask("web", request=f"{ERA}-r", volume="d")
     assert refusal(desk, LEFTOVERS) == "nothing-to-do"
     start(desk, file)
     desk.roll_call()

@@ -9,7 +9,7 @@ from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.rules.world import World
-from tests.ledger.desk import host_row, new_id, rows, vm
+from tests.ledger.desk import ERA, host_row, new_id, rows, vm
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, ending, refusal, sent, start
 from tests.ledger.test_second_thoughts import cloud
 from tests.ledger.test_unbinding import IP, guest, held, subnet
@@ -17,7 +17,7 @@ from tests.sim.truth import merged
 
 
 def ask(desk):
-    request = requests.Provision(request="r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
+    request = requests.Provision(request=f"{ERA}-r", vm=new_id("new"), vcpus=1, ram_mb=1, subnet="s", ip=IP)
     desk.commit(entries.Ask(request))
     return request
 

@@ -6,9 +6,7 @@ from tests.ledger.test_eras import cloud, ending, made, returns, through, wish
 
 
 @pytest.mark.parametrize("events", ["cold", "cold cold"])
-@pytest.mark.parametrize(
-    ("id", "at_last"), [("ERA-1", "lapsed"), ("era0123456789abcdef-1", "uncertain"), ("chosen", "refused vm-exists")]
-)
+@pytest.mark.parametrize(("id", "at_last"), [("ERA-1", "lapsed"), ("era0123456789abcdef-1", "uncertain")])
 @pytest.mark.parametrize("seen_before", [True, False])
 def test_only_a_vm_from_before_the_cold_start_is_surely_anothers(events, id, at_last, seen_before):
     request = wish(desk := cloud(), id)

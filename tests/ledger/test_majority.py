@@ -11,7 +11,7 @@ from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
 from tests.ledger.desk import KEY, Desk, host_row, rows
 from tests.ledger.test_grants import come_back, new_term
-from tests.ledger.test_lost_history_and_chosen_ids import NO, YES, ask
+from tests.ledger.test_lost_history_and_vm_ids import NO, YES, ask
 from tests.ledger.test_restored_from_observing import greet, observing, rebuild
 from tests.standby.nights import SUBNET
 
@@ -35,7 +35,7 @@ def rebuilt(listed, reached, *, is_a_copy=False, word=None):
 
 @cache
 def grants_a_uuid(listed, reached, **story):
-    return ask(rebuilt(listed, reached, **story), "era", "uuid", host=reached[0]) == YES
+    return ask(rebuilt(listed, reached, **story), "uuid", host=reached[0]) == YES
 
 
 @pytest.mark.parametrize("word", [None, requests.Attest, requests.Retire])
@@ -53,10 +53,10 @@ def test_too_few_hosts_hold_up_only_a_uuid_and_only_until_another_has_obeyed():
     desk = rebuilt("abc", "a")
     desk.join("b", obeys=False)
     desk.restart()
-    assert (ask(desk, "era", "uuid"), ask(desk, "era", "derived")) == (NO, YES)
+    assert (ask(desk, "uuid"), ask(desk, "derived")) == (NO, YES)
     desk.report("b")
     desk.cut("b")
-    assert ask(desk, "era", "uuid") == YES
+    assert ask(desk, "uuid") == YES
 
 
 def test_a_copy_that_has_heard_half_may_retire_the_others():
@@ -64,7 +64,7 @@ def test_a_copy_that_has_heard_half_may_retire_the_others():
 
 
 def takes_the_address(desk, host):
-    return ask(desk, "era", "derived", host=host, ip="10.0.0.9") == YES
+    return ask(desk, "derived", host=host, ip="10.0.0.9") == YES
 
 
 @pytest.mark.parametrize("word", [requests.Attest, requests.Retire])
@@ -159,4 +159,4 @@ def test_a_host_that_the_last_release_served_awaits_no_retired_witness(monkeypat
     new_term(desk, "cold")
     come_back(desk, "a")
     desk.decide(requests.Roster())
-    assert ask(desk, "era", "derived") == YES
+    assert ask(desk, "derived") == YES

@@ -8,7 +8,7 @@ from rollcall.replica.decide.planner import STRAGGLER_S, Planner
 from rollcall.replica.decide.provision.placement import FEW_JOBS, PATIENCE_S, Placement
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.requests import outcomes
-from tests.ledger.desk import Desk, effects_in, host_row, new_id, rows
+from tests.ledger.desk import ERA, Desk, effects_in, host_row, new_id, rows
 
 HOSTS = [f"hv-{n}" for n in range(30)]
 SUBNET = {"subnet": "s", "cidr": "10.0.0.0/24"}
@@ -107,7 +107,7 @@ def settled_with_choice():
         report(desk, host)
     desk.settle()
     desk.decide(requests.Seal())
-    request = requests.Provision(request="r", vm=new_id("v"), vcpus=1, ram_mb=1, subnet="s")
+    request = requests.Provision(request=f"{ERA}-r", vm=new_id("v"), vcpus=1, ram_mb=1, subnet="s")
     return desk, request, Placement(Random(1)).choose(desk.world, request)
 
 
@@ -135,7 +135,7 @@ def test_an_answer_from_before_the_request_does_not_count():
 
 def test_two_requests_with_one_choice_get_two_addresses():
     desk, request, choice = settled_with_choice()
-    other = requests.Provision(request="r2", vm=new_id("w"), vcpus=1, ram_mb=1, subnet="s")
+    other = requests.Provision(request=f"{ERA}-r2", vm=new_id("w"), vcpus=1, ram_mb=1, subnet="s")
     desk.commit(entries.Ask(request, "", choice))
     desk.commit(entries.Ask(other, "", choice))
     desk.run(0.5)

@@ -3,11 +3,11 @@
 import pytest
 
 from rollcall.model.request_ids import port_for
-from tests.ledger.desk import wanted
+from tests.ledger.desk import ERA, wanted
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, binding, sent, start
 from tests.ledger.test_second_thoughts import EXPORT, cloud
 
-TOO_LARGE = {"request": "r", "volume": "d", "ram_mb": 10**9}
+TOO_LARGE = {"request": f"{ERA}-r", "volume": "d", "ram_mb": 10**9}
 
 
 def removing(host, record):
@@ -28,8 +28,8 @@ def test_a_request_that_is_refused_takes_back_no_step(host, record):
 
 
 def test_one_that_is_granted_does():
-    desk = removing("sw", binding(port_for(wanted("web", request="r"))))
-    request = desk.ask("web", request="r")
+    desk = removing("sw", binding(port_for(wanted("web", request=f"{ERA}-r"))))
+    request = desk.ask("web", request=f"{ERA}-r")
     assert sent(desk)
     desk.roll_call()
     job = desk.world.state.requests.jobs[request.vm]

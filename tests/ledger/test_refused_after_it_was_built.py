@@ -8,7 +8,7 @@ from tests.ledger.test_several_parts import cloud
 
 def test_its_repeat_is_not_refused():
     lost, desk = cloud(), cloud()
-    request = reserve(lost, request="order-69", vm="web-69")
+    request = reserve(lost, vm="web-69")
     cold_start(desk, passed=built(provisions.answer(lost.world, request), "a"), why="deleted")
     desk.commit(entries.Ask(request))
     desk.run(15)

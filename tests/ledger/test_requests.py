@@ -9,7 +9,7 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput
 from rollcall.replica.facts import audit, entries
 from rollcall.replica.facts.requests import outcomes, terms
-from tests.ledger.desk import vm
+from tests.ledger.desk import ERA, vm
 from tests.ledger.test_addresses import WIDE, cloud, described, refusal
 
 BOUND = described(WIDE | {"registrar": "sw"})
@@ -39,7 +39,7 @@ def test_other_terms_under_a_request_id_are_an_error_that_changes_nothing(first,
 
 
 @pytest.mark.parametrize("id", ["web-7", str(uuid.uuid5(uuid.NAMESPACE_DNS, "web-7")), str(uuid.UUID(int=7))])
-def test_a_chosen_id_is_refused_while_a_hypervisor_is_silent_even_if_attested(id):
+def test_a_chosen_vm_id_is_refused_while_a_hypervisor_is_silent_even_if_attested(id):
     desk = cloud({}, dark=["dark"], sw=BOUND)
     problem = desk.provision("", vm=id).problem
     assert (problem.code, problem.evidence) == ("vm-id-unproven", ["no answer from dark"])
@@ -50,7 +50,7 @@ def test_a_chosen_id_is_refused_while_a_hypervisor_is_silent_even_if_attested(id
     assert refusal(desk, vm=id) is None
 
 
-def test_a_chosen_id_waits_for_every_hypervisor_to_answer_after_the_request():
+def test_a_chosen_vm_id_waits_for_every_hypervisor_to_answer_after_the_request():
     desk = cloud({}, sw=BOUND)
     request, slow = desk.ask("", vm="web-7", host="a"), desk.connections.pop("b")
     desk.run(3)
@@ -75,12 +75,12 @@ def test_provisions_are_audited_once_and_push_out_no_decision(monkeypatch):
     monkeypatch.setattr(audit, "MAX_PROVISIONS", 10)
     desk = cloud(described(WIDE))
     state, decisions = desk.world.state, list(desk.world.state.audit.decisions)
-    request = requests.Provision(request="q1", vm="web", vcpus=1, ram_mb=1, subnet="s", ip="10.0.0.9", host="a")
+    request = requests.Provision(request=f"{ERA}-q1", vm="web", vcpus=1, ram_mb=1, subnet="s", ip="10.0.0.9", host="a")
     for _ in range(2):
         desk.commit(entries.Ask(request, "scheduler"))
         desk.run(1)
     (record,) = state.audit.provisions
-    assert (record.who, record.why) == ("scheduler", "request q1")
+    assert (record.who, record.why) == ("scheduler", f"request {ERA}-q1")
     assert record.what == "Created VM web on a, with 10.0.0.9 in subnet s"
     for _ in range(15):
         refusal(desk, ip="10.0.0.9")

@@ -15,7 +15,7 @@ from rollcall.replica.queries.queue.reservations import OLD_S
 from rollcall.replica.rules import handing_back
 from tests.handback.incident import Incident
 from tests.handback.test_compare import findings
-from tests.ledger.desk import rows, vm
+from tests.ledger.desk import ERA, rows, vm
 from tests.ledger.plain import exported
 from tests.ledger.test_grants import come_back, new_term
 from tests.ledger.test_several_parts import BACK, HOSTS, cloud
@@ -234,11 +234,10 @@ def test_a_cancelled_request_stays_so_and_its_parts_are_free():
         reservations.cancellation(desk.world, "unheard-of")
 
 
-@pytest.mark.parametrize("id", [{}, {"request": "chosen"}])
 @pytest.mark.parametrize("copy", ["lacks it", "has it under way", "has it"])
-def test_it_outlasts_a_restore(copy, id):
+def test_it_outlasts_a_restore(copy):
     lost = cloud()
-    request = reserve(lost, **id)
+    request = reserve(lost)
     answer, desk = provisions.answer(lost.world, request), lost if copy == "has it" else cloud()
     if copy == "has it under way":
         desk.commit(entries.Ask(request))
@@ -260,7 +259,7 @@ def test_a_stale_copy_of_a_cancelled_one_holds_its_parts_after_a_restore_but_let
 
 def test_an_address_that_two_histories_reserved_is_held_until_both_end():
     lost, desk = cloud(), cloud()
-    first, second = reserve(desk, request="first"), reserve(lost, "other", request="second")
+    first, second = reserve(desk, request=f"{ERA}-1"), reserve(lost, "other", request=f"{ERA}-2")
     cold_start(desk, notes=lost.notes)
     assert cancel(desk, first) == "cancelled" and is_held(desk, "back")
     assert cancel(desk, second) == "cancelled" and not is_held(desk, "back")

@@ -11,7 +11,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.sessions import position
 from rollcall.replica.ledger.order import give_up_the_generation
 from rollcall.replica.queries import provisions
-from tests.ledger.desk import KEY, Desk, host_row, rows
+from tests.ledger.desk import ERA, KEY, Desk, host_row, rows
 from tests.ledger.test_grants import new_term
 from tests.standby.nights import SUBNET
 
@@ -73,7 +73,7 @@ def restored():
     """The lost history made a VM on b, which is silent now. The agent on a remembers that history, and says so."""
     lost, desk = observing(), observing()
     rebuild(lost, 100)
-    assert lost.provision("web", request="order-74", host="b").outcome == "created"
+    assert lost.provision("web", request=f"{ERA}-74", host="b").outcome == "created"
     new_term(desk, "cold")
     greet(desk, "a", memory := obeyed(lost, 100))
     assert is_admitted(desk, memory)
@@ -82,8 +82,8 @@ def restored():
     return desk
 
 
-def test_a_chosen_id_is_not_refused_while_its_vm_runs_on_a_silent_host(restored):
-    assert outcome(restored, request="order-74", host="b") == "uncertain"
+def test_a_lost_request_is_not_refused_while_its_vm_runs_on_a_silent_host(restored):
+    assert outcome(restored, request=f"{ERA}-74", host="b") == "uncertain"
 
 
 def told_first(desk):
@@ -122,10 +122,10 @@ def power_cut(desk, memory=None):
 @pytest.mark.parametrize("story", [told_first, told_after_the_order, told_before_a_power_cut, by_snapshot_restore])
 def test_once_the_loss_is_known_nothing_that_it_may_have_made_passes_for_new(story):
     story(desk := with_a_registrar("abc"))
-    assert outcome(desk, request="order-74", host="a") == "uncertain"
+    assert outcome(desk, request=f"{ERA}-74", host="a") == "uncertain"
     assert desk.provision("named", host="a").problem.code == "vm-id-unproven"
     greet(desk, "b", obeyed(desk, 100))
-    assert outcome(desk, request="order-74", host="a") == "uncertain"
+    assert outcome(desk, request=f"{ERA}-74", host="a") == "lapsed"
     assert outcome(desk, "named", host="a") == "created"
 
 
@@ -143,7 +143,7 @@ def test_a_mere_power_cut_holds_up_nothing_more_beside_a_dark_host(memory):
     greet(desk, "c", obeyed(desk, 200))
     assert outcome(desk, host="a") == "created"
     greet(desk, "b", memory)
-    assert outcome(desk, "other", request="order-74", host="a") == "created"
+    assert outcome(desk, "other", host="a") == "created"
 
 
 def test_too_few_agents_cannot_show_that_it_was_a_mere_power_cut():
@@ -163,11 +163,11 @@ def test_a_generation_that_was_handed_back_is_no_sign_of_a_loss():
 
 
 @pytest.mark.parametrize("host", "ab")
-def test_a_store_that_an_agent_has_obeyed_before_may_have_served_a_chosen_id(host):
+def test_a_store_that_an_agent_has_obeyed_before_may_have_served_a_request(host):
     (desk := with_a_registrar()).cut("b")
     greet(desk, "a", obeyed(desk, 100, "replaced"))
     rebuild(desk, 200)
-    assert outcome(desk, request="order-74", host=host) == "uncertain"
-    assert outcome(desk, "with an era", vm="", host="a") == "created"
+    assert outcome(desk, request="era0123456789abcdef-74", host=host) == "uncertain"
+    assert outcome(desk, "a new one", vm="", host="a") == "created"
     greet(desk, "b", obeyed(desk, 100, "replaced"))
-    assert outcome(desk, request="order-74", host=host) == "uncertain"
+    assert outcome(desk, request="era0123456789abcdef-74", host=host) == "lapsed"

@@ -1,8 +1,11 @@
 """Terms that were told `request-reused` never run. See journal/bugs/reused-was-not-final.md."""
 
+from unittest.mock import patch
+
 import pytest
 
 from rollcall.model.errors import BadInput
+from rollcall.replica.facts import entries
 from rollcall.replica.queries import provisions
 from tests.ledger.test_eras import cloud, ending, entry_for, made, ordered, returns, through, wish
 
@@ -18,21 +21,38 @@ def told(desk, request):
         return error.code
 
 
-@each_difference
-@pytest.mark.parametrize("was_served", [False, True], ids=["a power cut", "a history that served them"])
-def test_other_terms_wait_while_the_first_may_still_be_dropped(terms, was_served):
-    ordered(desk := cloud(), "", "chosen")
-    other = wish(desk, "chosen", **terms)
-    assert told(desk, other) == "uncertain"
-    returns(through(desk, "cold"), made(other) if was_served else None)
-    assert ending(desk, other) == "created" and desk.world.claims.count("vms") == 1
+def left_open_by_a_release(steps, id="order-77"):
+    """Returns a store that 0.6.0 has written, and its open request."""
+    with patch.object(entries, "FORMAT", b"\x04"):
+        desk = cloud()
+        return desk, ordered(desk, steps, id)
 
 
 @each_difference
-@pytest.mark.parametrize(("id", "steps"), [("chosen", "bind"), ("chosen", "bind leave"), ("ERA-1", "")])
-def test_they_are_an_error_for_good_once_the_first_must_get_an_outcome(terms, id, steps):
-    first = ordered(desk := cloud(), steps, id)
+def test_other_terms_wait_while_the_reports_may_show_that_they_came_first(terms):
+    desk, first = left_open_by_a_release("")
     other = wish(desk, first.request, **terms)
-    assert told(desk, other) == "request-reused"
-    returns(through(desk, "cold"))
+    assert told(through(desk, "cold"), other) == "uncertain"
+    returns(desk, made(other))
+    assert (ending(desk, other), told(desk, first)) == ("created", "request-reused")
+
+
+@each_difference
+@pytest.mark.parametrize("id", ["order-77", "ERA-1"])
+@pytest.mark.parametrize("steps", ["", "bind", "bind leave"])
+def test_they_are_an_error_for_good_once_the_first_has_lapsed(terms, id, steps):
+    desk, first = left_open_by_a_release(steps, id)
+    other = wish(desk, first.request, **terms)
+    assert told(through(desk, "cold"), other) == ("request-reused" if steps or id == "ERA-1" else "uncertain")
+    returns(desk)
     assert (told(desk, first), told(desk, other)) == ("lapsed", "request-reused")
+
+
+@pytest.mark.parametrize(("terms", "outcome"), [({}, "created"), ({"vcpus": 1000}, "refused no-room")])
+def test_what_a_release_told_an_id_with_no_era_stands(terms, outcome):
+    with patch.object(entries, "FORMAT", b"\x04"):
+        request = wish(desk := cloud(), "order-77", **terms)
+        assert ending(desk, request) == outcome
+    assert ending(through(desk, "cold"), request) == outcome
+    assert told(desk, wish(desk, "order-77", name="other")) == "request-reused"
+    assert told(desk, wish(desk, "order-78")) == "request-id-has-no-era"

@@ -7,7 +7,7 @@ from rollcall.model.errors import BadInput
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.ledger import decisions
-from tests.ledger.desk import Desk, host_row, new_id, rows, vm
+from tests.ledger.desk import ERA, Desk, host_row, new_id, rows, vm
 
 
 @pytest.fixture
@@ -28,18 +28,18 @@ def assert_forgotten(desk, request):
 
 def test_a_refused_request_makes_no_vm_however_late_it_is_repeated(desk):
     desk.report("a", holder := vm("holder", "a", ip="10.0.0.9"))
-    assert desk.provision("web", request="first", ip="10.0.0.9").outcome == "refused"
+    assert desk.provision("web", request=f"{ERA}-first", ip="10.0.0.9").outcome == "refused"
     desk.report("a", removed=holder, why="deleted")
     for number in range(12):
         assert desk.provision(f"large-{number}", vcpus=10_000).outcome == "refused"
     desk.settle()
     desk.decide(requests.Release())
     desk.restart()
-    repeat = desk.ask("web", request="first", ip="10.0.0.9")
+    repeat = desk.ask("web", request=f"{ERA}-first", ip="10.0.0.9")
     desk.run(3)
     assert desk.read("vm", new_id("web")) == "absent"
     assert_forgotten(desk, repeat)
-    assert desk.provision("web", request="second", ip="10.0.0.9").outcome == "created"
+    assert desk.provision("web", request=f"{ERA}-second", ip="10.0.0.9").outcome == "created"
 
 
 def test_a_decision_counts_once_however_late_it_is_repeated(desk):

@@ -322,12 +322,14 @@ def ask(connection, path, body=None, headers=()):
         return 0, {}
 
 
+LATER = {"ignored": True}  # In the answer to a repeat whose era is over.
+NO_ERA_YET = f"era{0:016}"  # For a caller that has reached no quorum. Such a request lapses.
+
+
 class Load:
     """One caller for each replica. It provisions, contending for addresses, and reads what anyone was granted."""
 
-    def __init__(self, cloud, subnets, with_eras=False):
-        """After a cold start, an id with no era waits for every silent hypervisor."""
-        self._with_eras = with_eras
+    def __init__(self, cloud, subnets):
         self._cloud, self._subnets, self._stop = cloud, subnets, threading.Event()
         self.provisions, self.reads, self.granted, self._index = [], [], [], 0
         self._threads = [threading.Thread(target=self._call, args=[number]) for number in cloud.replicas]
@@ -352,11 +354,13 @@ class Load:
 
     def _call(self, replica):
         dice, (writes, reads) = random.Random(replica), (self._cloud.connect(replica) for _ in range(2))
+        era = NO_ERA_YET
         while not self._stop.wait(0.1):
             subnet, prefix = dice.choice(self._subnets)
             wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": subnet}
-            if self._with_eras and (era := ask(writes, "/v1/era"))[0] == 200:
-                wish["request"] = f"{era[1]}-{wish['request']}"
+            status, told = ask(writes, "/v1/era")
+            era = {200: told, 404: "old"}.get(status, era)  # Releases up to 0.4.0 have no eras.
+            wish["request"] = f"{era}-{wish['request']}"
             if dice.random() < 0.5:
                 wish["ip"] = f"{prefix}.200.{1 + len(self.granted) // 4 % 250}"
             answer = ask(writes, "/v1/provision", wish)[1]

@@ -17,7 +17,7 @@ from urllib.parse import urlencode
 import psutil
 
 from tests import live
-from tests.outsider.cloud import ORDER, ask, until
+from tests.outsider.cloud import NO_ERA_YET, ORDER, ask, until
 from tests.outsider.estate import row, write_tables
 
 RACKS = {f"h{number}": f"r{1 + number % 2}" for number in range(10)}
@@ -190,13 +190,15 @@ class Storm:
         return query | {"vm": vm.name}, f"/v1/read?{urlencode(query)}"
 
     def _provision(self, dice, replica):
+        era = NO_ERA_YET
         with contextlib.closing(self.cloud.connect(replica)) as connection:
             while not self._over.wait(0.1):
                 vm = dice.choice(self.watched)
                 wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1}
                 wish |= {"subnet": vm.subnet, "ip": dice.choice([vm.ip, vm.ip, ""])}
-                if (era := ask(connection, "/v1/era"))[0] == 200:
-                    wish["request"] = f"{era[1]}-{wish['request']}"
+                if (told := ask(connection, "/v1/era"))[0] == 200:
+                    era = told[1]
+                wish["request"] = f"{era}-{wish['request']}"
                 self._call(self.provisions, connection, wish, "/v1/provision", wish)
 
     def _export(self, dice, _):

@@ -39,6 +39,7 @@ class Contest:
     def __init__(self, cloud):
         self.cloud, self.calls, self.reads, self.granted = cloud, [], [], []
         self._began, self._over = time.monotonic(), threading.Event()
+        self._era = cloud.read(0, "era")
 
     @contextlib.contextmanager
     def running(self):
@@ -56,12 +57,14 @@ class Contest:
         wanted = len(self.granted) + 3
         until(lambda: len(self.granted) >= wanted)
 
-    def _wishes(self, dice):
+    def _wishes(self, dice, replica):
         """In each round all callers draw from the same few names."""
         while not self._over.wait(dice.uniform(0, 0.5)):
+            if (told := self.cloud.get(replica, "era"))[0] == 200:
+                self._era = told[1]
             turn = int((time.monotonic() - self._began) * ROUNDS_A_SECOND)
             subnet, vm = dice.choice(SUBNETS), f"vm{turn}-{dice.randrange(2)}"
-            wish = {"request": f"r{turn}-{dice.randrange(3)}", "vm": dice.choice([vm, random_id(vm)])}
+            wish = {"request": f"{self._era}-{turn}-{dice.randrange(3)}", "vm": dice.choice([vm, random_id(vm)])}
             wish |= {"vcpus": 1, "ram_mb": 1, "subnet": subnet["subnet"]}
             wish |= dice.choice([{}, {"volume": f"disk{turn}"}])
             wish |= dice.choice([{}, {"ip": f"{subnet['cidr'][:4]}.{100 + turn // 250}.{turn % 250 + 1}"}])
@@ -73,13 +76,13 @@ class Contest:
             self.granted.append(answer)
 
     def _by_hand(self, dice, replica):
-        for wish in self._wishes(dice):
+        for wish in self._wishes(dice, replica):
             sent, (status, answer) = time.monotonic(), self.cloud.post(replica, "provision", **wish)
             self._note(sent, wish, {"code": "no effect"} if status == 429 else answer)
 
-    def _by_client(self, dice, _):
+    def _by_client(self, dice, replica):
         with Client.from_file(self.cloud.site / "clients/provision/client.toml") as client:
-            for wish in self._wishes(dice):
+            for wish in self._wishes(dice, replica):
                 sent = time.monotonic()
                 try:
                     answer = msgspec.to_builtins(client.provision(Provision(**wish)))

@@ -3,16 +3,16 @@
 import json
 
 from tests.outsider.cloud import ORDER, Cloud, until
-from tests.outsider.small_cloud import SUBNET
+from tests.outsider.small_cloud import SUBNET, request_id
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 from tests.outsider.test_restored_store_refuses_made_vm import WISH
 
 
-def test_a_chosen_id_waits_for_its_silent_host_and_is_then_told_of_its_vm(tmp_path):
+def test_a_request_waits_for_its_silent_host_and_is_then_told_of_its_vm(tmp_path):
     with Cloud(tmp_path) as cloud:
 
         def outcome():
-            answer = json.loads(cloud.cli(*WISH, codes=(0, 3, 6)))
+            answer = json.loads(cloud.cli(*WISH, request, codes=(0, 3, 6)))
             assert answer["outcome"] != "refused"
             return (answer["problem"] or {}).get("code", answer["outcome"])
 
@@ -22,6 +22,7 @@ def test_a_chosen_id_waits_for_its_silent_host_and_is_then_told_of_its_vm(tmp_pa
         restart_the_store(cloud, copy)
         cloud.cli("rebuild", *ORDER)
         settle(cloud, 2)
+        request = request_id(cloud)
         until(lambda: outcome() == "created")
 
         cloud.kill("a")

@@ -14,7 +14,7 @@ SLOWLY = """act = ["sh", "-c", 'touch binding; until [ -e go ]; do sleep 0.1; do
 
 def test_a_request_that_was_granted_before_a_cold_start_goes_to_no_other_host(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), SWITCH: ("switch", {"subnets": [SUBNET]})}
-    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
             cloud.silence(SWITCH)
@@ -24,6 +24,7 @@ def test_a_request_that_was_granted_before_a_cold_start_goes_to_no_other_host(tm
             settle(cloud, 3)
             cloud.kill("b")  # So `a` is chosen.
             settle(cloud, 2)
+            wish["request"] = request_id(cloud)
             cloud.give_up_on(wish, 1)
             until((tmp_path / "binding").exists)
             cloud.start_agent("b")

@@ -16,7 +16,7 @@ TRIES = 3  # On a slow machine, the request may end before the VM is reported.
 
 def answer_to_another_request(folder, makers_terms):
     """It comes before the VM's host has reported to the restored store, and is open through a power cut."""
-    other = {"request": "other", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    other = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     folder.mkdir()
     dark_at = []
 
@@ -27,7 +27,8 @@ def answer_to_another_request(folder, makers_terms):
     with setting_up(), rebuilt(folder, MACHINES, {"subnets": [SUBNET], "volumes": [VOLUME]}) as cloud:
         restart_the_store(cloud, copy)
         settle(cloud, 3)
-        assert provision(cloud, **other | makers_terms | {"request": "maker"})["outcome"] == "created"
+        maker = other | makers_terms | {"request": request_id(cloud)}
+        assert provision(cloud, **maker)["outcome"] == "created"
         cloud.signal("a", signal.SIGSTOP)
         restart_the_store(cloud, restore)
         until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
@@ -38,7 +39,7 @@ def answer_to_another_request(folder, makers_terms):
             return None
         restart_the_store(cloud, wake_the_host)
         settle(cloud, 3)
-        assert provision(cloud, **other | makers_terms | {"request": "maker"})["outcome"] == "created"
+        assert provision(cloud, **maker)["outcome"] == "created"
         told, again = provision(cloud, **other), provision(cloud, **other)
         its = [each for each in cloud.read(0, "audit", kind="provision") if other["request"] in each["why"]]
         was_refused = any(each["what"].startswith("Refused") and each["at"] < dark_at[-1] for each in its)

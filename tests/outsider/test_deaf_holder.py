@@ -34,8 +34,8 @@ def post(cloud, replica, route, body, timeout):
         return ask(connection, f"/v1/{route}", body)[0]
 
 
-def provisions(cloud, replicas):
-    wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+def provisions(cloud, replicas, era):
+    wish = {"request": f"{era}-{uuid.uuid4()}", "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     return any(post(cloud, number, "provision", wish, 3) == 200 for number in replicas)
 
 
@@ -43,24 +43,24 @@ def test_four_of_five_go_on_when_followers_cannot_dial_the_replica_that_proposes
     with Cloud(tmp_path, 5) as cloud, wired(cloud) as wires:
         with setting_up():
             rebuilt(cloud)
-            leader = cloud.leader()
+            leader, era = cloud.leader(), cloud.read(0, "era")
             deaf, *followers = [(leader + step) % 5 for step in range(1, 5)]
             report_through(cloud, deaf)
             until(lambda: cloud.hosts_are("covered"))
             cut(wires, followers, deaf)
             time.sleep(3)
-            until(lambda: provisions(cloud, [leader]))  # The cut alone stops nothing.
+            until(lambda: provisions(cloud, [leader], era))  # The cut alone stops nothing.
             assert cloud.leader() == leader
         with cloud.editing("big") as tables:
             tables["volumes"] = volumes(0, 50)
-        until(lambda: count(cloud, leader, 0) == 50 and provisions(cloud, [leader]), PATIENCE_S)
+        until(lambda: count(cloud, leader, 0) == 50 and provisions(cloud, [leader], era), PATIENCE_S)
 
 
 def test_two_of_three_go_on_when_a_large_decision_is_sent_again_after_its_replica_went_deaf(tmp_path):
     with Cloud(tmp_path, 3) as cloud, wired(cloud) as wires:
         with setting_up():
             rebuilt(cloud)
-            leader = cloud.leader()
+            leader, era = cloud.leader(), cloud.read(0, "era")
             deaf, follower = (leader + 1) % 3, (leader + 2) % 3
             hosts = [cells | {"note": "x" * 8000} for cells in cloud.hosts]  # As large as a roster of 250 hosts.
             decision = {"id": "roster", "what": {"act": "roster", "hosts": hosts}}
@@ -69,4 +69,6 @@ def test_two_of_three_go_on_when_a_large_decision_is_sent_again_after_its_replic
                 cut(wires, [leader, follower], deaf)
                 first.sock.settimeout(1.5)  # After which the Python client, too, asks another.
                 assert ask(first, "/v1/decide", decision)[0] == 0
-        until(lambda: post(cloud, leader, "decide", decision, 3) == 200 and provisions(cloud, [leader]), PATIENCE_S)
+        until(
+            lambda: post(cloud, leader, "decide", decision, 3) == 200 and provisions(cloud, [leader], era), PATIENCE_S
+        )

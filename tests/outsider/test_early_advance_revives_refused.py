@@ -4,28 +4,26 @@ import signal
 import uuid
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore
 
 
 def test_a_request_that_was_refused_makes_no_vm_after_a_restore(tmp_path):
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
-    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
 
         def status():
             return cloud.get(0, "status")[1]
 
         with setting_up():
+            wish["request"] = request_id(cloud)
             cloud.signal("sw", signal.SIGSTOP)
             cloud.give_up_on(wish, 0.5)
             until(lambda: status().get("provisioning"))
             restart_the_store(cloud, copy)
-            cloud.signal("sw", signal.SIGCONT)  # A chosen id waits until it has vouched.
-            until(lambda: cloud.hosts_are("covered"))
-            cloud.signal("sw", signal.SIGSTOP)
-            assert provision(cloud, **wish)["outcome"] == "refused"  # It is not sent again after this.
             cloud.signal("sw", signal.SIGCONT)
+            assert provision(cloud, **wish)["outcome"] == "lapsed"  # It is not sent again after this.
             until(lambda: cloud.hosts_are("covered"))
             assert provision(cloud)["outcome"] == "created"  # So both agents remember the history that is lost.
             for host in machines:

@@ -10,7 +10,7 @@ from random import Random
 
 import pytest
 
-from tests.outsider.cloud import ORDER, Cloud, slow, until
+from tests.outsider.cloud import NO_ERA_YET, ORDER, Cloud, slow, until
 from tests.outsider.estate import row, write_tables
 from tests.outsider.small_cloud import request_id
 
@@ -61,8 +61,11 @@ class Tempter:
             self.answers.append(self.cloud.get(replica, "read", kind="ip", id="10.2.0.9", within="reg")[1])
 
     def _wish(self, replica, cells):
+        era = NO_ERA_YET
         while not self._stop.wait(0.02):
-            self.answers.append(provision(self.cloud, replica, cells["subnet"], cells["ip"]))
+            if (told := self.cloud.get(replica, "era"))[0] == 200:
+                era = told[1]
+            self.answers.append(provision(self.cloud, replica, cells["subnet"], cells["ip"], f"{era}-{uuid.uuid4()}"))
 
     def judge(self):
         wrong = [each for each in self.answers if each.get("state") == "absent" or each.get("outcome") == "created"]
@@ -71,9 +74,9 @@ class Tempter:
         print(f"{len(self.answers)} calls")
 
 
-def provision(cloud, replica, subnet, ip, request=""):
+def provision(cloud, replica, subnet, ip, request):
     wish = {
-        "request": request or uuid.uuid4().hex,
+        "request": request,
         "vm": str(uuid.uuid4()),
         "vcpus": 1,
         "ram_mb": 1,

@@ -7,7 +7,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
 
@@ -31,7 +31,7 @@ def last_answer(cloud, wish):
 
 def test_a_request_that_is_repeated_while_a_restored_store_starts_makes_no_second_vm(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
-    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud, ThreadPoolExecutor(1) as client:
 
         def status():
@@ -51,6 +51,7 @@ def test_a_request_that_is_repeated_while_a_restored_store_starts_makes_no_secon
             cloud.start_agent("a")
             settle(cloud, 3)
             only("a", "b")
+            wish["request"] = request_id(cloud)
             assert provision(cloud, **wish)["host"] == "a"
             cloud.kill("a")
             cloud.start_agent("b")
@@ -69,7 +70,6 @@ def test_a_request_that_is_repeated_while_a_restored_store_starts_makes_no_secon
             cloud.ready()
             if CONTROL:
                 told = client.submit(last_answer, cloud, wish)
-            until(lambda: status().get("provisioning"))
             cloud.advance()
             for host in ("b", "sw"):
                 cloud.signal(host, signal.SIGCONT)

@@ -53,7 +53,7 @@ def test_no_order_of_an_ended_incident_is_sent(tmp_path):
 
         for incident, victim in enumerate(hosts):
             cloud.cli("seal", "--all")
-            with Load(cloud, [("s", "10.1")], with_eras=True) as load:
+            with Load(cloud, [("s", "10.1")]) as load:
                 load.goes_on()
                 disturb(cloud, incident)
                 load.goes_on()

@@ -12,7 +12,7 @@ from tests.outsider.small_cloud import SUBNET, decide, provision, request_id, ro
 from tests.outsider.test_override import awaits_an_override, override
 from tests.outsider.test_override_on_slow_links import SlowLinks
 
-ORDER = {"request": "order-77", "vcpus": 1, "ram_mb": 1, "subnet": "new"}
+ORDER = {"vcpus": 1, "ram_mb": 1, "subnet": "new"}
 
 
 def cut_off_while_busy(cloud, links, leader, callers):
@@ -41,7 +41,8 @@ def test_a_refused_request_makes_no_vm(tmp_path, callers):
             cut_off_while_busy(cloud, links, leader := cloud.leader(), callers)
             cloud.ready(*(others := [number for number in cloud.replicas if number != leader]))
             until(lambda: cloud.hosts_are("covered"))
-            until(lambda: cloud.write(others[0], "provision", **ORDER)["outcome"] == "refused")
+            order = ORDER | {"request": f"{cloud.read(others[0], 'era')}-77"}
+            until(lambda: cloud.write(others[0], "provision", **order)["outcome"] == "refused")
 
             cloud.signal("a", signal.SIGSTOP)
             for number in others:
@@ -57,5 +58,5 @@ def test_a_refused_request_makes_no_vm(tmp_path, callers):
             decide(cloud, "addsubnet", subnet="new", network="m", cidr="10.9.0.0/24")
             roll_call(cloud)
             assert provision(cloud, subnet="new")["outcome"] == "created"
-            again = cloud.write(0, "provision", **ORDER)
+            again = cloud.write(0, "provision", **order)
         assert again["outcome"] != "created", again

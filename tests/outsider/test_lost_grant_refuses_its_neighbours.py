@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up, state
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, request_id, roll_call, setting_up, state
 from tests.outsider.test_queued_create_outlives_its_grant import IP, wish_for
 from tests.outsider.test_queued_step_outlives_its_proof import Slow
 
@@ -22,6 +22,7 @@ def test_a_create_that_loses_its_address_costs_those_behind_it_nothing(tmp_path)
             roll_call(cloud)
             cloud.signal(b, signal.SIGSTOP)  # So that all are granted on one answer of its.
             for count, wish in enumerate(wishes, 1):
+                wish["request"] = request_id(cloud)
                 pool.submit(cloud.post, 0, "provision", **wish, host=b)
                 until(lambda count=count: cloud.get(0, "status")[1].get("provisioning") == count)
             cloud.signal(b, signal.SIGCONT)

@@ -3,10 +3,10 @@
 import json
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
-WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--host", "a")
+WISH = ("provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--host", "a", "--request")
 
 
 def migrate(cloud):
@@ -25,13 +25,13 @@ def test_a_lost_request_is_not_refused_while_its_vm_runs_on_another_host(tmp_pat
             return seen.get("state"), seen.get("host")
 
         def ended():
-            again = json.loads(cloud.cli(*WISH, codes=(0, 3, 6)))
+            again = json.loads(cloud.cli(*WISH, request, codes=(0, 3, 6)))
             return (again["problem"] or {}).get("code") != "unanswered" and again
 
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)
-            vm = json.loads(cloud.cli(*WISH))["vm"]
+            vm = json.loads(cloud.cli(*WISH, request := request_id(cloud)))["vm"]
             if not CONTROL:
                 migrate(cloud)
             roll_call(cloud)

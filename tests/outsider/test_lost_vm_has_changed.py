@@ -71,8 +71,8 @@ def test_a_request_does_not_lapse_while_its_vm_runs_with_another_port(tmp_path):
         assert outcome_of(cloud, wish) in ("created", "uncertain")
 
 
-def test_a_chosen_id_does_not_double_a_vm_that_has_left_its_first_subnet(tmp_path):
-    with made_after_the_copy(tmp_path, request="order-77") as (cloud, wish, first):
+def test_a_repeat_does_not_double_a_vm_that_has_left_its_first_subnet(tmp_path):
+    with made_after_the_copy(tmp_path) as (cloud, wish, first):
         if not CONTROL:
             plug_into_the_wide_subnet(cloud, first["vm"], "b")
         lose_the_request(cloud, silent=["b"])

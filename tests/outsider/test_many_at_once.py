@@ -69,7 +69,7 @@ def test_a_class_plan_removes_only_stopped_duplicates_each_once(tmp_path, fault)
         def deleted():
             return [act["rows"]["vms"][0]["vm"] for act in cloud.acts() if act["action"] == "delete"]
 
-        with Load(cloud, [("s", "10.1")], with_eras=True) as load:
+        with Load(cloud, [("s", "10.1")]) as load:
             cloud.spawn("apply", "apply", "plan.json", "--json")
             until(lambda: len(deleted()) > 3)
             fault(cloud)

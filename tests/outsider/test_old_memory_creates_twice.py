@@ -5,7 +5,7 @@ import signal
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
-from tests.outsider.small_cloud import CONTROL, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, request_id, roll_call, setting_up
 
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 
@@ -13,7 +13,7 @@ SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
 def test_a_create_that_an_old_memory_lacks_is_not_run_again(tmp_path):
     with Cloud(tmp_path) as cloud:
         a, b = f"a{cloud.port}", f"b{cloud.port}"
-        wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "host": a}
+        wish = {"vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "host": a}
         with setting_up():
             cloud.start(*cloud.replicas)
             machines = {a: ("hypervisor", {}), b: ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
@@ -22,8 +22,9 @@ def test_a_create_that_an_old_memory_lacks_is_not_run_again(tmp_path):
             roll_call(cloud)
             (memory,) = (tmp_path / f"agents/{a}").rglob("memory")
             shutil.copy(memory, tmp_path / "older")
-            terms = ("--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--host", a, "--request", "r", "--vm", wish["vm"])
-            cloud.spawn("caller", "provision", *terms)
+            request = wish["request"] = request_id(cloud)
+            terms = ("--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--host", a, "--vm", wish["vm"])
+            cloud.spawn("caller", "provision", *terms, "--request", request)
             until(lambda: cloud.tables(a).get("vms"))
             cloud.kill(a)
             cloud.signal(b, signal.SIGSTOP)

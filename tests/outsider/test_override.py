@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tests.outsider.cloud import Cloud, Load, slow, until
+from tests.outsider.cloud import LATER, Cloud, Load, slow, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import request_id
 
@@ -35,7 +35,7 @@ def makes_nothing(answer):
 
 def still_granted(cloud, load, replica):
     granted = [(wish, answer) for wish, answer in load.provisions if answer.get("outcome") == "created"]
-    return all(cloud.write(replica, "provision", **wish) == answer for wish, answer in granted)
+    return all(cloud.write(replica, "provision", **wish) | LATER == answer | LATER for wish, answer in granted)
 
 
 @pytest.mark.parametrize(
@@ -78,11 +78,11 @@ def test_after_an_override_that_loses_history_no_address_is_given_twice(tmp_path
         cloud.start(0, 1)
         until(lambda: "empty disk" in str(cloud.get(0, "status")[1]) and awaits_an_override(cloud, 0, unheard=True))
         override(cloud, 0)
+        cloud.ready(0)
         wishes = [
-            {"request": f"r{n}", "vm": f"v{n}", "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": grant["ip"]}
+            {"request": request_id(cloud), "vm": f"v{n}", "vcpus": 1, "ram_mb": 1, "subnet": "wide", "ip": grant["ip"]}
             for n, grant in enumerate(load.granted)
         ]
-        cloud.ready(0)
         assert makes_nothing(cloud.write(0, "provision", **wishes[0]))
         until(lambda: cloud.read(0, "status")["phase"] == "rolled-back")
         cloud.start(2)

@@ -6,7 +6,7 @@ import uuid
 import pytest
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import provision, rebuilt, setting_up
+from tests.outsider.small_cloud import provision, rebuilt, request_id, setting_up
 from tests.outsider.test_restore_credits_another_request import OTHER
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
@@ -22,9 +22,10 @@ def outcome(cloud, wish):
 
 
 def ask_through_a_power_cut(cloud, wish):
-    """After a cold start, a request stays open for 6 s while an agent is silent."""
+    """Gives it a new id. After a cold start, a request stays open for 6 s while an agent is silent."""
     cloud.signal("sw", signal.SIGSTOP)
     restart_the_store(cloud, lambda *_: None)
+    wish["request"] = request_id(cloud)
     cloud.give_up_on(wish, 2.5)
     restart_the_store(cloud, lambda *_: None)
     cloud.signal("sw", signal.SIGCONT)
@@ -34,18 +35,19 @@ def ask_through_a_power_cut(cloud, wish):
 @pytest.mark.parametrize("power_cut", [False, True])
 def test_a_power_cut_after_a_restore_does_not_swap_the_outcomes_of_two_requests(tmp_path, power_cut):
     machines = {"a": ("hypervisor", {}), "sw": ("switch", {"subnets": [SUBNET]})}
-    maker = {"request": "maker", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "t"}
+    maker = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "t"}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET, OTHER]}) as cloud:
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)
+            maker["request"] = request_id(cloud)
             assert provision(cloud, **maker)["outcome"] == "created"
             restart_the_store(cloud, restore)
             until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
             cloud.advance()
             settle(cloud, 2)
-            for number in range(TRIES if power_cut else 1):
-                other = maker | {"request": f"other-{number}", "subnet": "s", "ram_mb": 2}
+            for _ in range(TRIES if power_cut else 1):
+                other = maker | {"request": request_id(cloud), "subnet": "s", "ram_mb": 2}
                 if power_cut:
                     ask_through_a_power_cut(cloud, other)
                 if (told := outcome(cloud, other))["outcome"] == "created":

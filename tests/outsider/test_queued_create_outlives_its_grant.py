@@ -6,14 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import random_id
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up, state
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, request_id, roll_call, setting_up, state
 from tests.outsider.test_queued_step_outlives_its_proof import CREATES, Slow
 
 IP = "10.1.0.200"
 
 
 def wish_for(name, ip):
-    return {"request": name, "vm": random_id(name), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": ip}
+    return {"vm": random_id(name), "vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": ip}
 
 
 def test_no_vm_is_created_with_an_address_that_the_store_has_long_known_on_another_host(tmp_path):
@@ -33,6 +33,7 @@ def test_no_vm_is_created_with_an_address_that_the_store_has_long_known_on_anoth
             roll_call(cloud)
             cloud.signal(b, signal.SIGSTOP)  # So that all are granted on one answer of its.
             for count, wish in enumerate(wishes, 1):
+                wish["request"] = request_id(cloud)
                 pool.submit(cloud.post, 0, "provision", **wish, host=b)
                 until(lambda count=count: cloud.get(0, "status")[1].get("provisioning") == count)
             if CONTROL:

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
-from tests.outsider.small_cloud import CONTROL, SUBNET, roll_call, setting_up, state
+from tests.outsider.small_cloud import CONTROL, SUBNET, request_id, roll_call, setting_up, state
 
 CREATES, CREATE_S = 6, 10  # Each is well within the 30 s that an action may take.
 # A create takes CREATE_S, or less once the file `go` is there.
@@ -30,7 +30,7 @@ def provide(cloud, host, pool):
     """Ordinary provisions, asked for together. The host is stopped so that all are granted on one answer of its."""
     cloud.signal(host, signal.SIGSTOP)
     for number in range(CREATES):
-        wish = {"request": f"r{number}", "vm": random_id(f"new{number}"), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+        wish = {"request": request_id(cloud), "vm": random_id(f"new{number}"), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
         pool.submit(cloud.post, 0, "provision", **wish, host=host)
     until(lambda: cloud.get(0, "status")[1].get("provisioning") == CREATES)
     cloud.signal(host, signal.SIGCONT)

@@ -1,8 +1,8 @@
-"""See journal/bugs/refused-after-its-vm-was-deleted.md. In the control, the request's id has an era."""
+"""See journal/bugs/refused-after-its-vm-was-deleted.md."""
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import change, rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, provision, request_id, roll_call, setting_up
+from tests.outsider.small_cloud import SUBNET, provision, request_id, roll_call, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 
@@ -11,7 +11,7 @@ def test_a_lost_request_is_not_refused_once_the_store_has_seen_its_vm(tmp_path):
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 1)
-            request = request_id(cloud) if CONTROL else "order-77"
+            request = request_id(cloud)
             first = provision(cloud, request=request, vm="web")
             assert first["outcome"] == "created"
             roll_call(cloud)

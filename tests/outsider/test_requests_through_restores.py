@@ -31,7 +31,7 @@ class Callers:
             if status != 200:
                 continue
             subnet = dice.choice(SUBNETS)
-            wish = {"request": f"{dice.choice([era, era, 'chosen'])}-{uuid.uuid4().hex}", "subnet": subnet["subnet"]}
+            wish = {"request": f"{era}-{uuid.uuid4().hex}", "subnet": subnet["subnet"]}
             hot = f"{subnet['cidr'][:4]}.200.{1 + len(self.wishes) // 6 % 250}"
             self.wishes.append(wish := wish | {"name": wish["request"], "ip": dice.choice(["", hot])})
             for each in (wish, dice.choice(self.wishes)):
@@ -89,8 +89,7 @@ def last_word(cloud, wish, caught):
             if all(act["rows"]["vms"][0]["vm"] != vm for act in creates(cloud)):
                 assert caught.setdefault(host, vm) == vm, answer
                 cloud.cli("abandon", vm)
-        is_never_served = status == 202 and answer["problem"]["code"] == "request-id-unproven"
-        return (status in (200, 409, 410) or (is_never_served and wish["request"].startswith("chosen"))) and answer
+        return status in (200, 409, 410) and answer
 
     return until(ask)
 

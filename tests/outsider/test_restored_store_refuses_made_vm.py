@@ -6,9 +6,9 @@ import shutil
 import pytest
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, roll_call, setting_up, state
+from tests.outsider.small_cloud import CONTROL, SUBNET, rebuilt, request_id, roll_call, setting_up, state
 
-WISH = ("provision", "--request", "order-77", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--host", "a")
+WISH = ("provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--host", "a", "--request")
 
 
 @pytest.mark.parametrize("when", ["rolled back", "its host is silent", "its VM is reported"])
@@ -29,7 +29,7 @@ def test_a_request_whose_vm_runs_is_not_refused(tmp_path, when):
         with setting_up():
             restart(shutil.copytree)
             until(lambda: cloud.hosts_are("covered"))
-            vm = json.loads(cloud.cli(*WISH))["vm"]
+            vm = json.loads(cloud.cli(*WISH, request := request_id(cloud)))["vm"]
             if when == "its host is silent":
                 cloud.kill("a")
             if not CONTROL:
@@ -43,7 +43,7 @@ def test_a_request_whose_vm_runs_is_not_refused(tmp_path, when):
                 until(lambda: state(cloud, "vm", vm) == "live")
 
         def ended():
-            again = json.loads(cloud.cli(*WISH, codes=(0, 3, 6)))
+            again = json.loads(cloud.cli(*WISH, request, codes=(0, 3, 6)))
             return (again["problem"] or {}).get("code") != "unanswered" and again
 
         assert until(ended)["outcome"] != "refused"

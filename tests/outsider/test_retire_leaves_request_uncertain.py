@@ -4,6 +4,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
+from tests.outsider.small_cloud import request_id
 
 
 @pytest.mark.parametrize("fate", ["retired", "restarted"])
@@ -14,9 +15,10 @@ def test_a_request_that_reached_no_hypervisor_gets_an_outcome(tmp_path, fate):
         volumes = [row("volumes", "v", node, 1, "p", "false")]
         cloud.add_agents({host: ("hypervisor", {"vms": []}), node: ("storage", {"volumes": volumes})}, act_s=3)
         cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", "")]})
-        wish = {"request": "r", "vm": random_id("db"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "volume": "v"}
-        config = ("--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--volume", "v", "--request", "r", "--vm", wish["vm"])
-        cloud.spawn("caller", "provision", *config)
+        request = request_id(cloud)
+        wish = {"request": request, "vm": random_id("db"), "vcpus": 1, "ram_mb": 1, "subnet": "s", "volume": "v"}
+        config = ("--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--volume", "v", "--vm", wish["vm"])
+        cloud.spawn("caller", "provision", *config, "--request", request)
         until(cloud.acts)
         cloud.kill(node)
         cloud.kill("caller")

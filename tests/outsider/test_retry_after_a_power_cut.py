@@ -4,7 +4,6 @@ import json
 import re
 import uuid
 
-from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_the_store, settle
 
@@ -12,10 +11,6 @@ from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_
 def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_was_back(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "ab"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
-
-    def retry():
-        status, answer = cloud.post(0, "provision", request="retry", host="b", **wish)
-        return answer if status in (200, 409) else None
 
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
@@ -30,5 +25,5 @@ def test_a_refused_vm_is_made_after_a_power_cut_and_an_advance_once_every_agent_
             if not CONTROL:
                 cloud.advance()
                 settle(cloud, 3)
-            second = until(retry)
+            second = provision(cloud, host="b", **wish)
         assert second["outcome"] == "created", json.dumps(second)

@@ -3,7 +3,6 @@
 import re
 import uuid
 
-from tests.outsider.cloud import until
 from tests.outsider.small_cloud import CONTROL, provision, rebuilt, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_the_store, settle
 
@@ -11,10 +10,6 @@ from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, restart_
 def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_refused(tmp_path):
     machines = {host: ("hypervisor", {}) for host in "abc"} | {"sw": ("switch", {"subnets": [SUBNET]})}
     wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
-
-    def retry():
-        status, answer = cloud.post(0, "provision", request="retry", host="b", **wish)
-        return answer if status in (200, 409) else None
 
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}) as cloud:
         with setting_up():
@@ -29,5 +24,5 @@ def test_a_host_that_falls_silent_later_does_not_block_a_vm_that_this_store_has_
             settle(cloud, 4)
             cloud.kill("c")
             settle(cloud, 3)
-            second = until(retry)
+            second = provision(cloud, host="b", **wish)
         assert second["outcome"] == "created", second

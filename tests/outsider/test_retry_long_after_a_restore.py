@@ -28,7 +28,5 @@ def test_a_silent_host_does_not_block_a_vm_that_the_store_has_refused_since_ever
             until(lambda: cloud.get(0, "status")[1].get("hosts", {}).get("silent") == 1)
             first = provision(cloud, vm=(vm := str(uuid.uuid4())), host="a")
             assert first["outcome"] == "refused", first
-            chosen = cloud.write(0, "provision", request="retry", vm=vm, vcpus=1, ram_mb=1, subnet="s", host="b")
-            second = provision(cloud, vm=vm, host="b", **({"request": "retry"} if CONTROL else {}))
-        assert CONTROL or chosen["outcome"] == "uncertain", chosen
+            second = provision(cloud, vm=vm, host="b")
         assert second["outcome"] == "created", json.dumps(second)

@@ -26,7 +26,8 @@ def test_a_request_for_the_vm_id_of_an_open_one_is_refused(tmp_path, power_cut):
             config.write_text(re.sub(r"act = \[[^]]*]", 'act = ["true"]', config.read_text()))  # So it stays open.
             cloud.start_agent("a")
             settle(cloud, 1)
-            until(lambda: "Nobody knows" in json.dumps(ask("first", 1, "unanswered")))
+            first = request_id(cloud)
+            until(lambda: "Nobody knows" in json.dumps(ask(first, 1, "unanswered")))
             if power_cut:
                 cloud.kill("a")  # Or the first would lapse.
                 restart_the_store(cloud, lambda *_: None)

@@ -8,7 +8,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
-from tests.outsider.small_cloud import provision, rebuilt, setting_up
+from tests.outsider.small_cloud import provision, rebuilt, request_id, setting_up
 from tests.outsider.test_power_cut_credits_another_request import outcome
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
 
@@ -19,7 +19,7 @@ MACHINES = {"a": ("hypervisor", {}), "b": ("hypervisor", {}), "sw": ("switch", {
 
 def make_vms_on_b(cloud):
     wish = {"vcpus": 1, "ram_mb": 1, "subnet": "s"}
-    makers = [wish | {"request": f"maker-{n}", "vm": str(uuid.uuid4()), "host": "b"} for n in range(TRIES)]
+    makers = [wish | {"request": request_id(cloud), "vm": str(uuid.uuid4()), "host": "b"} for _ in range(TRIES)]
     assert all(provision(cloud, **maker)["outcome"] == "created" for maker in makers)
     return makers
 
@@ -34,10 +34,10 @@ def restore_and_advance(cloud, hosts):
 def repeat_beside_a_rival(cloud, makers, has_a_registrar=False):
     """The rival has the VM id, and stays open for some seconds, while the store waits for `a`."""
     for maker in makers:
-        rival = maker | {"request": uuid.uuid4().hex, "ram_mb": 2, "host": "a"}
         cloud.signal("a", signal.SIGSTOP)
         if not has_a_registrar:
             restart_the_store(cloud, lambda *_: None)  # Or the rival would be answered at once.
+        rival = maker | {"request": request_id(cloud), "ram_mb": 2, "host": "a"}
         cloud.give_up_on(rival, 1)
         repeated = outcome(cloud, maker)
         was_open = cloud.get(0, "status")[1].get("provisioning")

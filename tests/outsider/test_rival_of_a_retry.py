@@ -8,7 +8,7 @@ import pytest
 
 from tests.outsider.cloud import own_name, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import provision, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import provision, rebuilt, request_id, roll_call, setting_up
 
 SLOW = own_name("b")
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
@@ -35,7 +35,7 @@ def test_a_store_that_has_lost_nothing_refuses_the_rival_of_an_open_request(tmp_
             first = provision(cloud, vm=vm if is_a_retry else str(uuid.uuid4()), host="a", ip=FIRST)
             assert first["outcome"] == "refused" and cloud.tables("sw").get("ips"), first
             pool.submit(provision, cloud, vm=vm, host=SLOW, ip=SECOND)
-            wish = {"request": "rival", "vm": vm, "vcpus": 2, "ram_mb": 1, "subnet": "s"}
+            wish = {"request": request_id(cloud), "vm": vm, "vcpus": 2, "ram_mb": 1, "subnet": "s"}
             try:
                 until(begun.exists)
                 rival = until(lambda: cloud.post(0, "provision", **wish)[1].get("problem"))

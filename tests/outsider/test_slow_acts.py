@@ -10,6 +10,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, ask, slow, until
 from tests.outsider.estate import row
+from tests.outsider.small_cloud import request_id
 
 pytestmark = slow
 WISH = {"vcpus": 1, "ram_mb": 1, "subnet": "s", "ip": "10.1.0.9"}
@@ -24,7 +25,7 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
         cloud.add_agents({a: ("hypervisor", {"vms": []}), b: ("hypervisor", {"vms": []})}, act_s=-seconds)
         cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", "")]})
         cloud.cli("seal", "s")  # So only the reservation stands in the rival's way.
-        wish, answers = WISH | {"request": "r", "vm": "slow", "host": a}, []
+        wish, answers = WISH | {"request": request_id(cloud), "vm": "slow", "host": a}, []
 
         def insist():
             with contextlib.closing(cloud.connect(0)) as connection:
@@ -46,7 +47,7 @@ def test_a_slow_create_keeps_its_address_and_happens_once(tmp_path, seconds, fau
         elif fault == "epoch":
             cloud.cli("epoch", "advance", codes=(0, 5, 6))
         for number in count():
-            rival = cloud.post(number % 3, "provision", **WISH, request=f"r{number}", vm=f"rival{number}", host=b)
+            rival = cloud.post(number % 3, "provision", **WISH, request=request_id(cloud), vm=f"rival{number}", host=b)
             assert rival[1].get("outcome") != "created"
             if asking.done():
                 break

@@ -32,8 +32,10 @@ def test_two_provisions_of_one_address_leave_the_store_running(tmp_path, network
         cloud.rebuild({"subnets": subnets})
         cloud.cli("seal", "r")  # So that the second needs no answer from the busy host.
 
+        era = cloud.read(0, "era")
+
         def provision(subnet, host):
-            wish = {"request": subnet, "vm": random_id(subnet), "vcpus": 1, "ram_mb": 1, "subnet": subnet}
+            wish = {"request": f"{era}-{subnet}", "vm": random_id(subnet), "vcpus": 1, "ram_mb": 1, "subnet": subnet}
             return cloud.post(0, "provision", **wish, ip=IP, host=host)[1].get("outcome")
 
         with (tmp_path / f"{slow}.json.lock").open("w") as lock:

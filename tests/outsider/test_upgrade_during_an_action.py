@@ -6,6 +6,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import random_id, row
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 
 pytestmark = slow
@@ -34,13 +35,14 @@ def wait(holds):
 @pytest.mark.parametrize("upgraded", [True, False])
 def test_a_create_that_is_under_way_is_not_run_again(tmp_path, old, upgraded):  # noqa: F811
     source, host = old if upgraded else None, f"hv-{random_id(str(tmp_path))}"  # Agents find actions by host name.
-    wish = {"request": "r", "vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    wish = {"vm": random_id("new"), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with Gated(tmp_path, source=source) as cloud:
         try:
             cloud.start(*cloud.replicas, source=source)
             cloud.add_agents({host: ("hypervisor", {})}, source=source)
             cloud.rebuild({"subnets": [row("subnets", "s", "n", "10.1.0.0/24", "", "")]}, source=source)
             cloud.cli("roster", "confirm", "roster/hosts.csv", source=source)
+            wish["request"] = request_id(cloud)
             cloud.post(0, "provision", **wish)
             wait((tmp_path / "begun").exists)
             cloud.running[host].terminate()  # As its unit does, with KillMode=process.

@@ -7,7 +7,7 @@ import uuid
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, SUBNET, provision, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, SUBNET, provision, request_id, roll_call, setting_up
 from tests.outsider.test_upgrade import latest, old, stop  # noqa: F401
 
 pytestmark = [slow, latest]
@@ -74,19 +74,19 @@ def test_a_sealed_subnet_waits_for_a_silent_host_after_the_copy_from_before_the_
 def test_a_request_that_was_open_in_that_copy_is_neither_refused_nor_carried_out_again(tmp_path, old):  # noqa: F811
     subnet = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
     machines = HYPERVISORS | {"sw": ("switch", {"subnets": [subnet]})}
-    wish = {"request": "r", "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"}
     with released(tmp_path, None if CONTROL else old, machines, subnet) as cloud:
         with setting_up():
+            wish["request"] = request_id(cloud)
             cloud.signal("sw", signal.SIGSTOP)
             cloud.give_up_on(wish, 0.5)
             until(lambda: cloud.get(0, "status")[1].get("provisioning"))
             copy_the_store(cloud)
-            start(cloud, "a", "b", "sw")  # The request's era has ended, so it runs only once all have answered.
+            start(cloud, "a", "b", "sw")
             until(lambda: are_covered(cloud, 3))
-            roll_call(cloud)
+            assert (first := provision(cloud, **wish))["outcome"] == "lapsed", first
             cloud.kill("a")
-            until(lambda: are_covered(cloud, 2))
-            assert (first := provision(cloud, **wish))["host"] == "b", first
+            assert provision(cloud, vm=wish["vm"], host="b")["outcome"] == "created"
             restore_the_store(cloud)
             start(cloud)
             cloud.advance()

@@ -6,6 +6,7 @@ import pytest
 
 from tests.outsider.cloud import Cloud, slow, until
 from tests.outsider.estate import random_id
+from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import SUBNETS, is_migrated, latest, old, upgrade  # noqa: F401
 
 pytestmark = slow
@@ -33,10 +34,10 @@ def test_a_repeat_after_the_upgrade_makes_no_second_vm(tmp_path, old, restarted)
             until(lambda: is_migrated(cloud))
             upgrade(cloud)
         cloud.cli(*WISH, "order-77", codes=(0, 2))
-        assert vms() == {first} and first in cloud.log("cli")
+        assert vms() == {first}
         assert provision("order-77", "--vm", first) == first
         cloud.cli(*WISH, "order-77", codes=(2,))
 
-        # Both ways to a new VM work, and can be repeated.
-        ways = [("order-78", "--name", "web"), ("order-79", "--vm", random_id("new"))]
+        # New requests work, and can be repeated.
+        ways = [(request_id(cloud),), (request_id(cloud), "--vm", random_id("new"))]
         assert vms() | {provision(*way) for way in ways * 2} == vms() and len(vms()) == 3

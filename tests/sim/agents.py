@@ -139,7 +139,6 @@ class Agent(Process):
                 case effects.Send(link, message) if link in self.ends:
                     if isinstance(message, wire.Report):
                         self.sim.promises.reporting(self, link, message)
-                    self.sim.promises.has_a_forerunner |= isinstance(message, wire.Hello) and message.store == "old"
                     if message := self.intercept(message):
                         self.ends[link].send(message)
                 case effects.Look():

@@ -214,12 +214,9 @@ def _never(*_):
 RESTORES = {
     "an id acts only in its era": [(outcomes, "is_of_another_era", _never)],
     "an open request never goes on": [(eras, "end_jobs", lambda *_: None)],
-    "a chosen id may be a repeat": [(repeats, "may_be_a_repeat", lambda *_, **__: None)],
     "a request lapses only once every host has answered": [(repeats, "_unanswered", lambda *_: None)],
-    "an error for other terms is final": [(terms, "is_contested", _never)],
     "a VM shows the id of its request": [(marks, "made_with", lambda _: ("", ""))],
     "a random UUID is not new after a known loss": [(novelty, "of_random_uuids", lambda _: None)],
-    "a chosen id is not new after a loss": [(novelty, "of_chosen_ids", lambda _: None)],
 }
 
 

@@ -3,7 +3,7 @@ they are no breach one by one. Their shares have ceilings, or a rule that refuse
 
 from math import inf
 
-from rollcall.model.request_ids import era_of, has_derived_vm
+from rollcall.model.request_ids import has_derived_vm
 from tests.sim.truth import may_be_given
 
 # Each figure, and what it is a share of.
@@ -20,9 +20,7 @@ FIGURES = {
     "unknown reads within a gap": "reads of gone VMs within a gap",
     # Nor these until a person speaks, since a forgotten step may take any address or VM id. No other figure has them.
     "requests not granted beside a forgetful host": "requests beside a forgetful host",
-    # Nor can any serve these once a history may be lost. They count as plain requests, but not as not granted.
-    "chosen ids left uncertain": "plain requests with a chosen id",
-    # Final answers other than a grant, within a gap or not. A caller also meets the chosen ids left uncertain.
+    # Within a gap or not.
     "all plain requests not granted": "all plain requests",
     "all plain requests not granted, with no host silent": "all plain requests, with no host silent",
     "all unknown reads": "all reads of VMs at rest",
@@ -80,8 +78,6 @@ class Needless:
             figure = "requests not granted within a gap" if waits else "plain requests not granted"
             self._count(figure, answer.outcome != "created")
             self._count("all plain requests not granted", answer.outcome != "created")
-            if not era_of(request.request):
-                self._count("chosen ids left uncertain", False)
             if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
                 self.sim.counts[f"{figure}, with no host silent"] -= 1
                 self.sim.counts["plain requests that lapsed, with no host silent"] += 1
@@ -112,13 +108,6 @@ class Needless:
 
     def recovered(self):
         """At the end of a seed."""
-        receipts = self.sim.promises.receipts
-        for id, sent in receipts.sent.items():
-            if not (era_of(id) or id in receipts.told) and self._is_plain(sent.request):
-                self._count("chosen ids left uncertain", True)
-                self._count("all plain requests not granted", False)
-                if self._sent_in_a_gap[id]:
-                    self._count("requests not granted within a gap", False)
         self.sim.counts["VMs that are gone"] = sum(
             n[0] == "vms" and n not in self.truth.lives for n in self.truth.known
         )

@@ -88,13 +88,18 @@ class Clients(Caller):
         for kept in (self.waiting, self.answers, self._answered, self._refused):
             kept.clear()
 
-    def new_id(self, chosen=False):
-        era, own = self.sim.promises.history.era, f"q{next(self.sim.ids)}"
-        return own if chosen or not era else f"{era_name(era)}-{own}"
+    def new_id(self, is_careless=False):
+        """A careless caller first tries one with no era."""
+        own = f"q{next(self.sim.ids)}"
+        if is_careless:
+            request = requests.Provision(request=own, vm=own, vcpus=1, ram_mb=1, subnet="flat")
+            if (code := self.sim.reader().objection_to(request)) != "request-id-has-no-era":
+                raise Violation("era", f"the id {own} has no era, and gets {code}")
+        return f"{era_name(self.sim.promises.history.era)}-{own}"
 
-    def provision(self, vm=None, chosen=False, **terms):
+    def provision(self, vm=None, is_careless=False, **terms):
         """The VM's id is random unless it is given. An empty one is derived."""
-        id, vm = self.new_id(chosen), str(UUID(int=self.random.getrandbits(128), version=4)) if vm is None else vm
+        id, vm = self.new_id(is_careless), str(UUID(int=self.random.getrandbits(128), version=4)) if vm is None else vm
         terms = {"vcpus": 2, "ram_mb": 2048, "subnet": "flat"} | terms
         request = requests.Provision(request=id, vm=vm, name=id.rpartition("-")[2], **terms)
         return self.ask(replace(request, vm=vm_for(request)))
@@ -151,7 +156,7 @@ class Clients(Caller):
         hosts = [box.host for box in self.sim.truth.boxes.values() if box.kind == "hypervisor"]
         return self.provision(
             choice(self.own_ids) if self.own_ids and self.random.random() < 0.4 else None,
-            chosen=self.random.random() < 0.2,
+            is_careless=self.random.random() < 0.2,
             subnet=choice(self.subnets),
             ip=choice(["", "", "", "10.0.0.1", "10.0.0.2", "10.0.0.2", "10.0.0.3", "10.0.0.4"]),
             volume=choice(["", "", "", "v1", "v2", "shared"]),

@@ -13,8 +13,6 @@ from tests.sim.truth import flat, is_gateway, may_be_given
 
 class Promises:
     def __init__(self, sim):
-        self.has_lost_a_witness = self.has_a_forerunner = False
-        self._disks_lost, self._heard_in = set(), {}  # By host: the era of its last report that followed a saved one.
         self.sim, self.truth, self.clock = sim, sim.truth, sim.clock
         self.owed, self.receipts = Owed(sim), Receipts(sim)
         self.answers = Answers(sim, self.owed)
@@ -69,7 +67,6 @@ class Promises:
     # What agents do.
 
     def disk_replaced(self, agent):
-        self._disks_lost.add(agent.host)
         self.sim.forgetting.disk_lost(agent.host)
         self._fenced.pop(agent, None)
         self._obeyed.pop(agent, None)
@@ -78,12 +75,6 @@ class Promises:
         session = agent.core.lines[link].session
         self.sim.counts["reports"] += 1
         self.sim.forgetting.reporting(agent.host)
-        era = self.history.era
-        last = self._heard_in.setdefault(agent.host, era)
-        self.has_lost_a_witness |= agent.host in self._disks_lost and last != era
-        if report.sequence > 1 and link not in agent.zombies:
-            self._disks_lost.discard(agent.host)
-            self._heard_in[agent.host] = era
         if session and session.number == report.session and session.obeys:
             if not agent.disk or agent.disk.generation < session.generation:
                 raise Violation("epoch", f"{agent.host} reports in generation {session.generation}, not yet synced")

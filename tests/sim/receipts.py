@@ -69,7 +69,7 @@ class Receipts:
         for id, sent in self.sent.items():
             if (code := reader.objection_to(replace(sent.request, vm="another"))) == REUSED:
                 history.reused.add(id)
-            elif id in history.reused and era_of(id) in ("", era_name(history.era)):
+            elif id in history.reused and era_of(id) == era_name(history.era):
                 raise Violation("refusal", f"other terms under {id} were an error, and now get {code}")
 
     def making(self, box, tables, issue):
@@ -83,7 +83,7 @@ class Receipts:
             self.sim.breach("refusal", f"{vm} is created after {id} was told {told[0].answer}", **facts)
         if id in self.made and not self.sim.promises.owed.is_outside(facts["thing"]):
             self.sim.breach("double", f"{vm} is created a second time for {id}", **facts)
-        if era_of(id) not in ("", era_name(issue.era)):
+        if era_of(id) != era_name(issue.era):
             self.sim.breach("era", f"{vm} is created in another era than that of {id}", **facts)
         self.made.setdefault(id, []).append(Made(tables, box, self.sim.clock.now, issue))
         return sent
@@ -104,8 +104,7 @@ class Receipts:
 
     def _check_refused(self, request, answer, history, facts):
         if request.request in self.made:
-            promise = "refusal" if era_of(request.request) else "denial"
-            self.sim.breach(promise, f"{request.request} has made {request.vm}, and is told {answer}", **facts)
+            self.sim.breach("refusal", f"{request.request} has made {request.vm}, and is told {answer}", **facts)
 
     def _check_lapsed(self, request, answer, history, facts):
         if era_of(request.request) == era_name(history.era):

@@ -37,7 +37,7 @@ class Recovery:
 
     def _under_way(self, reader):
         sim, status, hosts = self.sim, reader.status(), reader.hosts()
-        waiting = [id for id, entry in sim.clients.waiting.items() if not self._may_wait(entry.request)]
+        waiting = [id for id, entry in sim.clients.waiting.items() if not self._is_undecidable(entry.request)]
         waiting += [*self.operator.waiting, *self.plane.moving]
         undecidable = sum(map(self._is_undecidable, reader.of_ended_eras()))
         waiting += ["a provision"] * (status.provisioning - undecidable)
@@ -48,14 +48,6 @@ class Recovery:
                 waiting.append(agent.host)
         return waiting + [plan.plan for plan in reader.plans() if plan.state == "running"]
 
-    def _may_wait(self, request):
-        """A chosen id is never served once a history is lost, or the disk of an agent that could rule that out."""
-        promises = self.sim.promises
-        has_restarted = sum(entry.kind == "cold" for entry in promises.history.log.values()) > 1
-        may_be_lost = promises.history.parent or promises.has_lost_a_witness or (has_restarted and self.sim.destroyed)
-        may_be_lost = may_be_lost or promises.has_a_forerunner
-        return self._is_undecidable(request) or (may_be_lost and not era_of(request.request))
-
     def _is_undecidable(self, request):
         """It names a stranger's VM, which the store had not seen where it is now when a lost history could have
         branched off. That history may as well have made the VM for it."""
@@ -63,7 +55,7 @@ class Recovery:
         vm, port, seen = request.vm, ("ports", (f"{request.vm}-port",)), promises.answers.ports_seen
         if not seen or era == era_name(promises.history.era) or port not in self.truth.lives:
             return False
-        is_older = port in seen.get(era or next(iter(seen)), ()) and len(known[port]) == 1
+        is_older = port in seen.get(era, ()) and len(known[port]) == 1
         return not is_older and all(row[0] != vm for row in self.sim.backup.get("vms", ()))
 
     def discrepancies(self, reader):

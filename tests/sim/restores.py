@@ -101,7 +101,13 @@ class Episodes:
             terms["volume"] = random.choice(["", "v1", "v2", "v3", "shared"])
             terms["host"] = random.choice(["", random.choice(self._hypervisors()).host])
         vm = random.choice([f"vm-{random.getrandbits(32):x}", str(UUID(int=random.getrandbits(128), version=4)), ""])
-        return {"vm": vm, "chosen": self._maybe(0.3), "subnet": random.choice(SUBNETS), "vcpus": 1, "ram_mb": 1} | terms
+        return {
+            "vm": vm,
+            "is_careless": self._maybe(0.3),
+            "subnet": random.choice(SUBNETS),
+            "vcpus": 1,
+            "ram_mb": 1,
+        } | terms
 
     def _request(self, terms):
         return self.sim.clients.provision(**terms)
@@ -117,7 +123,7 @@ class Episodes:
         self.clock.run(1, until=lambda: first.request in sim.clients.answers)
         agent.actuator = ""
         if self._maybe(0.3):
-            sim.clients.ask(replace(first, request=sim.clients.new_id(terms["chosen"])))
+            sim.clients.ask(replace(first, request=sim.clients.new_id(terms["is_careless"])))
         else:
             self._request(terms)
 
@@ -223,7 +229,6 @@ class Episodes:
         history, is_random = self.sim.promises.history, request.vm[14:15] == "4"
         is_shown = history.era and self.sim.reader().read(("vms", (request.vm,))).state == "live"
         if self._maybe(0.7) and (not is_random or is_shown or history.known_lost == history.era):
-            terms["chosen"] &= not is_random
             return terms | {"vm": request.vm, "subnet": self.random.choice([request.subnet, terms["subnet"]])}
         return terms | {"subnet": request.subnet, "ip": told[0].answer.ip if told else "", "volume": request.volume}
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from rollcall.model.errors import Refused
 from rollcall.model.machine import Change
-from rollcall.model.request_ids import era_of, vm_for
+from rollcall.model.request_ids import vm_for
 from rollcall.model.requests import Port, Provision
 from rollcall.replica.facts import entries
 from tests.sim.owed import Violation
@@ -41,8 +41,8 @@ class Scheduler(Caller):
         self.random, self.truth, self.bookings = Random(f"scheduler {seed}"), sim.truth, []
         self.disk_lost_at = {}
 
-    def reserve(self, chosen, **terms):
-        request = Provision(request=self.sim.clients.new_id(chosen), reserve=True, **terms)
+    def reserve(self, is_careless, **terms):
+        request = Provision(request=self.sim.clients.new_id(is_careless), reserve=True, **terms)
         self.bookings.append(booking := Booking(replace(request, vm=vm_for(request)), self.clock.now))
         self.ask(booking)
 
@@ -56,7 +56,7 @@ class Scheduler(Caller):
     def _told(self, booking, answer, asked_at):
         request, outcome = booking.request, answer.outcome
         self.sim.counts[f"a reservation is {outcome}"] += 1
-        if outcome == "reserved" and era_of(request.request) and booking.cancelled_at < asked_at:
+        if outcome == "reserved" and booking.cancelled_at < asked_at:
             raise Violation("refusal", f"{request.request} was cancelled, and is now told {answer}")
         if outcome == "reserved" and not (booking.answer or booking.is_over):
             self._check_free(booking, answer)
@@ -229,7 +229,7 @@ class Bookings(Episodes):
         """Asks for the last address or volume of each reservation."""
         for booking in [each for each in self.scheduler.bookings if each.answer][-3:]:
             port, volumes = booking.answer.ports[-1], booking.request.all_volumes
-            terms = {"vm": "", "chosen": False, "vcpus": 1, "ram_mb": 1, "subnet": port.subnet}
+            terms = {"vm": "", "is_careless": False, "vcpus": 1, "ram_mb": 1, "subnet": port.subnet}
             terms |= {"volume": volumes[-1]} if volumes and self._maybe(0.5) else {"ip": port.ip}
             (self.scheduler.reserve if self._maybe(0.3) else self.sim.clients.provision)(**terms)
 

@@ -18,7 +18,6 @@ CEILINGS = {
     "unknown reads, with no host silent": 0.28,
     "VMs that had to be abandoned": 0.25,
     "requests not granted within a gap": 0.7,
-    "chosen ids left uncertain": 0.8,
     # With the cases within a gap. Those for reads lie just above what was measured: see journal/weakened-checks.md.
     "all plain requests not granted": 0.2,
     "all plain requests not granted, with no host silent": 0.16,

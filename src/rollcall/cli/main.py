@@ -34,6 +34,7 @@ COMMANDS = {
         "rebuild": "rebuild.rebuild",
         "call": "rebuild.call",
         "provision": "provision.provision",
+        "request-id": "provision.request_id",
         "reserve": "reservations.reserve",
         "reservation": "reservations.app",
         "export": "export.export",

@@ -24,7 +24,7 @@ Host = Annotated[str, typer.Option(help="Its hypervisor. Default: any with room 
 Volumes = Annotated[list[str] | None, typer.Option(help="A volume to attach. Repeat it for more.")]
 Project = Annotated[str, typer.Option(help="Its owner. Default: its volumes'.")]
 VolumeProject = Annotated[str, typer.Option(help="The volumes' owner, to give them to another project.")]
-RequestId = Annotated[str, typer.Option(help="Its id. Repeating it makes no second VM, and tells the outcome.")]
+RequestId = Annotated[str, typer.Option(help="From `rollcall request-id`, to repeat it safely. Default: a new one.")]
 
 
 def provision(
@@ -64,6 +64,11 @@ def provision(
         payload=_read_payload(payload) if payload else "",
     )
     send(wanted, config, json)
+
+
+def request_id(config: ConfigOption = None) -> None:
+    """Print a new id for `provision` or `reserve`, to save before you send the request."""
+    say(connect(config).new_request_id())
 
 
 def ports_of(subnets: list[str], ips: list[str] | None) -> tuple[Port, ...]:

@@ -17,6 +17,7 @@ from rollcall.client.aio import AsyncClient
 from rollcall.drill.estate import Estate
 from rollcall.drill.events import Admitting, Operator, ReplicaFault, Wait
 from rollcall.drill.janitor import Janitor
+from rollcall.drill.labels import RequestLabels
 from rollcall.drill.load import Line, Load
 from rollcall.drill.monitor import Monitor, Watch
 from rollcall.drill.progress import OPERATOR, REPLICAS, Progress
@@ -76,6 +77,7 @@ class Conductor:
         self.clock, self.record = Clock(), Record()
         self._client = AsyncClient.from_file(self.client_config, timeout_s=10)
         self._reach = Reach((row[0] for row in self.estate.hosts), script.agent_faults)
+        self._labels = RequestLabels(self._client)
         self._monitor = Monitor(self._client, self.clock, self._reach, self._could_be_settled)
         slowest = max((fault.seconds for fault in script.agent_faults if fault.fault == "slow"), default=0)
         self._patience = 60 + len(self.estate.hosts) / (4 * cores()) + 8 * slowest
@@ -283,9 +285,9 @@ class Conductor:
     async def _operate(self, event: Operator) -> None:
         (folder := self.out / "operator").mkdir(exist_ok=True)
         environment = os.environ | {"ROLLCALL_CONFIG": str(self.client_config)}
-        began = self.clock.stamp()
+        began, arguments = self.clock.stamp(), await self._labels.filled_in(event.arguments)
         code, out, err = await in_thread(
-            lambda: self.janitor.run("rollcall", event.arguments, OPERATOR_S, cwd=folder, env=environment)
+            lambda: self.janitor.run("rollcall", arguments, OPERATOR_S, cwd=folder, env=environment)
         )
         line = {"at": began, "done": self.clock.stamp(), "args": event.arguments, "exit": code}
         self.record.operator.append(line | {"stdout": out, "stderr": err})

@@ -1,7 +1,7 @@
 """The ids of a request for a VM, and of what it makes.
 
 An *era* runs from one cold start of the store to the next. A request id of the form ERA-RANDOM may act only in that
-era. Any other id is *chosen*, and says nothing of when it was first sent.
+era. Any other id says nothing of when it was first sent, so it never acts. Releases up to 0.6.0 served such ids.
 """
 
 import hashlib
@@ -27,7 +27,7 @@ def era_name(nonce: bytes) -> str:
 
 
 def era_of(request_id: str) -> str:
-    """Empty for a chosen id."""
+    """Returns the era that the id names, or an empty text."""
     return found[1] if (found := _WITH_ERA.match(request_id)) else ""
 
 

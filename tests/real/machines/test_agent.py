@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from rollcall.model.errors import Unavailable
 from rollcall.model.ids import as_uuid
@@ -49,7 +50,7 @@ def test_provisioning_and_approved_plans_reach_real_domains(hv1, bare):
     with Site({hv1: hypervisor(volumes=volumes), bare: storage}) as site, site.client() as client:
 
         def provision(vm, **terms):
-            return client.provision(Provision(request=vm, vm=vm, vcpus=1, ram_mb=64, subnet=SUBNET, **terms))
+            return client.provision(Provision(vm=vm, vcpus=1, ram_mb=64, subnet=SUBNET, **terms))
 
         assert provision("unfenced", host="hv1").outcome == "refused"
         site.carry_out("plan", "hold")
@@ -133,8 +134,8 @@ def test_a_vm_that_was_defined_when_its_agent_was_killed_is_started(hv1):
     hook.write_text(f'#!/bin/sh\n[ "$2" != prepare ] || {{ {hold}; }}\n')
     hook.chmod(0o755)
     daemon(hv1, "libvirtd").send_signal(signal.SIGHUP)  # It looks for hooks again.
-    request = Provision(request="r", vm="unstarted", vcpus=1, ram_mb=16, subnet=SUBNET)
     with Site({hv1: hypervisor()}) as site, site.client() as client, ThreadPoolExecutor() as pool:
+        request = Provision(request=client.new_request_id(), vm="unstarted", vcpus=1, ram_mb=16, subnet=SUBNET)
         try:
             first = pool.submit(client.provision, request)
             wait_for("the start to begin", waiting.exists)
@@ -214,9 +215,10 @@ def check_faults_under_load(hv1, hv2, proof):
             site.seal()  # Or the first new VM, which has no filter, would close the subnet to the rest.
 
         def provision(vm):
-            request = Provision(request=vm, vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET, template=template)
+            request = Provision(vm=vm, vcpus=1, ram_mb=16, subnet=SUBNET, template=template)
             while not over.is_set() and (vm not in answers or answers[vm].outcome == "uncertain"):
                 try:
+                    request = replace(request, request=request.request or client.new_request_id())
                     answers[vm] = client.provision(request)
                 except Unavailable:
                     continue

@@ -67,9 +67,9 @@ def test_an_address_that_the_arp_cache_shows_on_a_vm_that_rollcall_made_is_not_g
 
 
 def test_a_new_store_knows_a_vms_request_although_its_port_is_gone(hv1):
-    request = Provision(request="order-77", vm=str(uuid.uuid4()), vcpus=1, ram_mb=16, subnet=SUBNET)
     boot(hv1, A)
     with Site({hv1: hypervisor()}) as site, site.client() as client:
+        request = Provision(request=client.new_request_id(), vm=str(uuid.uuid4()), vcpus=1, ram_mb=16, subnet=SUBNET)
         first = wait_for("the VM", lambda: (told := client.provision(request)).outcome == "created" and told)
     virsh(hv1, "destroy", request.vm)  # These guests have no system that could let go of a card.
     kind = virsh(hv1, "domiflist", request.vm).split()[-4]

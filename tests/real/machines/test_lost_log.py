@@ -31,9 +31,9 @@ def test_a_vm_that_came_and_went_with_its_log_is_not_made_again(hv1):
     hook.write_text(f'#!/bin/sh\n[ "$2" != prepare ] || {{ {hold}; }}\n')
     hook.chmod(0o755)
     daemon(hv1, "libvirtd").send_signal(signal.SIGHUP)  # It looks for hooks again.
-    request = Provision(request="r", vm="once", vcpus=1, ram_mb=16, subnet=SUBNET)
-    name = domain_name(request.vm)
+    name = domain_name("once")
     with Site({hv1: hypervisor()}) as site, site.client() as client, ThreadPoolExecutor() as pool:
+        request = Provision(request=client.new_request_id(), vm="once", vcpus=1, ram_mb=16, subnet=SUBNET)
         try:
             first = pool.submit(client.provision, request)
             wait_for("the start to begin", waiting.exists)

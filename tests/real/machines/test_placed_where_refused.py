@@ -14,4 +14,4 @@ def test_a_new_vm_goes_to_a_host_that_may_create_it(hv1, hv2):
     with Site({hv1: hypervisor(neutron_removed=CONTROL), hv2: hypervisor()}) as site:
         roll_call(site)
         for name in (f"new-{number}" for number in range(12)):
-            assert (answer := provision(site, request=name, vm=name)).outcome == "created", answer
+            assert (answer := provision(site, vm=name)).outcome == "created", answer

@@ -37,7 +37,7 @@ def card(mac=MAC, network="front"):
 
 
 def provision(site, **terms):
-    wish = {"request": uuid.uuid4().hex, "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 16, "subnet": SUBNET} | terms
+    wish = {"vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 16, "subnet": SUBNET} | terms
     seal_if_asked(site)
     with site.client() as client:
         return client.provision(Provision(**wish))

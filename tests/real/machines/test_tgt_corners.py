@@ -37,7 +37,7 @@ def test_a_volume_can_be_exported_after_its_agent_died_in_an_export(hv1, tgt, mo
     boot(hv1, B)  # A new VM's port needs another on its network.
     with with_tgt(hv1, tgt) as site, ThreadPoolExecutor() as threads:
         with setting_up():
-            terms = {"request": "first", "vm": str(uuid.uuid4()), "volume": "a"}
+            terms = {"request": site.run("request-id").strip(), "vm": str(uuid.uuid4()), "volume": "a"}
             first = threads.submit(provision, site, **terms)
             wait_for("the target", (folder / "made").exists)
             if not CONTROL:

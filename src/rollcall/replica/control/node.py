@@ -20,11 +20,10 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.facts import Effects
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.rows.compaction import Compaction
 from rollcall.replica.ledger import prefetch
-from rollcall.replica.rules.grants import made, repeats
+from rollcall.replica.rules.grants import made
 from rollcall.replica.rules.world import World
 
 ASK_AGAIN_S = 0.3
@@ -147,9 +146,8 @@ class Node:
     def ask(self, request: Provision, who: str) -> entries.Ask:
         """The entry to `write` for a provision."""
         choice = Placement(self._random, self.admission.is_busy).choose(self.world, request)
-        doubt = repeats.may_be_a_repeat(self.world, outcomes.new_job(self.world.state, request))
         found = made.unsaved(self.world, request)
-        return entries.Ask(request, who, choice, max(self.world.state.index, 1), bool(doubt), found)
+        return entries.Ask(request, who, choice, max(self.world.state.index, 1), found=found)
 
     def read(self, done: Done, now: float) -> None:
         """Calls back once `world` holds everything that was committed before now."""

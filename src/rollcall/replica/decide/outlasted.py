@@ -4,8 +4,7 @@ from rollcall.model.views import Problem
 from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
-from rollcall.replica.facts.requests.state import Job, Phase
-from rollcall.replica.rules.grants import made, repeats
+from rollcall.replica.facts.requests.state import Phase
 from rollcall.replica.rules.world import World
 
 MOST_LEADERS = 8
@@ -24,11 +23,4 @@ def refusals(world: World) -> list[Ruling]:
     decisions = [id for id, pending in state.operator.pending.items() if 0 < pending.index < before]
     waiting = [job for job in state.requests.jobs.values() if job.asked < before and job.phase is Phase.WAITING]
     rulings = [Ruling([effects.Concluded(id, problem=_PROBLEM)]) for id in decisions[:1]]
-    return rulings or [_give_up(world, job) for job in waiting]
-
-
-def _give_up(world: World, job: Job) -> Ruling:
-    """A history that is lost may have made its VM."""
-    if (not job.host and made.whole(world, job)) or repeats.may_be_a_repeat(world, job):
-        return jobs.resolve(world, job)
-    return jobs.refuse(world, job, _PROBLEM)
+    return rulings or [jobs.refuse(world, job, _PROBLEM) for job in waiting]

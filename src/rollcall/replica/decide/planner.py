@@ -16,7 +16,6 @@ from rollcall.replica.facts import entries
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.rules.cover import proving
-from rollcall.replica.rules.grants import novelty
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 
 CALM_S = 0.03  # While agents are connecting, a roll call of everyone waits this long for the next.
@@ -87,9 +86,6 @@ class Planner:
             if before := history.due(world):
                 self._horizon = before
                 calls.everyone = max(calls.everyone, before)  # Nothing is forgotten until a call has followed it.
-        if state.gaps.untold:
-            since = next(reversed(state.gaps.untold.values()))
-            calls.hosts |= {host: max(since, calls.hosts.get(host, 0)) for host in novelty.to_call(world)}
         first = state.reports_count and not state.epoch.has_settled and state.fleet.round_wanted > 0
         called = state.fleet.round > state.fleet.round_wanted or (
             state.fleet.round > state.operator.written_off and _is_large(world)

@@ -45,8 +45,8 @@ class Ask(Message, frozen=True):
     request: Provision
     who: str = ""
     choice: Choice | None = None  # With it, this entry is a roll call too.
-    judged_at: int = 0  # How far its replica had applied the log when it chose,
-    may_be_a_repeat: bool = False  # and when it found that the request may not be refused yet.
+    judged_at: int = 0  # How far its replica had applied the log when it chose.
+    may_be_a_repeat: bool = False  # Only up to format 4: its id has no era, and may not be refused yet.
     found: tuple[str, list[str]] | None = None  # The host and addresses of the VM that it made in another era.
 
 

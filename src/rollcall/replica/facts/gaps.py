@@ -50,13 +50,11 @@ class Gaps(msgspec.Struct):
     # The rest is of `witnesses`.
     witnesses: set[str] = set()
     obeyed: set[str] | None = None  # The hosts that have in this incident, until they are a `majority`.
-    untold: dict[str, int] = {}  # Chosen ids that ended with no VM, and where, until a witness has synced since.
     to_vouch: dict[str, int] = {}  # By host: the position that it remembers must be before this.
-    may_have_lost: bool = False  # Nothing can show any more that no other history has served a request.
-    unsearched: int = 0  # The cold start at which that last became so, until an incident has found all its VMs.
+    unsearched: int = 0  # The last cold start that may have lost a history, until an incident has found all its VMs.
 
     def assume_a_loss(self) -> None:
-        self.may_have_lost, self.unsearched, self.to_vouch = True, self.cold, {}
+        self.unsearched, self.to_vouch = self.cold, {}
 
     @property
     def is_first_to_serve(self) -> bool:

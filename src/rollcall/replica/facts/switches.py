@@ -24,6 +24,7 @@ class Switch(Enum):
     FORGETFUL_HOSTS = 4, "A host whose memory is younger than its last report is noted as forgetful."
     RENEWAL_REGRANTS = 4, "A renewal gives a new session to each host that has not yet reported in its own."
     STORED_BY_PATH = 5, "A storage node's volume is the backup's that has its path."
+    IDS_NEED_AN_ERA = 5, "A request whose id has no era opens no job, and gets no refusal."
 
     def __init__(self, first_format: int, meaning: str) -> None:
         self.first_format = first_format

@@ -1,10 +1,8 @@
-"""How the store shows that a cold start lost no use of a caller's own id. See journal/witnesses.md.
+"""How the store shows that a cold start lost no use of a caller's own VM id. See journal/witnesses.md.
 
 The *witnesses* are the hosts that have lately been in service. No history uses such an id unless one of them has
-synced a position that shows it:
-
-- A host that creates a VM syncs one anyway. If it is no witness, one must have synced since that host came back.
-- A chosen id's refusal is told only once a witness has synced since.
+synced a position that shows it. A host that creates a VM syncs one anyway. If it is no witness, one must have synced
+since that host came back.
 
 So nothing of the kind is lost if each of them, and each host that was connected, *vouches*: it remembers a position
 from before the cold start, and accepts the store.
@@ -16,9 +14,7 @@ operator says: that word can be lost too. A copy from before the rebuild has non
 from collections.abc import Iterator
 
 from rollcall.model.protocol.agent import Hello, Position
-from rollcall.model.request_ids import era_of
 from rollcall.replica.facts import majority
-from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.state import State
@@ -77,14 +73,8 @@ def tick(facts: Facts) -> None:
     majority.tick(facts.state)
     if facts.state.epoch.has_settled:
         appoint(facts)
-    if not (gaps.witnesses or gaps.untold):
-        return
-    connected = connected_hosts(facts.state)
-    if connected == gaps.witnesses and not gaps.untold:
-        return
-    synced = max((each.round for each in agents(facts)), default=0)
-    gaps.untold = {id: index for id, index in gaps.untold.items() if index >= synced}
-    if gaps.witnesses:
+    if gaps.witnesses and (connected := connected_hosts(facts.state)) != gaps.witnesses:
+        synced = max((each.round for each in agents(facts)), default=0)
         gaps.witnesses |= {host for host in connected - gaps.witnesses if synced > max(map(back_at, sources[host]))}
         _drop_the_absent(facts, connected)
 
@@ -95,19 +85,6 @@ def note_return(facts: Facts, source: Source) -> None:
         gaps.sync_from = facts.state.index
         if source.obeys and not facts.since(Switch.SERVICE_NEEDS_WITNESS):  # 0.5.0 put it into service with no witness.
             gaps.witnesses.add(source.host)
-
-
-def note_request(state: State, id: str) -> None:
-    """A chosen id's host syncs as it answers, also if it is to create nothing."""
-    if not era_of(id):
-        state.gaps.sync_from = state.index
-
-
-def note_refusal(state: State, id: str, limit: int) -> None:
-    """Or any other end with no VM."""
-    if state.epoch.signed and not era_of(id):
-        remember(state.gaps.untold, id, state.index, limit)
-        state.gaps.sync_from = state.index
 
 
 def begin_era(facts: Facts) -> None:

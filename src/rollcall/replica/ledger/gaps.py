@@ -57,7 +57,7 @@ def note_baseline(facts: Facts, source: Source, report: Report) -> None:
 def end_incident(facts: Facts) -> None:
     """No agent syncs a position until the next."""
     gaps, evidence = facts.state.gaps, facts.state.evidence
-    gaps.witnesses, gaps.obeyed, gaps.untold, gaps.forgetful = set(), None, {}, set()
+    gaps.witnesses, gaps.obeyed, gaps.forgetful = set(), None, set()
     if evidence.proved > gaps.unsearched:
         gaps.unsearched = 0
     elif evidence.lost > evidence.given_up:  # Only this shows a loss under 0.5.0.

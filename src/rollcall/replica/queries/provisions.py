@@ -8,12 +8,10 @@ from rollcall.model.views import Problem, Provisioned
 from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.queries import reservations
-from rollcall.replica.rules.grants import made, novelty, repeats
+from rollcall.replica.rules.grants import made, repeats
 from rollcall.replica.rules.world import World
 
 _AGAIN = "Send the same request again later."
-_IF_IT_HAS_A_VM = "If it has made a VM, a repeat says so once that is reported."
-_WITH_AN_ERA = "A request that was never sent before need not wait: give it an id of the form ERA-RANDOM."
 
 
 def answer(world: World, request: Provision) -> Provisioned:
@@ -30,13 +28,13 @@ def answer(world: World, request: Provision) -> Provisioned:
     job = job or outcomes.new_job(state, request)
     if found := made.whole(world, job):
         return outcomes.created(request, found[0], job.port, outcomes.with_proofs(job, found[1]))
-    if era_of(request.request) and repeats.is_reused(world, job):  # A chosen id must be barred in the log first.
+    if repeats.is_reused(world, job):
         raise terms.reused(request.request)
-    unproven = None if job.phase is Phase.ENDED else repeats.may_be_a_repeat(world, job)
-    if obstacle := unproven or repeats.may_have_a_vm(world, job):
-        again = _IF_IT_HAS_A_VM if obstacle.code == repeats.UNPROVEN else _AGAIN
-        steps = obstacle.next_step, again, "" if era_of(request.request) else _WITH_AN_ERA
-        told = {"message": f"{obstacle.message}.", "next_step": " ".join(filter(None, steps))}
+    has_been_served = job.phase is Phase.ENDED or made.has_trace(world, job) or made.is_in_backup(world, job)
+    if not (era_of(request.request) or has_been_served):
+        raise terms.lacks_an_era(request.request)
+    if obstacle := repeats.may_have_a_vm(world, job):
+        told = {"message": f"{obstacle.message}.", "next_step": f"{obstacle.next_step} {_AGAIN}".lstrip()}
         return uncertain(request, replace(obstacle.problem(), **told))
     if job.shows_by is not None:
         message = "Its create broke off and left nothing on its host, but a VM may still be on its way to another."
@@ -51,13 +49,10 @@ def is_unsaved(world: World, request: Provision, found: Provisioned) -> bool:
 
 
 def to_tell(world: World, request: Provision) -> Provisioned:
-    """A caller hears `created` only once that is saved, and a chosen id's refusal once no restore can hide it."""
-    if is_unsaved(world, request, found := answer(world, request)):
-        message = "Its VM has been reported, but that outcome is not saved yet."
-    elif found.outcome != "uncertain" and novelty.is_untold(world, request.request):
-        message = "It has an outcome, but no agent has answered since, so a restore could still lose that unnoticed."
-    else:
+    """Returns the answer, but `created` only once that is saved."""
+    if not is_unsaved(world, request, found := answer(world, request)):
         return found
+    message = "Its VM has been reported, but that outcome is not saved yet."
     return uncertain(request, Problem(code="unanswered", message=message, next_step=_AGAIN))
 
 

@@ -134,9 +134,6 @@ def cancellation(world: World, id: str) -> Cancellation:
         )
     if held or id in known.created_terms:
         return Cancellation(request=id, outcome="created", because="Its VM has been built, and keeps what it took.")
-    if novelty.is_untold(world, id):
-        because = "It has ended, but no agent has answered since, so a restore could still lose that unnoticed."
-        return Cancellation(request=id, outcome="pending", because=because)
     if (problem := known.refused.get(id)) and not outcomes.is_uncertain(problem):
         because = " ".join(filter(None, [problem.message, *problem.evidence, problem.next_step]))
         return Cancellation(request=id, outcome="cancelled", because=because)

@@ -38,7 +38,6 @@ from rollcall.replica.queries import (
 )
 from rollcall.replica.queries.accounts import accounts, knowing
 from rollcall.replica.queries.scopes import Scopes
-from rollcall.replica.rules.grants import novelty
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store.driver import PASSES, Driver, is_gathering
@@ -54,7 +53,6 @@ RENAMING_S = 2.0  # A read waits this long for it to end: less than a client giv
 JUDGE_S = 3.0
 MAX_SCOPES_LISTED_HERE = 1000  # About 30 ms.
 TURNED_EVERY_S = 0.2
-COMPARED_AT_ONCE = 2000
 
 
 class StoreService:
@@ -361,27 +359,19 @@ class StoreService:
         return (await self._world()).state.gaps.era
 
     async def _with_vm(self, request: requests.Provision) -> requests.Provision:
-        """A chosen id may repeat one from before an upgrade. A store that has yet to load its data cannot tell."""
+        """Fills in the id of its VM. 0.4.0 derived that in another way, for a request id with no era."""
         if era_of(request.request):
             return msgspec.structs.replace(request, vm=vm_for(request))
-        is_loaded = self._node.world.state.store and request.vm
-        world = self._node.world if is_loaded else await self._world()
-        former = msgspec.structs.replace(request, vm=released.vm_for(world.state.store, request.request))
-        if request.vm not in ("", former.vm):
-            return request
+        world = await self._world()
+        former = msgspec.structs.replace(request, vm=request.vm or released.vm_for(world.state.store, request.request))
         is_known = terms.first(world.state, former) == terms.digest(former) or world.claims.find("vms", (former.vm,))
-        request = former if is_known else msgspec.structs.replace(request, vm=vm_for(request))
-        earlier = released.made_without_ids((await self._world()).state, request)
-        for start in range(0, len(earlier), COMPARED_AT_ONCE):
-            released.check_unlike(request, earlier[start : start + COMPARED_AT_ONCE])
-            await asyncio.sleep(0)
-        return request
+        return former if is_known else msgspec.structs.replace(request, vm=vm_for(request))
 
     async def _unless_of_this_era(self, request: requests.Provision) -> views.Provisioned | None:
-        """The answer to an id of another era. It needs no entry, so its sender can be told that nothing was done. But
-        `created` is saved before it is told, since later reports may show less."""
+        """Returns the answer to an id of another era, or of none. It needs no entry, so its sender can be told that
+        nothing was done. But `created` is saved before it is told, since later reports may show less."""
         node = self._node
-        if era_of(request.request) in ("", node.world.state.gaps.era if node.status.serving else ""):
+        if node.status.serving and not outcomes.is_of_another_era(node.world.state, request):
             return None
         try:
             world = await self._world()
@@ -394,21 +384,16 @@ class StoreService:
         node = self._node
         request = await self._with_vm(canonical(request))
         if answer := await self._unless_of_this_era(request):
-            return msgspec.structs.replace(answer, ignored=True)
+            return msgspec.structs.replace(answer, ignored=bool(era_of(request.request)))
         terms.check(node.world.state, request)
 
         def taken() -> bool:
-            return outcomes.is_in_hand(node.world.state, request) or terms.is_contested(node.world.state, request)
+            return outcomes.is_in_hand(node.world.state, request)
 
         node.admission.admit(node.world, request, time.monotonic())
         finished = await self._write(request.request, node.ask(request, who), serial, taken)
         if not (outcomes.outcome(node.world.state, request) or taken()) and (not finished or self.revoked(serial)):
             raise self._not_done(serial)
-        deadline = time.monotonic() + ROLL_CALL_S
-        while novelty.is_untold(node.world, request.request) and novelty.to_call(node.world):
-            if time.monotonic() > deadline:
-                break
-            await asyncio.sleep(0.01)
         # A cancel changes a reservation's answer, even once that is `created`. So it needs a quorum's word.
         return provisions.to_tell(await self._world() if request.reserve else node.world, request)
 

@@ -244,14 +244,14 @@ def end_doubt(world: World, job: Job, landed: int = 0) -> Ruling | None:
             return refuse(world, job, _failure("create", job.doubt))
     if job.phase is Phase.ENDED:
         is_decided = made.whole(world, job) or repeats.is_reused(world, job) or not repeats.may_have_a_vm(world, job)
-        return resolve(world, job) if is_decided else None
+        return _resolve(world, job) if is_decided else None
     return _guarded(world, job, decided) if (decided := _confirm(world, job)) else None
 
 
-def resolve(world: World, job: Job) -> Ruling:
+def _resolve(world: World, job: Job) -> Ruling:
     """The reports end a job that this era does not carry out."""
     if found := made.whole(world, job):
         return _guarded(world, job, [effects.Succeeded(job.request.vm, *found)])
-    if job.phase is Phase.ENDED and (era_of(job.ids[0]) or job.host):
-        return _guarded(world, job, [_failed(world, job, outcomes.LAPSED)])
-    return _guarded(world, job, [effects.Dismissed(job.request.vm, repeats.is_reused(world, job))])
+    if not (era_of(job.ids[0]) or job.host) and repeats.is_reused(world, job):
+        return _guarded(world, job, [effects.Dismissed(job.request.vm, is_reused=True)])
+    return _guarded(world, job, [_failed(world, job, outcomes.LAPSED)])

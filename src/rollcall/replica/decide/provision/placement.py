@@ -7,7 +7,7 @@ from random import Random
 
 from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, gathered, unpack_attributes
-from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve, resolve
+from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
@@ -17,7 +17,7 @@ from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, repeats, room, taken_back
+from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, room, taken_back
 from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
@@ -221,13 +221,7 @@ class Placement:
 
     def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[Ruling]:
         draft.state, own = (job.asked, job.tries), Calls()
-        ruling = self._step(world, job, draft, now, own)
-        if ruling and not job.host and made.whole(world, job):  # A history that is lost has made it.
-            ruling = resolve(world, job)
-        elif ruling and (doubt := repeats.may_be_a_repeat(world, job)):
-            waits = self._may_pass(world, doubt, now) and not self._is_outwaited(draft, now)
-            ruling = None if waits else resolve(world, job)
-        if ruling:
+        if ruling := self._step(world, job, draft, now, own):
             draft.look_at, draft.calls = now, None  # If it still waits at the next plan, the ruling was void.
             return [ruling]
         for host, after in own.hosts.items():

@@ -10,7 +10,7 @@ from rollcall.model.request_ids import era_of, further_ports, port_for
 from rollcall.model.requests import Provision
 from rollcall.model.rows import VmRow
 from rollcall.model.views import AuditRecord, Outcome, PortView, Problem, Provisioned
-from rollcall.replica.facts import entries, witnesses
+from rollcall.replica.facts import entries
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.deeds import Deed, Subject
 from rollcall.replica.facts.facts import Facts
@@ -18,6 +18,7 @@ from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.requests import given, released, terms, unreported
 from rollcall.replica.facts.requests.state import Created, Job, Phase
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 
 MAX_CREATED = 100_000
 MAX_REFUSED = 50_000
@@ -43,7 +44,9 @@ _AUDITED = {
 
 
 def is_of_another_era(state: State, request: Provision) -> bool:
-    return era_of(request.request) not in ("", state.gaps.era)
+    """Tells whether it is barred from acting now, as an id with no era always is."""
+    era = era_of(request.request)
+    return not era or era != state.gaps.era
 
 
 def job_of(state: State, request: Provision) -> Job | None:
@@ -113,7 +116,8 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
         if (held := state.requests.reservations.get(id)) and held.is_noted:
             facts.effects.finished.append(id)
         return
-    if terms.is_reused(state, request) or terms.is_forgotten(state, request) or is_of_another_era(state, request):
+    is_barred = is_of_another_era(state, request) and (era_of(id) or facts.since(Switch.IDS_NEED_AN_ERA))
+    if is_barred or terms.is_reused(state, request) or terms.is_forgotten(state, request):
         facts.effects.finished.append(id)
     elif answer := outcome(state, request):
         if answer.outcome == "created":
@@ -126,7 +130,6 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
             facts.effects.finished.append(id)
     else:
         state.requests.open_terms[id], state.requests.jobs[request.vm] = terms.digest(request), job
-        witnesses.note_request(state, id)
         if entry.choice and is_current:
             job.asked -= 1  # No agent hears of this entry before the request has arrived, so it will do as a call.
             job.choice = entry.choice
@@ -243,7 +246,6 @@ def _conclude(facts: Facts, job: Job, problem: Problem | None) -> None:
         if problem:
             remember(state.requests.refused, id, problem, MAX_REFUSED)
             terms.keep(state, state.requests.refused_terms, id, digest, MAX_REFUSED)
-            witnesses.note_refusal(state, id, MAX_REFUSED)
         else:
             terms.keep(state, state.requests.created_terms, id, digest, MAX_CREATED)
     if problem:

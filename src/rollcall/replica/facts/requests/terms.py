@@ -42,7 +42,7 @@ def is_reused(state: State, request: Provision | Decision) -> bool:
 
 
 def is_contested(state: State, request: Provision) -> bool:
-    """Its chosen id is open with other terms, which may yet be dismissed and leave the id free."""
+    """Tells whether an earlier release left its id open with other terms, which the reports may yet disprove."""
     id, known = request.request, state.requests
     if era_of(id) or id not in known.open_terms or known.open_terms[id] == digest(request):
         return False
@@ -116,6 +116,18 @@ def reused(id: str) -> BadInput:
     message = f"The id {id} was first sent with other terms. Nothing was changed."
     next_step = "Send the first terms again to learn their outcome, or use a new id."
     return BadInput(message, code="request-reused", next_step=next_step)
+
+
+def lacks_an_era(id: str) -> BadInput:
+    message = (
+        f"The request id {id} has no era, so it will never be carried out. Nothing was changed."
+        " If 0.6.0 or earlier made its VM and the store has lost that, a repeat says so once the VM is reported."
+    )
+    next_step = (
+        "For a new request, leave the id out, or get one from `rollcall request-id`. Over HTTP, join the answer of"
+        " `GET /v1/era`, a hyphen and random text. Save it, and repeat the request only under that same id."
+    )
+    return BadInput(message, code="request-id-has-no-era", next_step=next_step)
 
 
 def check(state: State, request: Provision | Decision) -> None:

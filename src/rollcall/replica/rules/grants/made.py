@@ -40,7 +40,7 @@ def is_in_backup(world: World, job: Job) -> bool:
 
 
 def _made_nothing_before(world: World, job: Job) -> int:
-    """Up to its era's end, this history has all that a request did. A chosen id may be of any era."""
+    """Up to its era's end, this history has all that a request did. An id with no era may be of any."""
     era = era_of(job.ids[0])
     return job.asked if era and job.asked else world.state.gaps.ended.get(era, 0)
 
@@ -151,7 +151,7 @@ def with_leftovers(world: World, job: Job, problem: Problem) -> Problem:
 
 
 def unsaved(world: World, request: Provision) -> tuple[str, list[str]] | None:
-    """What `whole` finds for a request of another era. The leader looks for a chosen id's VM before it grants that."""
+    """Returns what `whole` finds for a request of another era."""
     state = world.state
     if job := outcomes.job_of(state, request):
         return whole(world, job) if job.phase is Phase.ENDED else None

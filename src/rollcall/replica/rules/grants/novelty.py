@@ -1,19 +1,16 @@
-"""Whether this store can know that an id is new, although its history may lack a part. See `facts.witnesses`.
+"""Whether this store can know that a VM's id is new, although its history may lack a part. See `facts.witnesses`.
 
-| Id | Is new |
+| The id | Is new |
 | --- | --- |
-| A request's, with an era; a VM's that is derived from its request | Always, in that era |
-| A VM's that is a random UUID | If no history is lost, or once every hypervisor has answered since |
-| Any other VM's | Once every hypervisor has answered for this request |
-| Any other request's | If no history is lost, and every hypervisor has answered in this era |
-
-A request's id needs both, since a refusal or a deleted VM shows on no host, and an earlier store may show only on one.
+| Is derived from its request | Always, since that request acts only in its own era |
+| Is a random UUID | If no history is lost, or once every hypervisor has answered since |
+| Is any other | Once every hypervisor has answered for this request |
 """
 
 from itertools import islice
 from typing import NamedTuple
 
-from rollcall.model.request_ids import era_of, has_derived_vm
+from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
 from rollcall.replica.facts import majority, witnesses
 from rollcall.replica.rules.cover import absences
@@ -39,16 +36,6 @@ def _unvouched(world: World, hosts: tuple[str, ...]) -> Doubt | None:
 def searched(world: World) -> int:
     """The last roll call that every hypervisor has answered."""
     return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round
-
-
-def of_chosen_ids(world: World) -> Doubt | None:
-    """Ask once every hypervisor has answered. By then each has said which generation it remembers."""
-    gaps = world.state.gaps
-    if gaps.may_have_lost or gaps.rolled_back or world.state.evidence.lost:
-        return Doubt()
-    if not all(map(world.topology.sources.get, gaps.to_vouch)):  # One is retired.
-        return Doubt()
-    return Doubt(tuple(gaps.to_vouch)) if gaps.to_vouch else None
 
 
 def of_random_uuids(world: World) -> Doubt | None:
@@ -80,7 +67,7 @@ def unwitnessed(world: World, request: Provision, host: str) -> int:
     if not (known and source) or host in known:
         return 0
     since = untold_return(world, host)
-    if (era_of(request.request) and has_derived_vm(request)) or witnesses.has_synced(world, witnesses.back_at(source)):
+    if has_derived_vm(request) or witnesses.has_synced(world, witnesses.back_at(source)):
         return since
     return max(since, witnesses.back_at(source))
 
@@ -93,8 +80,3 @@ def untold_return(world: World, host: str) -> int:
 
 def to_call(world: World) -> tuple[str, ...]:
     return tuple(islice((each.host for each in witnesses.agents(world) if each.reachable), _CALLED))
-
-
-def is_untold(world: World, id: str) -> bool:
-    """It has ended with no VM, and a restore could still lose that unnoticed."""
-    return id in world.state.gaps.untold and not witnesses.has_synced(world, world.state.gaps.untold[id])

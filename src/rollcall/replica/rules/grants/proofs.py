@@ -134,7 +134,7 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
     return Obstacle(
-        "vm-id-unproven", message, f"{next_step} A request that leaves both its ids out need not wait.", silent
+        "vm-id-unproven", message, f"{next_step} A request that leaves its VM's id out need not wait.", silent
     )
 
 

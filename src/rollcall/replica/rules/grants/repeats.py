@@ -1,7 +1,6 @@
 """Whether a request has a VM from before this era. No other request makes its port, or a VM with that.
 
-That decides a request whose era has ended. It also comes before any grant or refusal of a chosen id that the store
-does not know, because a history that is lost may have served it.
+That decides a request whose era has ended.
 """
 
 from rollcall.model.commands import command
@@ -16,11 +15,11 @@ from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
-CODE, UNPROVEN = "vm-may-exist", "request-id-unproven"
+CODE = "vm-may-exist"
 
 
 def ports(world: World, job: Job) -> list[str]:
-    """A release may have served a chosen id, unless the store knows who made that VM."""
+    """Returns the ports that it may have made. 0.4.0 may have served an id with no era, under another port."""
     state, vm = world.state, job.request.vm
     if era_of(job.ids[0]) or vm in state.requests.created or terms.is_spent_vm_id(state, vm):
         return job.ports
@@ -72,8 +71,7 @@ def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
 
 def _may_be_forgotten(world: World, job: Job) -> Obstacle | None:
     """No lost history has served an id of the present era."""
-    is_new = era_of(job.ids[0]) and not outcomes.is_of_another_era(world.state, job.request)
-    if is_new or not (host := forgotten.creator(world)):
+    if not outcomes.is_of_another_era(world.state, job.request) or not (host := forgotten.creator(world)):
         return None
     return Obstacle(CODE, forgotten.doubt(host, f"create VM {job.request.vm}"), f"{forgotten.remedy(host)}.")
 
@@ -108,17 +106,3 @@ def _unanswered(world: World) -> Obstacle | None:
         next_step = "Check `rollcall hosts`, then run `rollcall roster confirm`."
     message = "A host that could have its VM has not answered since the store's last cold start"
     return Obstacle(CODE, message, next_step, silent, passing=not silent)
-
-
-def may_be_a_repeat(world: World, job: Job) -> Obstacle | None:
-    """Why this job may be neither granted nor refused."""
-    if era_of(job.ids[0]) or job.host:
-        return None
-    doubt, obstacle = novelty.of_chosen_ids(world), may_have_a_vm(world, job)
-    if doubt and not doubt.hosts:
-        message = "An earlier store or a lost history may have served this id, so this store never will"
-        return obstacle._replace(message=f"{obstacle.message}. {message}") if obstacle else Obstacle(UNPROVEN, message)
-    if obstacle or not doubt:
-        return obstacle
-    message = "Every replica has restarted, and a host that would know of a lost history has not answered since"
-    return Obstacle(CODE, message, "Restore those hosts.", doubt.hosts)

@@ -1,4 +1,4 @@
-"""Every kind of id against every history that may be lost. See journal/witnesses.md.
+"""Every kind of VM id against every history that may be lost. See journal/witnesses.md.
 
 The subnet has a registrar on a, so only the ids can stand in a request's way. Host d is dark until a test says so.
 """
@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from rollcall.model import requests
-from rollcall.model.protocol import gateway
+from rollcall.model.errors import BadInput
 from rollcall.model.request_ids import vm_for
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger.order import give_up_the_generation
 from rollcall.replica.queries import provisions
 from rollcall.replica.rules.cover import proving
-from tests.ledger.desk import new_id, vm, wanted
+from tests.ledger.desk import new_id, wanted
 from tests.ledger.test_grants import advance, decline, new_term
 from tests.ledger.test_restored_from_observing import OLD_CONTROLLER, greet, obeyed, rebuild, with_a_registrar
 
@@ -138,17 +138,10 @@ def new_store():
     return remembering("replaced")
 
 
-def send(desk, request_kind, vm_kind, **terms):
+def send(desk, vm_kind, **terms):
     name = f"order-{desk.state.index}"
-    id = (
-        name
-        if request_kind == "chosen"
-        else new_id(name)
-        if request_kind == "uuid"
-        else f"{desk.state.gaps.era}-{name}"
-    )
     given = {"chosen": name, "uuid": new_id(name), "derived": ""}[vm_kind]
-    request = wanted(name, **{"request": id, "vm": given, "host": "a"} | terms)
+    request = wanted(name, **{"request": f"{desk.state.gaps.era}-{name}", "vm": given, "host": "a"} | terms)
     desk.commit(entries.Ask(request := replace(request, vm=vm_for(request))))
     return request
 
@@ -158,8 +151,8 @@ def told(desk, request):
     return f"{answer.outcome} {answer.problem.code}" if answer.problem else answer.outcome
 
 
-def ask(desk, *kinds, **terms):
-    request = send(desk, *kinds, **terms)
+def ask(desk, vm_kind, **terms):
+    request = send(desk, vm_kind, **terms)
     while outcomes.is_in_hand(desk.state, request):
         desk.run(0.5)
     desk.run(0.1)
@@ -167,108 +160,68 @@ def ask(desk, *kinds, **terms):
 
 
 YES, NO = "created", "refused vm-id-unproven"
-WAIT, NEVER = "uncertain vm-may-exist", "uncertain request-id-unproven"
-# For each history: a random UUID as `vm` while d is dark, and a request id with no era once d has answered.
+# For each history: a random UUID as `vm` while d is dark.
 HISTORIES = {
-    first_rebuild: (YES, YES),
-    power_cut: (YES, YES),
-    two_power_cuts: (YES, YES),
-    power_cut_and_an_early_advance: (YES, YES),
-    next_incident: (YES, NEVER),
-    unnoticed_restore: (NO, NEVER),
-    unnoticed_restore_and_a_power_cut: (NO, NEVER),
-    restore_and_an_empty_disk: (NO, NEVER),
-    restore_and_an_old_disk: (NO, NEVER),
-    noticed_restore_or_override: (NO, NEVER),
-    snapshot_restore: (NO, NEVER),
-    restore_and_an_early_advance: (NO, NEVER),
-    override_onto_a_longer_log_and_an_early_advance: (NO, NEVER),
-    restore_from_before_the_rebuild: (NO, NEVER),
-    new_store: (NO, NEVER),
+    first_rebuild: YES,
+    power_cut: YES,
+    two_power_cuts: YES,
+    power_cut_and_an_early_advance: YES,
+    next_incident: YES,
+    unnoticed_restore: NO,
+    unnoticed_restore_and_a_power_cut: NO,
+    restore_and_an_empty_disk: NO,
+    restore_and_an_old_disk: NO,
+    noticed_restore_or_override: NO,
+    snapshot_restore: NO,
+    restore_and_an_early_advance: NO,
+    override_onto_a_longer_log_and_an_early_advance: NO,
+    restore_from_before_the_rebuild: NO,
+    new_store: NO,
 }
 
 
 @pytest.mark.parametrize("vm_kind", ["derived", "uuid", "chosen"])
-@pytest.mark.parametrize("request_kind", ["era", "uuid", "chosen"])
 @pytest.mark.parametrize("history", HISTORIES)
-def test_an_id_is_served_only_if_it_is_known_to_be_new(history, request_kind, vm_kind):
-    desk, (of_a_uuid, with_no_era) = history(), HISTORIES[history]
-    beside_d = {"derived": YES, "uuid": of_a_uuid, "chosen": NO}[vm_kind]
-    assert ask(desk, request_kind, vm_kind) == (beside_d if request_kind == "era" else WAIT)
-    greet(desk, "d", None)
-    desk.decide(requests.Roster())
-    assert ask(desk, request_kind, vm_kind) == (YES if request_kind == "era" else with_no_era)
-
-
-@pytest.mark.parametrize("history", HISTORIES)
-def test_nor_is_a_chosen_id_refused_any_sooner(history):
+def test_an_id_is_served_only_if_it_is_known_to_be_new(history, vm_kind):
     desk = history()
-    assert ask(desk, "chosen", "derived", vcpus=1000) == WAIT
+    assert ask(desk, vm_kind) == {"derived": YES, "uuid": HISTORIES[history], "chosen": NO}[vm_kind]
     greet(desk, "d", None)
     desk.decide(requests.Roster())
-    assert ask(desk, "chosen", "derived", vcpus=1000) == HISTORIES[history][1].replace(YES, "refused no-room")
+    assert ask(desk, vm_kind) == YES
 
 
-def test_a_first_store_refuses_a_chosen_id_that_names_a_strangers_vm():
-    (desk := serving(dark="")).report("b", vm("theirs", "b"))
-    assert ask(desk, "chosen", "chosen", vm="theirs") == "refused vm-exists"
+@pytest.mark.parametrize("id", ["order-77", new_id("order")])
+@pytest.mark.parametrize("history", HISTORIES)
+def test_a_request_id_with_no_era_is_turned_down_at_once(history, id):
+    request = (desk := history()).ask("web", request=id, host="a")
+    assert not desk.state.requests.jobs
+    with pytest.raises(BadInput) as raised:
+        provisions.to_tell(desk.world, request)
+    assert raised.value.code == "request-id-has-no-era" and "rollcall request-id" in raised.value.next_step
 
 
 def test_a_host_that_was_slow_to_vouch_has_cost_only_time():
     kept = obeyed(desk := serving(dark=""), 100)
-    assert ask(cold_start(desk), "chosen", "uuid") == WAIT
+    assert ask(cold_start(desk), "uuid") == NO
     greet(desk, "d", kept)
-    assert ask(desk, "chosen", "uuid") == YES
-
-
-def test_a_vm_that_has_lost_its_mark_and_its_card_is_not_made_again_and_its_caller_is_told_what_helps():
-    greet(desk := snapshot_restore(), "d", None)
-    desk.report("b", vm(new_id("first"), "b"))
-    request = send(desk, "chosen", "uuid")
-    desk.run(2)
-    assert told(desk, request) == NEVER and "ERA-RANDOM" in provisions.answer(desk.world, request).problem.next_step
+    assert ask(desk, "uuid") == YES
 
 
 def test_to_retire_the_host_that_did_not_vouch_frees_random_uuids():
     (desk := unnoticed_restore()).cut("c")
     desk.decide(requests.Retire(hosts=["d"]))
-    assert ask(desk, "era", "uuid") == YES
+    assert ask(desk, "uuid") == YES
 
 
 @pytest.mark.parametrize("remedy", ["return", "retire"])
 def test_but_not_beside_a_host_of_whose_return_only_that_one_may_have_known(remedy):
     (desk := cold_start(serving(dark="e", hosts="abcde"))).decide(requests.Retire(hosts=["d"]))
-    assert ask(desk, "era", "uuid") == NO
+    assert ask(desk, "uuid") == NO
     if remedy == "return":
         greet(desk, "e", obeyed(desk, 100))
     else:
         desk.decide(requests.Retire(hosts=["e"]))
-    assert ask(desk, "era", "uuid") == YES
-
-
-def test_and_it_ends_the_hope_for_chosen_ids():
-    (desk := unnoticed_restore()).decide(requests.Retire(hosts=["d"]))
-    assert ask(desk, "chosen", "derived") == NEVER
-
-
-def answer_a_call(desk, host):
-    desk.commit(entries.CallRound([host]))
-    desk.send(gateway.Answered(desk.source(host).called, [desk.connections[host]]))
-
-
-@pytest.mark.parametrize("is_a_rival", [False, True])
-def test_a_chosen_ids_refusal_is_told_only_once_a_witness_has_synced_it(is_a_rival):
-    desk = serving(dark="")
-    first = desk.provision("first", host="a")
-    request = send(desk, "chosen", "derived", **({"vm": first.vm} if is_a_rival else {"vcpus": 1000}))
-    desk.plan()
-    assert outcomes.outcome(desk.state, request).outcome == "refused"
-    assert told(desk, request) == "uncertain unanswered"
-    assert desk.state.gaps.sync_from == desk.state.gaps.untold[request.request]
-    answer_a_call(desk, "b")
-    assert told(desk, request).startswith("refused")
-    desk.run(2)
-    assert not desk.state.gaps.untold and told(desk, request).startswith("refused")
+    assert ask(desk, "uuid") == YES
 
 
 @pytest.mark.parametrize("word", [None, requests.Attest, requests.Retire])
@@ -279,27 +232,10 @@ def test_a_host_that_comes_back_with_no_witness_gets_no_vm_that_a_restore_could_
         desk.cut(host)
     greet(desk, "a", obeyed(desk, 100))
     assert desk.state.gaps.sync_from == desk.source("a").baseline
-    assert (ask(desk, "era", "uuid"), ask(desk, "era", "derived")) == (NO, YES)
+    assert (ask(desk, "uuid"), ask(desk, "derived")) == (NO, YES)
     if word:
         desk.decide(word(hosts=[*"bcd"]))
         desk.run(2)
-        assert ask(desk, "era", "uuid") == NO
+        assert ask(desk, "uuid") == NO
     greet(desk, "c", obeyed(desk, 100))
-    assert ask(desk, "era", "uuid") == YES
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/chosen-id-stays-uncertain.md")
-@pytest.mark.parametrize("history", [snapshot_restore, new_store])
-def test_a_chosen_id_that_nothing_has_used_ends_once_every_host_has_answered(history):
-    greet(desk := history(), "d", None)
-    desk.decide(requests.Roster())
-    assert ask(desk, "chosen", "derived") != NEVER
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/no-record-of-an-id-is-left.md")
-def test_a_refused_id_is_not_granted_after_the_agents_disks_went_back_with_the_stores():
-    lost, desk = serving(dark=""), cold_start(serving(dark=""), "abcd")
-    lost.cut("b")
-    if ask(lost, "chosen", "derived", request="order-78", host="b") != "refused host-unreachable":
-        raise RuntimeError("the lost history was to refuse it")
-    assert ask(desk, "chosen", "derived", request="order-78", host="b") != YES
+    assert ask(desk, "uuid") == YES
