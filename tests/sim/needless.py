@@ -1,5 +1,8 @@
 """Counts answers that are safe, but that the truth shows to be needless. No rule can avoid them all under faults, so
-they are no breach one by one. Their shares have ceilings, or a rule that refuses everything would pass."""
+they are no breach one by one. Their shares have ceilings, or a rule that refuses everything would pass.
+
+`python -m tests.sim.mass restores 100 24` prints the figures.
+"""
 
 from math import inf
 
@@ -18,11 +21,13 @@ FIGURES = {
     # No safe store can answer these at once, since a VM that it cannot know of may be in the air.
     "requests not granted within a gap": "requests within a gap",
     "unknown reads within a gap": "reads of gone VMs within a gap",
-    # Nor these until a person speaks, since a forgotten step may take any address or VM id. No other figure has them.
+    # Nor these until a person speaks, since a forgotten step may take any address or VM id. Ceilings omit them.
     "requests not granted beside a forgetful host": "requests beside a forgetful host",
     # Within a gap or not.
     "all plain requests not granted": "all plain requests",
     "all plain requests not granted, with no host silent": "all plain requests, with no host silent",
+    # Each plain request counts once here, whatever became of it.
+    "requests not granted, for any reason": "requests of any fate",
     "all unknown reads": "all reads of VMs at rest",
     "all unknown reads, with no host silent": "all reads of VMs at rest, with no host silent",
 }
@@ -70,20 +75,27 @@ class Needless:
     def answered(self, request, answer):
         """For the first time in this history."""
         receipts = self.sim.promises.receipts
-        is_plain = len(receipts.told[request.request]) == 1 and self._is_plain(request)
-        if is_plain and self._meets_a_forgetful_host(request):
-            self._count("requests not granted beside a forgetful host", answer.outcome != "created")
-        elif is_plain:
-            waits = self._sent_in_a_gap[request.request] or self._meets_a_gap(request)
-            figure = "requests not granted within a gap" if waits else "plain requests not granted"
-            self._count(figure, answer.outcome != "created")
-            self._count("all plain requests not granted", answer.outcome != "created")
-            if answer.outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
-                self.sim.counts[f"{figure}, with no host silent"] -= 1
-                self.sim.counts["plain requests that lapsed, with no host silent"] += 1
+        if len(receipts.told[request.request]) == 1:
+            self._ended(request, answer.outcome)
         life = self.truth.lives.get(("vms", (request.vm,)))
         if len(receipts.told[request.request]) > 1 and life and life.holders and receipts.has_a_vm(request):
             self._count("repeats not told of their VM", answer.outcome != "created")
+
+    def _ended(self, request, outcome):
+        if not self._is_plain(request):
+            return
+        is_needless = outcome != "created"
+        self._count("requests not granted, for any reason", is_needless)
+        if self._meets_a_forgetful_host(request):
+            self._count("requests not granted beside a forgetful host", is_needless)
+            return
+        waits = self._sent_in_a_gap[request.request] or self._meets_a_gap(request)
+        figure = "requests not granted within a gap" if waits else "plain requests not granted"
+        self._count(figure, is_needless)
+        self._count("all plain requests not granted", is_needless)
+        if outcome == "lapsed" and not waits and self._is_everyone_up():  # No later era may grant it.
+            self.sim.counts[f"{figure}, with no host silent"] -= 1
+            self.sim.counts["plain requests that lapsed, with no host silent"] += 1
 
     def _is_plain(self, request):
         """It names no host, address or volume, nobody else has asked for its VM id, and there is room for it."""
@@ -107,7 +119,10 @@ class Needless:
             self._count("all unknown reads", reading.state == "unknown")
 
     def recovered(self):
-        """At the end of a seed."""
+        """At the end of a seed. A request that never got an answer was not granted."""
+        receipts = self.sim.promises.receipts
+        for id in (id for id in receipts.sent if not receipts.told.get(id)):
+            self._ended(receipts.sent[id].request, "uncertain")
         self.sim.counts["VMs that are gone"] = sum(
             n[0] == "vms" and n not in self.truth.lives for n in self.truth.known
         )
