@@ -17,6 +17,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "`rollcall status` has a notice."}
+      - alert: RollcallEpochNeedsRenewal
+        expr: max by (job) (rollcall_awaiting_renewal and rollcall_stale == 0) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} new or rebooted hosts take no new VM. Run `rollcall epoch renew`."}
       - alert: RollcallDiskLow
         expr: rollcall_disk_free_bytes < 2e9
         for: 15m

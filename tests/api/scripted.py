@@ -54,6 +54,7 @@ def status(**changes):
         "next_backup_missing": [],
         "next_backup_lacks": [],
         "waits": [],
+        "handback": "",
         "hosts": {"expected": 2},
         "rows": {"vms": 3},
         "scopes": {},

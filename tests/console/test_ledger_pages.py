@@ -7,10 +7,11 @@ import pytest
 from playwright.sync_api import expect
 
 from rollcall.cli import recovery_report as report
-from rollcall.model.requests import Assign, Assignment
+from rollcall.model.requests import Assign, Assignment, Close, QueueQuery, Retire
 from rollcall.model.views import AuditRecord, Listing, Reading
 from rollcall.replica.queries import diff, explain, item_names, queue, search, status
 from rollcall.replica.queries.queue import troubles
+from tests.handback.incident import Incident
 from tests.ledger.desk import Desk, host_row, merged, new_id, rows, vm
 from tests.report.test_report import serving
 
@@ -227,3 +228,19 @@ def test_the_printed_report_has_what_is_folded_on_screen(written):
     assert [text for text in folded if text in written.locator("body").inner_text()] == []
     written.emulate_media(media="print")
     assert [text for text in folded if text in written.locator("body").inner_text()] == folded
+
+
+def test_the_changes_say_what_may_be_lost_and_the_overview_what_a_hand_back_blocks(page, replicas):
+    desk = Incident(3)
+    for host in ("hv01", "hv02"):
+        desk.cut(host)
+    desk.decide(Retire(hosts=["hv01"]))
+    (blocked,) = (item.held["blocked"] for item in queue.queue(desk.world) if item.cause == "silent")
+    desk.decide(Close())
+    serving(replicas, desk)
+    replicas.script(queue_page=queue.page(desk.world, QueueQuery()))
+    page.goto("#/changes")
+    expect(page.locator("main")).to_contain_text("VMs of retired hosts that are found nowhere else: 1.")
+    page.goto("#/")
+    expect(page.locator(".holdup")).to_contain_text(f"It holds up {blocked} blocked scopes")
+    expect(page.locator(".holdup")).to_contain_text("other scope")

@@ -52,3 +52,21 @@ def test_a_read_that_an_outage_failed_does_not_rest(page, replicas):
     replicas.script(status=status())
     let_pass(page, 5)
     expect(page.get_by_text("Rack r2: no answer")).to_be_visible()
+
+
+def test_a_search_jumps_to_its_one_match_only_on_a_new_answer(page, replicas):
+    first, second = (views.Reading(kind="vm", id=id, state="live", fields={"name": "web"}) for id in ("one", "two"))
+    replicas.script(search=[first])
+    page.goto("#/search?text=web")
+    page.wait_for_url("**/#/explain?kind=vm&id=one")
+    replicas.script(search=[first, second])
+    page.keyboard.type("/web\n")
+    expect(page.get_by_role("link", name="two")).to_be_visible()
+    assert page.url.endswith("#/search?text=web")
+
+
+def test_a_list_shows_values_that_equal_the_id(page, replicas):
+    fields = {"vm": "2", "project": "2", "vcpus": "2"}
+    replicas.script(search=[views.Reading(kind="vm", id=id, state="live", fields=fields) for id in "23"])
+    page.goto("#/search?text=2")
+    expect(page.locator("tbody tr").first.locator(".pair")).to_have_text(["project 2", "vcpus 2"])

@@ -13,11 +13,11 @@ DAEMON = "nova-compute"
 
 
 class Incident(Desk):
-    def __init__(self, hypervisors=6, others=None, dark=(), listed=None):
+    def __init__(self, hypervisors=6, others=None, dark=(), listed=None, backup=None):
         """`listed` has further attributes of hosts in the backup."""
         self.daemons = {f"hv{n:02}": DAEMON for n in range(hypervisors)} | (others or {})
         hosts = [host_row(host) | (listed or {}).get(host, {}) for host in (*self.daemons, *dark)]
-        super().__init__(rows(hosts=hosts, subnets=[SUBNET]))
+        super().__init__(rows(hosts=hosts, subnets=[SUBNET]) | (backup or {}))
         self.held, self.acts, self.deaf, self.dead = set(self.daemons), [], set(), set()
         self._own, self._permits = {}, count()
         self.about = {}  # Further attributes of each host's own row.

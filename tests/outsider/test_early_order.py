@@ -146,7 +146,7 @@ def test_nothing_is_proven_until_the_backup_is_whole_whatever_fails_meanwhile(tm
             time.sleep(4)
             assert {scope["state"] for scope in cloud.read(0, "scopes")} <= {"blocked"}
             for decision in ("release --all", "seal --all", "roster confirm"):
-                cloud.cli(*decision.split(), codes=(0, 3))
+                cloud.cli(*decision.split(), codes=(1 if "seal" in decision else 0, 3))
             assert provision(cloud, 0, "reg", "10.2.0.10", request_id(cloud)).get("outcome") == "refused"
             assert not cloud.acts()
             vms.write_bytes(sound) if fault is a_bad_last_row else None

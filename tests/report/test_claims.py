@@ -68,3 +68,12 @@ def test_a_vm_with_a_silent_copy_is_not_placed_on_the_host_that_answers(written)
 def test_a_disputed_project_is_not_given_as_one_sides(written):
     unknown = sections(written(cloud([], [guest("web", "a", "acme")], [guest("web", "b", "bolt")])))["unknown"]
     assert ("acme" in unknown) == ("bolt" in unknown)
+
+
+def test_the_report_does_not_say_that_nothing_was_lost_before_it_can_tell(written):
+    desk = cloud([], b=[guest("web", "b", "acme")])
+    for host in "ab":
+        desk.cut(host)
+    desk.decide(requests.Retire(hosts=["b"]))
+    page = written(desk).read_text()
+    assert "<b>up to 1</b>VMs lost" in page and "This count is not final" in page

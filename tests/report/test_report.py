@@ -56,8 +56,8 @@ def serving(replicas, desk):
         status=status.status(world, replicas.services[0].replica(), False, scope_counts(world)),
         scopes=Scopes(world).all(),
         queue=queue.queue(world),
-        diff=diff.diff(world, "", 0),
-        losses=losses.losses(world, losses.retired(world)),
+        diff=diff.since_the_backup(world, "", 0),
+        losses=losses.of_the_retired(world),
         audit=audit,
     )
     return replicas.client("read")

@@ -23,6 +23,7 @@ tests:
       - {series: 'rollcall_serving{job="rollcall"}', values: 0x2600}
       - {series: 'rollcall_stale{job="rollcall"}', values: 0x2600}
       - {series: 'rollcall_notices{job="rollcall"}', values: 1x2600}
+      - {series: 'rollcall_awaiting_renewal{job="rollcall"}', values: 4x2600}
       - {series: 'rollcall_disk_free_bytes{job="rollcall"}', values: 1x2600}
       - {series: 'rollcall_first_expiry{job="rollcall",role="agent",name="h1"}', values: 1000000x2600}
       - {series: 'rollcall_api_expiring_requests_total{job="rollcall",client="cron"}', values: 0+1x2600}
@@ -35,4 +36,4 @@ tests:
       - {series: 'rollcall_trial_verified{job="rollcall"}', values: 0x2600}
       - {series: 'rollcall_trial_at{job="rollcall"}', values: 0x2600}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 9d, exp_samples: [{labels: "{}", value: 14}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 9d, exp_samples: [{labels: "{}", value: 15}]}

@@ -88,9 +88,15 @@ def test_each_check_fails_for_its_own_reason():
     desk.now += 27 * 3600
     assert results(desk) == {"backup": "failed"} and results(desk, max_age_hours=28) == {}
     desk.nights(1, WEB)
-    assert results(desk) == {"drift": "warning"}
+    assert results(desk) == {"drift": "warning", "hand-back": "warning"}
     desk.cut("b")
-    assert results(desk) == {"recovered": "failed", "subnets": "failed", "agents": "warning", "drift": "warning"}
+    assert results(desk) == {
+        "recovered": "failed",
+        "subnets": "failed",
+        "agents": "warning",
+        "drift": "warning",
+        "hand-back": "warning",
+    }
     assert "recovered" not in results(desk, min_percent=50)
     assert "waits for b" in ask(desk).checks[1].evidence[0]
 
@@ -137,3 +143,38 @@ def test_an_agent_with_no_memory_needs_a_clock_within_a_day(off_h, generation, o
     desk.report("b")
     desk.roll_call()
     assert (ask(desk).forecast.wrong_clocks, "agents" in results(desk)) == ([] if obeys else ["b"], not obeys)
+
+
+def described(desk, host, **about):
+    desk.report(host, rows(hosts=[host_row(host) | about]), rows(hosts=[host_row(host)]))
+    desk.roll_call()
+
+
+def test_new_vms_need_a_disk():
+    desk = cloud()
+    described(desk, "a", creates_on="n", templates="linux")
+    described(desk, "b", creates_on="n", templates="linux")
+    assert results(desk) == {"provision": "failed"} and results(desk, provisions=False) == {}
+    assert "no disk" in str(ask(desk).checks)
+    desk = cloud()
+    described(desk, "a", creates_on="n", templates="linux", disks_from="volumes")
+    assert results(desk) == {}
+
+
+@pytest.mark.parametrize("host", ["", "nfs", "a"])
+def test_volumes_need_an_agent(host):
+    desk = cloud(rows(volumes=[{"volume": "data", "host": host}]))
+    for name in "ab":
+        described(desk, name, omits="volumes")
+    assert results(desk)["volumes"] == "failed"
+
+
+def test_a_volume_that_was_deleted_from_storage_with_an_agent_fails_nothing():
+    assert "volumes" not in results(cloud(rows(volumes=[{"volume": "data", "host": "b"}])))
+
+
+@pytest.mark.parametrize("about", [{"rack": "another"}, {"unsure": "ports"}])
+def test_the_hand_backs_comparison_is_rehearsed(about):
+    desk = cloud()
+    described(desk, "b", **about)
+    assert results(desk)["hand-back"] == "failed" and "host b" in ask(desk).checks[-1].evidence[0]

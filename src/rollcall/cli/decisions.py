@@ -14,6 +14,7 @@ import typer
 from rollcall.cli.common import (
     ConfigOption,
     ExactIdsOption,
+    Exit,
     JsonOption,
     UncheckedOption,
     WhyOption,
@@ -59,7 +60,8 @@ subnet = typer.Typer(help="Add address space, so that provisioning goes on while
 epoch = typer.Typer(help="Sign a generation with the operator's key.")
 
 
-def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> None:
+def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> int:
+    """Prints the answer, and returns how many things the decision covered."""
     decided = client.decide(what, why)
     if json:
         print_json(decided)
@@ -69,6 +71,7 @@ def _decide(client: "Client", what: requests.Act, why: str, json: bool) -> None:
         with suppress(Unavailable):
             for wait in client.status().waits:
                 say(wait)
+    return decided.count
 
 
 def _racks_of(client: "Client", site: str) -> list[str]:
@@ -173,7 +176,7 @@ def confirm(
 
 def seal(
     subnets: Annotated[list[str] | None, typer.Argument(metavar="[SUBNET]...")] = None,
-    every: Annotated[bool, typer.Option("--all", help="Every subnet that qualifies.")] = False,
+    every: Annotated[bool, typer.Option("--all", help="Every subnet that qualifies. Exits 1 if none does.")] = False,
     why: WhyOption = "",
     config: ConfigOption = None,
     json: JsonOption = False,
@@ -181,7 +184,8 @@ def seal(
     """Declare the store a subnet's only allocator, so that a silent host no longer blocks it."""
     if bool(subnets) == every:
         raise BadInput("name the subnets, or give --all")
-    _decide(connect(config), requests.Seal(subnets=subnets or []), why, json)
+    if not _decide(connect(config), requests.Seal(subnets=subnets or []), why, json):
+        raise typer.Exit(Exit.FAILED)
 
 
 def _only_subnet(client: "Client", ips: list[str]) -> str:
@@ -248,7 +252,8 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
     anew = signed_anew(client, key, client.revocations.documents)
     what = requests.Revoke(serials=[], signed=sign(Revocation([]), key), anew=anew)
     if not (status.generation or advance):
-        return _decide(client, what, why, json)
+        _decide(client, what, why, json)
+        return
     if what.anew:
         client.decide(what, why)
     if not status.generation:
@@ -256,7 +261,7 @@ def _sign_epoch(client: "Client", why: str, json: bool, *, advance: bool) -> Non
         raise Refused("this store has no generation yet", code="no-generation", next_step=next_step)
     renewed = Generation(status.generation, status.store, time.time())
     generation = new_generation(status, key) if advance else sign(renewed, key)
-    return _decide(client, requests.Epoch(generation=generation), why, json)
+    _decide(client, requests.Epoch(generation=generation), why, json)
 
 
 @epoch.command()

@@ -32,7 +32,7 @@ def details(each: Difference) -> str:
         sides = ((name, was or "(none)", each.after.get(name) or "(none)") for name, was in each.before.items())
         return "; ".join(f"{name}: {was} in the database, {now} on the machine" for name, was, now in sides)
     fields = each.after or each.before
-    shown = (f"{name}={value}" for name, value in fields.items() if name in _ANY_COLUMN and value not in (each.id, ""))
+    shown = (f"{name}={value}" for name, value in fields.items() if name in _ANY_COLUMN and value and name != each.kind)
     return fields.get("why") or " ".join(shown)
 
 

@@ -128,9 +128,13 @@ def exporting(client: "Client", northbound: Path | None) -> Iterator[Callable[[]
 
 
 def say_verdict(verdict: "Verdict", repair: Path) -> None:
+    from rollcall.openstack.repair import report
+    from rollcall.openstack.repair.steps import REPORT
     from rollcall.openstack.verify.steps import DIFFERENCES
 
     say(f"Verified and signed. Differences accepted: {len(verdict.accepted):,}. Still open: {len(verdict.waiting):,}.")
+    for line in report.withholdings(repair / REPORT) if (repair / REPORT).exists() else ():
+        say(f"  {line}", color="yellow")
     say("Provisioning is closed, since the repair would lack any further VM.")
     for vm in verdict.locked:
         say(f"  Locked, because it differs: {vm}")

@@ -42,7 +42,7 @@ def print_status(status: Status) -> None:
     working = replica.replicas - len(replica.silent) - len(replica.unready)
     lines = {
         "Phase": status.phase,
-        "Cloud": status.cloud,
+        "Cloud": "" if status.phase == "standby" else status.cloud,
         "Scopes": counts(status.scopes),
         "Hosts": f"{expected:,} expected, {fenced:,} fenced; {counts(by_status)}",
         "Reported": f"{sum(status.rows.values()):,} rows" + (f", with {counts(main)}" if any(main.values()) else ""),

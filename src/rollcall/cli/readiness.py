@@ -25,6 +25,9 @@ def readiness(
     ] = _USUAL.min_percent,
     max_blocked: Annotated[int, typer.Option(min=0, help="Fail if more subnets would block.")] = _USUAL.max_blocked,
     max_age_hours: Annotated[float, typer.Option(help="Fail if the backup is older.")] = _USUAL.max_age_hours,
+    provision: Annotated[
+        bool, typer.Option(help="Fail if new VMs would have no disk. Turn it off if you only reserve.")
+    ] = _USUAL.provisions,
     dumps: Annotated[
         list[Path] | None,
         typer.Option("--dump", metavar="FILE", exists=True, help="openstack: first try its repair. Repeatable."),
@@ -54,7 +57,9 @@ def readiness(
                 Path(scratch), dumps, northbound=northbound, isolated=isolated or (), mend=mend, accept=accept, out=out
             )
         client.decide(note)
-    found = client.readiness(Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours))
+    found = client.readiness(
+        Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours, provisions=provision)
+    )
     if json:
         print_json(found)
     else:
@@ -63,7 +68,11 @@ def readiness(
 
 
 def _print(found: Readiness) -> None:
-    say("Ready." if found.ready else "Not ready.", bold=True, color="green" if found.ready else "red")
+    warnings = ", ".join(check.name for check in found.checks if check.result == "warning")
+    if found.ready and warnings:
+        say(f"Ready to rebuild, with warnings: {warnings}.", bold=True, color="yellow")
+    else:
+        say("Ready." if found.ready else "Not ready.", bold=True, color="green" if found.ready else "red")
     for check in found.checks:
         say(f"{check.name:11}{check.result:9}{check.detail}", color=color_of(check.result))
         for line in check.evidence:

@@ -65,6 +65,12 @@ def pairs(fields: Mapping[str, str]) -> str:
     return " ".join(f"{name}={value}" for name, value in fields.items() if value)
 
 
+def beyond(fields: Mapping[str, str], kind: str, **shown: str) -> dict[str, str]:
+    """Returns the fields but for the resource's key, and for those that other columns show with the same value."""
+    key = {"ip": ("ip", "subnet"), "attachment": ("vm", "volume")}.get(kind, (kind,))
+    return {name: value for name, value in fields.items() if name not in key and shown.get(name) != value}
+
+
 def _print_heading(reading: Reading) -> None:
     within = f" {'in' if reading.kind == 'ip' else 'of'} {reading.within}" if reading.within else ""
     reason = f" ({reading.reason})" if reading.reason else ""
@@ -84,9 +90,7 @@ def _undisputed(reading: Reading) -> Reading:
 
 def _print_readings(readings: Sequence[Reading]) -> None:
     def details(reading: Reading) -> str:
-        shown = {reading.id, reading.within, reading.host} - {DISPUTED}
-        fields = reading.fields | ({"host": ""} if reading.host else {})
-        return pairs({name: value for name, value in fields.items() if value not in shown})
+        return pairs(beyond(reading.fields | ({"host": ""} if reading.host else {}), reading.kind))
 
     rows = ([r.kind, r.id, r.within, r.state, r.reason, r.host, details(r)] for r in map(_undisputed, readings))
     print_table(["kind", "id", "within", "state", "reason", "host", "fields"], rows)
@@ -233,9 +237,8 @@ def _what_changed(difference: Difference) -> str:
     before, after = difference.before, difference.after
     if difference.change == "changed":
         return ", ".join(f"{name}: {was or '(none)'} -> {after.get(name) or '(none)'}" for name, was in before.items())
-    shown = (difference.id, difference.within, difference.project)
     source = "" if difference.change not in ("unknown", "lost") else "last heard: " if after else "in the backup: "
-    return source + pairs({name: value for name, value in (after or before).items() if value not in shown})
+    return source + pairs(beyond(after or before, difference.kind, project=difference.project))
 
 
 def diff(
@@ -252,6 +255,9 @@ def diff(
     changes = ["created", "changed", "gone", *lost, "unknown"]
     totals = ([kind, *(f"{by.get(change, 0):,}" for change in changes)] for kind, by in changed.totals.items())
     print_table(["kind", *changes], totals)
+    if changed.may_be_lost:
+        say(f"VMs of retired hosts that are found nowhere else: {changed.may_be_lost:,}.", color="yellow")
+        say("They count as unknown, and as lost only once every other host has answered. See `rollcall queue`.")
     if not changed.projects:
         return say("Nothing has changed.")
     say()

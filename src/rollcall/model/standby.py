@@ -50,6 +50,7 @@ class Bounds(Request, frozen=True, kw_only=True):
     min_percent: Annotated[float, Meta(ge=0, le=100)] = 99
     max_blocked: Annotated[int, Meta(ge=0, lt=2**32)] = 0
     max_age_hours: Annotated[float, Meta(gt=0, le=10**6)] = 26
+    provisions: bool = True  # False: the site only reserves, and builds its VMs itself.
 
 
 class Forecast(View, kw_only=True):
@@ -75,7 +76,7 @@ class Forecast(View, kw_only=True):
 
 
 class Check(View, kw_only=True):
-    name: Literal["recovered", "subnets", "agents", "backup", "drift", "repair"]
+    name: Literal["recovered", "subnets", "agents", "backup", "drift", "repair", "volumes", "provision", "hand-back"]
     result: Literal["ok", "warning", "failed"]
     detail: str
     evidence: list[str] = field(default_factory=list)

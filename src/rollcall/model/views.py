@@ -202,6 +202,8 @@ class Status(View, kw_only=True):
     sample: Sample | None = None  # A standby's latest,
     trial: Trial | None = None  # and its last trial.
     waits: list[str] = []  # For whatever may be between two hosts. Each ends by itself, within a `gap_s`.
+    awaiting_renewal: int = 0  # Hosts that take no commands until `rollcall epoch renew`.
+    handback: str = ""  # The stage of one that is under way. From its end until the next backup, `done`.
     notices: list[str] = []  # What needs the operator, each with the next step.
 
 
@@ -341,6 +343,7 @@ class Diff(View, kw_only=True):
     totals: dict[str, dict[str, int]]  # kind -> change -> count
     projects: dict[str, dict[str, int]]  # project -> "KIND CHANGE" -> count
     differences: list[Difference]  # At most `limit`, from `offset` on.
+    may_be_lost: int = 0  # As in `Losses`, unless a project was named. They count as unknown.
 
 
 class Losses(View, kw_only=True):
@@ -351,3 +354,4 @@ class Losses(View, kw_only=True):
     unheard: int  # How many of the hosts never reported. What was made on those since the backup is in no count.
     counts: dict[Kind, int]
     vms: list[dict[str, str]]  # Their vm, name, project and host. At most 10,000.
+    may_be_lost: int = 0  # Further VMs that they had, which nobody reports and a host that has not answered may have.

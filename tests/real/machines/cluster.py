@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 from rollcall.client import Client
+from rollcall.model.requests import Seal
 from rollcall.replica.server import layout
 from tests.machines.samples import NETWORK, SUBNET
 from tests.real.lab.nodes import Node, wait_for
@@ -64,7 +65,8 @@ class Site:
 
     def seal(self):
         """`seal --all` passes over a subnet that reaches a silent host, and a busy machine can silence any."""
-        wait_for("the seal", lambda: self.ask("seal", "--all")["count"])
+        with self.client() as client:
+            wait_for("the seal", lambda: client.decide(Seal()).count)
 
     def client(self):
         return Client.from_file(self.layout.client_config(), timeout_s=60)

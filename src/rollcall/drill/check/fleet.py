@@ -41,7 +41,12 @@ class Act:
     @property
     def refused(self) -> bool:
         """The store said that nothing was changed."""
-        return self.exit == 3
+        return self.exit == 3 or self.sealed_nothing
+
+    @property
+    def sealed_nothing(self) -> bool:
+        """It asked for every subnet that qualifies, and none did."""
+        return self.exit == 1 and self.args[0] == "seal" and "--all" in self.args
 
 
 @dataclass(eq=False)

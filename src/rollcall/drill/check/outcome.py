@@ -64,7 +64,9 @@ def _check_recovery(fleet: Fleet, tally: Tally) -> None:
     files = fleet.files
     for act in fleet.acts:
         too_early = act.args[0] == "seal" and act.refused and act.at < fleet.settled  # The backup may not be all in.
-        tally.require(Promise.RECOVERED, act.ok or too_early, f"`rollcall {' '.join(act.args)}` failed")
+        tally.require(
+            Promise.RECOVERED, act.ok or too_early or act.sealed_nothing, f"`rollcall {' '.join(act.args)}` failed"
+        )
     resolved = [conflict for conflict in files.planted["conflicts"] if conflict.get("resolved")]
     for conflict in resolved:
         kind, name, keep = conflict["kind"], conflict["id"], conflict["keep"]

@@ -1,6 +1,7 @@
 """The reports of a repair, as text and as JSON: what it withholds, what it could not recover, and what it changes."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -44,6 +45,13 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})
     yield from ("", "These come back as dumped, since no machine shows what has changed in them")
     yield from (f"  {service}: {what}" for service, what in policy.UNREPAIRED.items())
+
+
+def withholdings(report: Path) -> list[str]:
+    """Return what this report says will keep customers from making things, with what to do about it."""
+    headings = tuple(f"{topic.value} (" for topic in (Topic.DISABLED, Topic.RANGES, Topic.SEGMENTS))
+    found = [line for line in report.read_text("utf-8").splitlines() if line.startswith(headings)]
+    return found + ["`rollcall queue` says what keeps those out of use. Mend that, and repair again."] * bool(found)
 
 
 def report_json(work: Work, title: str) -> Iterator[str]:

@@ -32,6 +32,7 @@ _GAUGES = {
     "moving": "VMs between hosts.",
     "provisioning": "Provisioning requests under way.",
     "gateways": "Gateways that hold a lease.",
+    "awaiting_renewal": "Hosts that take no commands until the epoch is renewed.",
 }
 _LABELLED = {
     "hosts": ("status", "Hosts by status, and those expected and fenced."),

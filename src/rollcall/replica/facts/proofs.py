@@ -24,6 +24,7 @@ class Proofs(msgspec.Struct):
     subnets: dict[str, Proof] = {}  # Later ones, from a subnet's own reach.
     sought: tuple[int, int, int] = (0, 0, 0)  # The last occasion on which they were looked for.
     subnets_due: tuple[int, int] = (0, 0)  # The place of the next subnet to look at, and how many are left.
+    handed_back: "Proofs | None" = None  # Those of the last incident. They serve only its reports.
 
     def of(self, table: str) -> Proof:
         return self.tables.get(table, NO_PROOF)

@@ -61,6 +61,11 @@ class State(Struct):
         return self.standby.since > 0
 
     @property
+    def is_handed_back(self) -> bool:
+        """Returns whether it stands by after an incident, and still has that incident's backup."""
+        return self.stands_by and self.backup.index < self.evidence.given_up
+
+    @property
     def in_incident(self) -> bool:
         return self.epoch.signed is not None and not self.handback.is_late
 

@@ -25,6 +25,8 @@ class Switch(Enum):
     RENEWAL_REGRANTS = 4, "A renewal gives a new session to each host that has not yet reported in its own."
     STORED_BY_PATH = 5, "A storage node's volume is the backup's that has its path."
     IDS_NEED_AN_ERA = 5, "A request whose id has no era opens no job, and gets no refusal."
+    REPORTS_KEEP_PROOFS = 5, "A hand-back keeps its incident's proofs of absence, for the customers' reports."
+    OTHER_VERSIONS_NOTED = 5, "An agent that a gateway turns away for its version is noted."
 
     def __init__(self, first_format: int, meaning: str) -> None:
         self.first_format = first_format

@@ -9,10 +9,11 @@ from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import clock, entries, eras, suspension
 from rollcall.replica.facts.backup import stored_volumes
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.fleet import sessions
+from rollcall.replica.facts.fleet import sessions, versions
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, reservations
 from rollcall.replica.facts.rows import renaming
+from rollcall.replica.facts.switches import Switch
 from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, standby, trimming
 
 
@@ -128,6 +129,8 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
         sessions.answer(facts, answering, item.round)
     elif isinstance(item, gateway.Turned):
         _audit_turned(facts, item)
+        if facts.since(Switch.OTHER_VERSIONS_NOTED):
+            versions.note(state, item.peer, item.reason)
     elif connection := connections.get(item.connection):
         source = state.fleet.sources.get(connection.source)
         if isinstance(item, gateway.Closed):

@@ -30,7 +30,7 @@ def accounts(world: World, project: str = "") -> Accounts:
         return found.setdefault(owner, new) if owner and project in ("", owner) else new
 
     formerly, now = Owners(world, listed=True), Owners(world)
-    for difference in diff.diff(world, "", sys.maxsize).differences:
+    for difference in diff.since_the_backup(world, "", sys.maxsize).differences:
         for owner, change in _told(world, difference, formerly, now):
             account(owner).changes.append(change)
     for deed in (*_record(world).deeds, *_under_way(world)):

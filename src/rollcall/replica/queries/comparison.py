@@ -50,8 +50,8 @@ class Comparison(msgspec.Struct):
         return sum(sum(by.values()) for by in self.totals.values())
 
 
-def compare(copy: World, parts: list[bytes]) -> Comparison:
-    """It uses the copy up."""
+def compare(copy: World, parts: list[bytes] | None) -> Comparison:
+    """It uses the copy up. With no parts, the database is the store's own backup."""
     index, unseen, reserved = copy.state.index, _unseen(copy), _reserved(copy)
     unproven = _unproven(copy, "ips")
     ordered_for, renumbered = _ordered(copy)
@@ -68,7 +68,8 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
     portless = shorthand.held_for_nobody(copy, holders)
     at_rest = _of_stopped_vms(copy)
     unproven_vms = set() if copy.state.in_incident else in_doubt
-    _replace_backup(copy, parts)
+    if parts is not None:
+        _replace_backup(copy, parts)
     needs_no_row = {("ips", key) for key in shorthand.never_given_out(copy, portless)}
     reserved -= needs_no_row
     excused = _excused(copy, unproven) | (renumbered & unproven) | (needs_no_row & unproven)
@@ -95,7 +96,7 @@ def compare(copy: World, parts: list[bytes]) -> Comparison:
         *_reassigned(copy, holders, attached, shared),
         *_unvouched_subnets(copy, subnets, kept_back),
         *_rival_subnets(copy, subnets),
-        *_contradictions(copy, parts, listed_before),
+        *_contradictions(copy, parts or [], listed_before),
         *_on_another_vm(copy, reserved_for),
         *_unlike_stopped_vms(copy, at_rest),
     )

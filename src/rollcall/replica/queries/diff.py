@@ -28,9 +28,9 @@ from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows import ordered
-from rollcall.replica.facts.rows.chains import Flags, within
+from rollcall.replica.facts.rows.chains import Flags, layers, within
 from rollcall.replica.facts.rows.reported import CURRENT, FORGOTTEN, JUDGED
-from rollcall.replica.queries import census, holders, losses, pairs, readings, set_apart, withheld
+from rollcall.replica.queries import aftermath, census, holders, losses, pairs, readings, set_apart, withheld
 from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.sides import disputed
 from rollcall.replica.rules.addresses import unseen
@@ -96,11 +96,22 @@ class _Projects:
             owner[present] = np.array(list(map(self.numbers.get, names)), np.int64)[places]
         elif len(present):
             above, parents = PARENT_TABLE[table], columns.hashes(table, PARENT_COLUMN[table], rows[present])
-            owner[present] = self._of_keys(above, parents)
+            owner[present] = self.of_keys(above, parents)
         return owner
 
-    def _of_keys(self, table: str, keys: Hashes) -> Numbers:
+    def on_record(self, table: str, listed: Numbers) -> Numbers:
+        """Returns the owners of these rows of the backup, by the backup alone."""
+        backup = self._world.backup.columns
+        if table not in PARENT_TABLE:
+            return self._of_rows(table, backup, listed)
+        above, parents, at = PARENT_TABLE[table], np.full(len(listed), -1), np.flatnonzero(listed >= 0)
+        parents[at] = backup.index[above].newest(backup.hashes(table, PARENT_COLUMN[table], listed[at]))
+        return self.on_record(above, parents)
+
+    def of_keys(self, table: str, keys: Hashes) -> Numbers:
         claims, backup = self._world.claims, self._world.backup
+        if not len(keys):
+            return np.zeros(0, np.int64)
         fresh = np.append(True, keys[1:] != keys[:-1])  # A parent's children mostly lie together.
         keys, index = keys[fresh], claims.columns.index[table]
         claim, status = index.newest(keys), view(claims.status[table])
@@ -209,6 +220,26 @@ class _Found(NamedTuple):
     projects: list[str]
 
 
+def _concerns(world: World, projects: _Projects, own: int, found: census.Census, changes: NDArray[np.int8]) -> Flags:
+    """Returns which entries this project's report has too, and puts each change as that project sees it."""
+    table, claims = found.table, world.claims
+    changed, gone, lost = (changes == CHANGES.index(name) for name in ("changed", "gone", "lost"))
+    has = (projects.of(table, found.claim, found.backup) == own) & ~gone & (found.claim >= 0)
+    former = projects.on_record(table, found.backup)
+    had = np.where(former, former, projects.of(table, np.full(len(former), -1), found.backup)) == own
+    if table == "attachments":  # One may join a customer's VM to another's volume.
+        has |= projects.of_keys("volumes", found.hashes(world, 0)) == own
+    elif len(at := np.flatnonzero(changes == CHANGES.index("unknown"))):  # Each side of a conflict hears of it.
+        status, keys = view(claims.status[table]), found.only(at).hashes(world, range(KEY_WIDTH[table]))
+        for places, rows in layers(claims.columns.index[table], keys, status)[0]:
+            has[at[places]] |= (projects.of(table, rows, np.full(len(rows), -1)) == own) & (status[rows] == CURRENT)
+    if table in PARENT_TABLE:  # What has passed between two customers' VMs is gone for one, and new for the other.
+        changes[changed & has & ~had & (former > 0)] = CHANGES.index("created")
+        changes[changed & had & ~has] = CHANGES.index("gone")
+    changes[lost & had & ~has & (found.claim >= 0)] = CHANGES.index("gone")
+    return np.asarray(has | had)
+
+
 def _find(world: World, table: str, grounds: Grounds, project: str, apart: Sequence[Key] = ()) -> _Found:
     survey = census.survey(world, table, grounds)
     # Even what is newer than the backup has been lost, and so has an address that its registrar still binds.
@@ -217,19 +248,16 @@ def _find(world: World, table: str, grounds: Grounds, project: str, apart: Seque
     if table == "ips":
         holders.Shared(world, survey).add_missing()
     found, projects = census.joined([lost, _suspects(world, survey)]), _Projects(world)
-    owners = projects.of(table, found.claim, found.backup)
+    owners = np.zeros(len(found.label), np.int64) if project else projects.of(table, found.claim, found.backup)
     found.backup = _counterparts(world, found)
     changes = _changes(world, table, found.claim, found.backup, found.label)
     changes[: len(lost.label)] = CHANGES.index("lost")
     wanted = changes >= 0
     if apart:
         wanted &= ~within(found.hashes(world, range(len(apart[0]))), np.unique(hash_keys(list(apart))))
-    if project and table not in PARENT_TABLE:  # What has passed to another project is a change for this one too.
-        former = projects.of(table, np.full(len(changes), -1), found.backup)
-        has_left = (changes == CHANGES.index("changed")) & (former == projects.numbers.get(project, -1))
-        owners = np.where(has_left, former, owners)
     if project:
-        wanted &= owners == projects.numbers.get(project, -1)
+        owners[:] = number = projects.numbers.setdefault(project, len(projects.numbers))
+        wanted &= _concerns(world, projects, number, found, changes)
     at = np.flatnonzero(wanted)
     # The census's order depends on when a replica compacted. The order of the rows does not, so pages go by that.
     at = at[np.lexsort((found.backup[at], found.claim[at], found.claim[at] < 0))]
@@ -263,6 +291,12 @@ def _of_reservations(world: World) -> dict[Key, Difference]:
     return found
 
 
+def since_the_backup(world: World, project: str, limit: int, offset: int = 0) -> Diff:
+    """Returns the differences as operators and customers are told them, also after a hand-back."""
+    with aftermath.with_the_incidents_proofs(world):
+        return diff(world, project, limit, offset)
+
+
 def diff(world: World, project: str, limit: int, offset: int = 0, *, with_reservations: bool = True) -> Diff:
     result = Diff(index=world.state.index, totals={}, projects={}, differences=[])
     by_project: defaultdict[str, dict[str, int]] = defaultdict(dict)
@@ -280,6 +314,7 @@ def diff(world: World, project: str, limit: int, offset: int = 0, *, with_reserv
         for at, hidden in zip(page, withheld.among(world, entries.only(np.array(page, np.int64))), strict=True):
             row, old = sides_of(world, table, int(entries.claim[at]), int(entries.backup[at]))
             old = with_host(world, table, old) if old and CHANGES[changes[at]] == "changed" else old
+            old = None if CHANGES[changes[at]] == "created" else old
             difference = _difference(table, projects[owners[at]], CHANGES[changes[at]], row, old, hidden)
             if row and difference.change == "unknown":
                 for name in disputed(world, table, row):
@@ -291,6 +326,7 @@ def diff(world: World, project: str, limit: int, offset: int = 0, *, with_reserv
             counted[name] = counted.get(name, 0) + 1
     result.differences += further[offset : offset + limit - len(result.differences)]
     result.projects = {name: by_project[name] for name in sorted(by_project)}
+    result.may_be_lost = 0 if project else losses.may_be_lost(world, losses.retired(world))
     return result
 
 

@@ -97,6 +97,12 @@ def explain(world: World, ref: Ref) -> Explanation:
         result.because += (
             f". Request {result.reservations[0]} has a reservation on it, for VM {held[0].request.vm}{more}"
         )
+        if ref.kind == "vm" and not result.reading.fields:
+            asked = reservations.view(world, held[0])
+            fields = {"name": asked.name, "project": asked.project, "host": asked.host}
+            fields |= {"ips": " ".join(port.ip for port in asked.ports), "volumes": " ".join(asked.volumes)}
+            result.reading.fields = {name: value for name, value in fields.items() if value}
+            result.field_sources = dict.fromkeys(result.reading.fields, "reservation")
     elif holder := set_apart.holder(world, f"{ref.kind}s", readings.key_of(ref)):
         request = holder.partition(":")[2]
         what = f"a VM that may yet be made, by request {request}" if request else "an order that may yet take effect"

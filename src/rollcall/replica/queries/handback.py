@@ -9,6 +9,14 @@ from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.grants import records
 from rollcall.replica.rules.world import World
 
+_DOING = {
+    "draining": "waits for requests and plans to end",
+    "closed": "waits for your reloaded database",
+    "releasing": "is releasing hosts",
+    "stopped": "has stopped",
+    "released": "has released every host that it can",
+}
+
 
 def stage(world: World) -> Stage:
     back = world.state.handback
@@ -79,4 +87,7 @@ def progress(world: World) -> HandBack:
 def notices(world: World) -> list[str]:
     if not world.state.handback.closed:
         return []
-    return [f"Provisioning is closed, and the hand-back is {stage(world)}. `rollcall handback` says what is next."]
+    release = world.state.handback.release
+    why = f": {release.stop.why}" if release and release.stop else ""
+    doing = _DOING[stage(world)]
+    return [f"Provisioning is closed, and the hand-back {doing}{why}. `rollcall handback` says what is next."]

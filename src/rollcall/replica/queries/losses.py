@@ -13,7 +13,7 @@ from rollcall.replica.decide.operator.hosts import is_silent
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.chains import Flags
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import census, readings
+from rollcall.replica.queries import aftermath, census, readings
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
@@ -72,6 +72,13 @@ def held_by(world: World, found: census.Census, written: Written) -> Flags:
     return held & np.isin(found.label, written.labels)
 
 
+def may_be_lost(world: World, written: Written) -> int:
+    """Returns how many of their VMs are in no count of losses only because no roll call has shown them to be gone."""
+    if census.UNCONFIRMED in written.labels:
+        return 0
+    return len(_not_live(world, "vms", written._replace(labels=(census.UNCONFIRMED,))).label)
+
+
 def losses(world: World, written: Written, racks: Collection[str] = ()) -> Losses:
     found = {table: _not_live(world, table, written) for table in JUDGED}
     vms = found["vms"].only(np.arange(min(len(found["vms"].label), MAX_LISTED)))
@@ -85,4 +92,10 @@ def losses(world: World, written: Written, racks: Collection[str] = ()) -> Losse
         unheard=len(written.unheard),
         counts={readings.KIND[table]: len(each.label) for table, each in found.items()},
         vms=[{name: fields[name] for name in ("vm", "name", "project", "host")} for fields in listed],
+        may_be_lost=may_be_lost(world, written),
     )
+
+
+def of_the_retired(world: World) -> Losses:
+    with aftermath.with_the_incidents_proofs(world):
+        return losses(world, retired(world))

@@ -11,7 +11,7 @@ from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, unpack_attributes
 from rollcall.model.views import Plan, Step
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.queries import census, conflicts, item_names, readings
+from rollcall.replica.queries import census, conflicts, item_names, readings, search
 from rollcall.replica.queries import leftovers as left
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.queries.steps import Move, Steps
@@ -59,6 +59,7 @@ def _of_one(world: World, goal: Goal) -> Plan:
     table, rows = readings.TABLE[goal.ref.kind], Lookups(world)
     key, steps = world.claims.names.own(table, readings.key_of(goal.ref)), Steps(rows)
     title = f"{goal.goal} {goal.ref.kind} {' '.join(key)}" + (f", keeping {goal.keep}" if goal.keep else "")
+    _refuse_strangers(world, goal, table, key)
     claims = [claim for claim in rows.current(table, key) if not goal.hosts or claim.source.host in goal.hosts]
     sides = _sides(rows, table, key, goal.keep) if goal.goal == "resolve" else {}
     if goal.goal == "start":
@@ -78,6 +79,21 @@ def _of_one(world: World, goal: Goal) -> Plan:
         _refuse_unknown(verdicts.judge(world, table, key), title)
     first = _keeping(steps.of(moves[:MAX_STEPS]), table, sides.get(goal.keep, []))
     return _plan(world, title + _THE_REST * (len(moves) > MAX_STEPS), first + steps.of(steps.unexports(first)))
+
+
+def _refuse_strangers(world: World, goal: Goal, table: str, key: Key) -> None:
+    """Refuses an id or a host that nothing names, of which "nothing to do" would say that the goal is reached."""
+    if strange := [host for host in goal.hosts if host not in world.topology.hosts]:
+        raise Refused(f"Not known: host {strange[0]}.", code="no-such-host", next_step="See `rollcall hosts`.")
+    if world.claims.find(table, key) or world.backup.find(table, key):
+        return
+    found = [each for each in search.search(world, key[-1]) if each.kind == readings.KIND[table] and each.source]
+    raise Refused(
+        f"No report or backup names any {readings.KIND[table]} by the id {' '.join(key)}.",
+        code="no-such-id",
+        evidence=[f"Perhaps {each.id}, which is {each.state}." for each in found[:5]],
+        next_step="A plan takes an id. `rollcall search` finds one by a name or an address.",
+    )
 
 
 def _start(world: World, steps: Steps, key: Key, copies: list[Claim], title: str) -> list[Step]:

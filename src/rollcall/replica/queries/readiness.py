@@ -6,6 +6,7 @@ from rollcall.model.standby import Bounds, Check, Drift, DriftQuery, Forecast, R
 from rollcall.model.views import Sample
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import drift as differences
+from rollcall.replica.queries import way_back
 from rollcall.replica.queries.forecast import forecast, rehearse
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
@@ -41,7 +42,9 @@ def readiness(world: World, bounds: Bounds, now: float, key: str = "") -> Readin
     counts = differences.page(differences.find(world), DriftQuery(limit=0), index)
     age_s = max(now - state.backup.taken_at, 0) if state.backup.taken_at else None
     checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(found), _backup(world, age_s, bounds)]
-    checks += [_drift(counts), *_repair(world, now)]
+    checks += [_drift(counts), *_repair(world, now), way_back.volumes(world)]
+    checks += [way_back.provision(world)] if bounds.provisions else []
+    checks.append(way_back.hand_back(world, counts))
     return Readiness(
         index=index,
         ready=all(check.result != "failed" for check in checks),

@@ -53,9 +53,13 @@ def awaiting_seal(world: World) -> Iterator[Subnet]:
 class Scopes:
     """Valid until the next entry is applied."""
 
-    def __init__(self, world: World, names: int = 10, *, hasty: bool = False, brief: bool = False) -> None:
+    def __init__(
+        self, world: World, names: int = 10, *, hasty: bool = False, brief: bool = False, to_blame: bool = False
+    ) -> None:
         """If `hasty`, it judges no key, and no scope is complete while any is yet to be judged. If `brief`, it follows
-        only so many traces, and none that rests on them is complete while more are left."""
+        only so many traces, and none that rests on them is complete while more are left. If `to_blame`, a
+        scope that only a hand-back blocks counts as open."""
+        self._to_blame = to_blame
         self._brief, self.gave_up = brief, False
         self._world, self._names, self._hasty = world, names, hasty
         self._closed = verdicts.why_not_counting(world) if proofs.open_for_business(world) else ""
@@ -139,7 +143,9 @@ class Scopes:
             doubt = "something in it is in conflict, moving, or shared with a silent host"
         elif not doubt and self._is_traced(scope):
             doubt = UNFOLLOWED if self.gave_up else "a VM is on no host, but may still have a binding or an export"
-        if self._world.state.handback.closed:
+        if (back := self._world.state.handback).release and self._to_blame:
+            blocked = ""  # Each host that it releases takes no more commands.
+        elif back.closed and not self._to_blame:
             blocked = proofs.HANDING_BACK + f", and {doubt}" * bool(doubt)
         else:
             blocked = why_blocked() if doubt or not self._terse else ""

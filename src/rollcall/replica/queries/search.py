@@ -57,7 +57,8 @@ def _candidates(world: World, text: str) -> Iterator[tuple[str, Key]]:
             rows = columns.scan(table, COLUMNS[table].index(column), text)
             yield from ((table, columns.row(table, number)[:1]) for number in rows.tolist())
     for held in reservations.listing(world):
-        if text.casefold() in (held.name.casefold(), held.project.casefold(), *(port.mac for port in held.ports)):
+        of_ports = (name for port in held.ports for name in (port.mac, port.port))
+        if text.casefold() in map(str.casefold, (held.name, held.project, held.request, *of_ports)):
             yield "vms", (held.vm,)
 
 

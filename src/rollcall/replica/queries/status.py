@@ -9,6 +9,7 @@ from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 from rollcall.model.views import HostView, Phase, ReplicaView, Status
 from rollcall.replica.decide.planner import is_covered, is_settled
+from rollcall.replica.facts.fleet import versions
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries import handback
 from rollcall.replica.queries.scopes import Scopes
@@ -104,10 +105,14 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
         view.detail = f"{len(sources)} machines have reported under this name, with no answer now from {silent}"
     if world.topology.answers(name) and (words := " and ".join(lacking(world, name))):
         view.detail = f"it came back without some {words}, which another machine of this name may still have"
-    if not view.detail and name in world.topology.unsure and world.topology.answers(name):
-        view.detail = why_unsure(known.row) if unsure_of(known.row) else why_waiting(sources[0].holding.gap_s)
+    if name in world.topology.unsure and world.topology.answers(name):
+        if unsure_of(known.row):
+            view.detail = "; ".join(filter(None, (view.detail, why_unsure(known.row))))
+        view.detail = view.detail or why_waiting(sources[0].holding.gap_s)
     if not sources:
         view.detail = f"never heard from; known from the {known.source}"
+    if view.status == "silent" and (version := versions.of_turned_away(world.state, name)):
+        view.detail = f"its agent runs, but is turned away since it is of {version}"
     if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
         view.detail = f"{view.detail or view.status}; {doubt}"
     elif known.kind == "hypervisor" and known.rack and (rivals := world.cover.rival_racks(name)):
@@ -181,6 +186,11 @@ def needs_roster(world: World) -> bool:
     return (state.epoch.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())
 
 
+def _awaiting_renewal(world: World) -> int:
+    state = world.state
+    return len(world.cover.roll().unsigned) if state.reports_count and not state.handback.release else 0
+
+
 def _notices(world: World, counts: dict[str, int]) -> list[str]:
     state, notices = world.state, []
     if state.gaps.rolled_back:
@@ -196,11 +206,21 @@ def _notices(world: World, counts: dict[str, int]) -> list[str]:
         )
     if state.epoch.signed and state.backup.missing:
         notices.append(f"{len(state.backup.missing)} parts of the backup are to come. If it stopped, run it again.")
+    if turned_away := versions.turned_away(state):
+        notices.append(
+            f"{len(turned_away)} hosts are not heard, because their agents are of another version "
+            f"({', '.join(turned_away[:5])}). Run a new bundle on each: `rollcall enroll bundle`."
+        )
     if state.handback.release:  # The rest would ask to hold what is being released.
         return notices
     if state.reports_count and needs_roster(world):
         notices.append(
             "Nothing proves the list of hosts whole. Check `rollcall hosts`, then run `rollcall roster confirm`."
+        )
+    if count := _awaiting_renewal(world):
+        notices.append(
+            f"{count} hosts take no commands and no new VM, because they were booted, enrolled or restored "
+            "since the generation was signed. Unless this store was replaced, run `rollcall epoch renew`."
         )
     if state.epoch.signed and (controllers := free_controllers(world)):
         notices.append(
@@ -269,6 +289,8 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         hosts_whole=world.cover.hosts_whole(),
         backup_foreign=misfit,
         waits=_waits(world),
+        handback=handback.stage(world) if state.handback.closed else "done" * state.is_handed_back,
+        awaiting_renewal=_awaiting_renewal(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
         + handback.notices(world)

@@ -221,7 +221,9 @@ class StoreService:
         return state.audit.page(kind, limit, until) if until else state.audit.newest(kind, limit, state.index)
 
     async def diff(self, project: str, limit: int, offset: int) -> views.Diff:
-        return await self._surveys.ask(lambda world: diff.diff(knowing(world, project), project, limit, offset))
+        return await self._surveys.ask(
+            lambda world: diff.since_the_backup(knowing(world, project), project, limit, offset)
+        )
 
     async def changes(self, wanted: FeedQuery) -> FeedPage:
         if feed.is_brief(world := await self._readable_world(), wanted):
@@ -247,7 +249,7 @@ class StoreService:
         await keep_sampling(self._driver, self._surveys, self._key)
 
     async def losses(self) -> views.Losses:
-        return await self._surveys.ask(lambda world: losses.losses(world, losses.retired(world)))
+        return await self._surveys.ask(losses.of_the_retired)
 
     async def write_off(self, what: requests.Retire) -> views.Losses:
         return await self._surveys.ask(

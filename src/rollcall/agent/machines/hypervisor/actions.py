@@ -93,10 +93,11 @@ class Actions:
             return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path, shared=shared)
 
     def stock(self) -> Fields:
-        """Its templates and images, so that the store prefers a host that has the ones asked for."""
+        """Returns its templates, images and kinds of disk, by which the store chooses a host and judges readiness."""
         kept = self._described.root_disks
         images = _names_in(kept.images if kept else None, *root_disks.FORMATS)
-        return spread("templates", _names_in(self._described.templates, "xml")) | spread("images", images)
+        disks = {"disks_from": " ".join(["root_disks"] * bool(kept) + ["volumes"] * bool(self._described.volumes))}
+        return spread("templates", _names_in(self._described.templates, "xml")) | spread("images", images) | disks
 
     def _secret(self, rows: Tables) -> bytes:
         """Only if a volume's header must be read with it, since libvirt gives out no private one."""

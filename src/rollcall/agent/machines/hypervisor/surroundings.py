@@ -40,5 +40,9 @@ class Surveyor:
             if trouble := self._southbound.trouble:
                 around.hidden_ports = f"Only OVN's southbound database shows a trunk's subports: {trouble}."
         elif switch.under_ovn:
-            around.hidden_ports = "Only OVN's southbound database shows a trunk's subports: set `ovs.relay`."
+            around.hidden_ports = (
+                "Only OVN's southbound database shows a trunk's subports: set `ovs.relay` to "
+                '{ database = "ssl:HOST:6648", private_key = "FILE", certificate = "FILE", ca_cert = "FILE" }, '
+                "where HOST is the one whose `ovn` source has `relay`."
+            )
         return around

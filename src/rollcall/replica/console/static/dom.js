@@ -38,7 +38,7 @@ export const qualifiedLink = ({ kind, id, within }) => [
 
 // Each tone has a sign of its own, so colour never carries a meaning alone.
 const TONES = {
-  good: ["live", "complete", "covered", "settled", "created"],
+  good: ["live", "complete", "covered", "released", "settled", "created"],
   partial: ["open", "reported", "connected", "rebuilding", "observing", "standby", "reserved", "changed"],
   doubt: ["unknown", "blind", "unfenced", "turned-away", "disputed"],
   bad: ["blocked", "silent", "clone", "declined", "rolled-back", "refused-command"],
@@ -47,7 +47,7 @@ const toneOf = (state) => Object.keys(TONES).find((tone) => TONES[tone].includes
 export const badge = (state, text = state) => el(`span.badge.${toneOf(state)}`, {}, text);
 
 // The store's sentences put commands in backquotes.
-export const prose = (text) => text.split(/`([a-z][\w -]*)`/).map((t, at) => (at % 2 ? el("code", {}, t) : t));
+export const prose = (text) => text.split(/`((?:--)?[a-z][\w ./=-]*)`/).map((t, at) => (at % 2 ? el("code", {}, t) : t));
 
 export const empty = (...text) => el("p.empty", {}, text);
 export const note = (...text) => el("p.note", {}, text);

@@ -35,7 +35,7 @@ export function queueItem(item) {
   return el(
     "article.card.item",
     {},
-    el("h2", {}, item.title),
+    el("h2", {}, prose(item.title)),
     item.key && owners(item),
     el(
       "ul",
@@ -87,7 +87,7 @@ function hostTable(hosts) {
     badge(hostState(host)),
     host.fenced ? "yes" : "no",
     ...load(host),
-    host.detail,
+    prose(host.detail),
   ]);
   return table(["Host", "Kind", "Rack", "State", "Fenced", "VMs#", "Free vCPUs#", "Free MiB#", "Detail"], rows);
 }

@@ -1,7 +1,8 @@
 // The first page: how far the rebuild has come, the map of racks, and the top of the queue.
 
 import { address, badge, byName, command, counted, el, empty, explainLink, joined } from "./dom.js";
-import { link, note, number, section, tally } from "./dom.js";
+import { link, note, number, prose, section, tally } from "./dom.js";
+import { handback, STAGES } from "./handback.js";
 import { live, read, readQueue, when } from "./store.js";
 
 const TOP_ITEMS = 10;
@@ -15,6 +16,7 @@ const MEANINGS = {
   reported: "has reported, and has not yet answered a roll call",
   connected: "has not yet reported",
   unfenced: "reports, but an old management daemon could still act there",
+  released: "its own management daemons run again",
   silent: "has no connection",
   attested: "an operator vouched that it is off",
   blind: "its agent cannot read the machine",
@@ -22,7 +24,7 @@ const MEANINGS = {
   clone: "two machines have its identity",
   retired: "an operator said that it is gone for good",
 };
-const CALM = ["covered", "reported", "connected", "retired"];
+const CALM = ["covered", "reported", "connected", "retired", "released"];
 const PHASES = {
   empty: "No rebuild has been ordered.",
   standby: "Standing by: nobody is fenced, and nothing opens until a rebuild.",
@@ -40,7 +42,14 @@ const CLOUD = {
 export function hostState(host) {
   if (host.attested && host.status === "silent") return "attested";
   const reports = host.status === "covered" || host.status === "reported";
-  return reports && !host.fenced && live.status.generation ? "unfenced" : host.status;
+  if (!reports || host.fenced || !live.status.generation) return host.status;
+  return ["releasing", "released"].includes(live.status.handback) ? "released" : "unfenced";
+}
+
+// Neither a standby nor a hand-back provisions, so "blocked" would raise a false alarm.
+function title({ handback, phase, cloud }) {
+  if (handback) return { stopped: "Hand-back stopped", done: "Handed back" }[handback] ?? "Handing back";
+  return phase === "standby" ? "Standing by" : `Cloud ${cloud}`;
 }
 
 function headline(status) {
@@ -48,12 +57,13 @@ function headline(status) {
   const counts = Object.entries(busy)
     .filter(([, count]) => count)
     .map(([what, count]) => `${number(count)} ${what}`);
+  const meaning = STAGES[status.handback] ?? PHASES[status.phase] ?? CLOUD[status.cloud];
   return el(
     "div.headline",
     {},
-    el("h1", {}, link("explain", { kind: "scope", id: "cloud" }, `Cloud ${status.cloud}`)),
+    el("h1", {}, link("explain", { kind: "scope", id: "cloud" }, title(status))),
     badge(status.phase),
-    el("p", {}, PHASES[status.phase] ?? CLOUD[status.cloud], counts.length && ` ${counts.join(", ")}.`),
+    el("p", {}, prose(meaning), counts.length && ` ${counts.join(", ")}.`),
   );
 }
 
@@ -118,25 +128,28 @@ function map(hosts) {
 function holdup({ id, title, blocks, held: { blocked = 0, open = 0 } }) {
   const named = blocks.slice(0, Math.min(blocked, NAMED_SCOPES)).map((scope) => explainLink("scope", scope));
   const rest = blocked - named.length;
+  const others = live.status.phase === "handing-back" ? `${blocked ? "other " : ""}scope` : "open scope";
   const more = rest > 0 && [" and ", link("scopes", { state: "blocked" }, `${number(rest)} more`)];
   return el(
     "div.card.holdup",
     {},
-    el("strong", {}, link("queue", { item: id }, title)),
+    el("strong", {}, link("queue", { item: id }, prose(title))),
     blocked && el("p", {}, `It holds up ${counted(blocked, "blocked scope")}: `, joined(named), more, "."),
-    open && el("p", {}, `It keeps ${counted(open, "open scope")} from being complete.`),
+    open && el("p", {}, `It keeps ${counted(open, others)} from being complete.`),
   );
 }
 
 function holdups(status) {
   const items = (status.settled && readQueue().data?.items) || [];
   const holding = items.filter(({ held }) => held.blocked || held.open);
-  return holding.slice(0, TOP_HOLDUPS).map(holdup);
+  // A few stray hosts can hold up more scopes than a dark rack, which has far more customers.
+  const widest = holding.reduce((a, b) => (b.projects.length > a.projects.length ? b : a), holding[0]);
+  return holding.filter((item, at) => at < TOP_HOLDUPS || item === widest).map(holdup);
 }
 
 function nextDecisions({ items, total }) {
   if (!items.length) return empty("Nothing to decide.");
-  const line = (item) => el("li", {}, link("queue", { item: item.id }, item.title));
+  const line = (item) => el("li", {}, link("queue", { item: item.id }, prose(item.title)));
   const more = total > TOP_ITEMS && note(link("queue", {}, `All ${counted(total, "item")}`));
   return [el("ol.next", {}, items.slice(0, TOP_ITEMS).map(line)), more];
 }
@@ -154,5 +167,5 @@ export function overview() {
   const { status } = live;
   const racks = section("Racks", el("div", {}, holdups(status)), when(read("hosts"), map));
   const columns = [racks, section("To decide", decisions(status))];
-  return [headline(status), progress(status), el("div.columns", {}, columns)];
+  return [headline(status), handback(), progress(status), el("div.columns", {}, columns)];
 }

@@ -2,14 +2,17 @@
 
 import { address, badge, el, empty, explainLink, link, note, number } from "./dom.js";
 import { PAGE_ROWS, paged, pageOf, pager, pairs, qualifiedLink, section, table } from "./dom.js";
-import { live, read, when } from "./store.js";
+import { isFresh, live, read, when } from "./store.js";
 
 const MAX_FOUND = 100;
+const SHORTEST_BEGINNING = 4;
 const CHANGES = ["created", "changed", "gone", "lost", "unknown"];
+const UNPROVEN = " They count as unknown, and as lost only once every other host has answered.";
 const OF_ONE_SIDE = ["host", "power", "port", "vm"];
 
 export const state = (reading) => badge(reading.state, reading.state + (reading.reason && ` (${reading.reason})`));
-const without = (fields, ...shown) => Object.fromEntries(Object.entries(fields).filter(([, v]) => !shown.includes(v)));
+const without = (fields, ...names) => Object.fromEntries(Object.entries(fields).filter(([n]) => !names.includes(n)));
+const idColumn = ({ kind }) => (kind === "attachment" ? "vm" : kind);
 
 // A reading in conflict holds one side's row, which must not pass for the facts.
 function undisputed({ reason, fields, disputed }) {
@@ -25,7 +28,7 @@ export function readingTable(readings) {
       r.kind,
       [explainLink(r.kind, r.id, r.within), named && el("strong.name", {}, name)],
       state(r),
-      [pairs(without(others, r.id)), r.disputed.length > 0 && badge("disputed", `disputed: ${r.disputed.join(", ")}`)],
+      [pairs(without(others, idColumn(r))), r.disputed.length > 0 && badge("disputed", `disputed: ${r.disputed.join(", ")}`)],
     ];
   });
   return table(["Kind", named ? "Id and name" : "Id", "State", "Fields"], rows);
@@ -34,15 +37,17 @@ export function readingTable(readings) {
 export const firstOnly = (found) => found.length === MAX_FOUND && note(`The first ${MAX_FOUND}. There may be more.`);
 
 export function search({ text }) {
+  const answer = text && read("search", { text });
   const draw = (found) => {
-    if (!found.length) return empty("Nothing has that id, address, MAC, VM name or project.");
+    const tooShort = text.length < SHORTEST_BEGINNING && ` The start of an id needs ${SHORTEST_BEGINNING} characters.`;
+    if (!found.length) return empty("Nothing has that id, address, MAC, VM name or project.", tooShort);
     const [{ kind, id, within }] = found;
-    if (found.length === 1) location.replace(address("explain", { kind, id, within }));
+    if (found.length === 1 && isFresh(answer)) location.replace(address("explain", { kind, id, within }));
     const project = found.map((r) => r.fields.project).find((name) => name?.toLowerCase() === text.toLowerCase());
     const links = [link("list", { project }, "This project's VMs"), " · ", link("changes", { project }, "Its changes")];
     return [project && note(links), readingTable(found), firstOnly(found)];
   };
-  return [el("h1", {}, `Search: ${text ?? ""}`), text && when(read("search", { text }), draw)];
+  return [el("h1", {}, `Search: ${text ?? ""}`), text && when(answer, draw)];
 }
 
 // The first page follows the store. The later ones stay at the log position that it had when it was left.
@@ -79,8 +84,8 @@ function projectTable(projects) {
 
 function differenceTable(differences) {
   const rows = differences.map((d) => {
-    const said = d.change === "changed" ? [] : [d.id, d.project];
-    const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, ...said)));
+    const said = (fields) => (d.change === "changed" ? [] : [idColumn(d), fields.project === d.project && "project"]);
+    const [before, after] = [d.before, d.after].map((fields) => pairs(without(fields, ...said(fields))));
     const unknown = ["Not known.", after.length > 0 && [" Last heard, and not disputed: ", after]];
     const now = { unknown, lost: after.length > 0 && ["Last heard: ", after] }[d.change] ?? after;
     return [d.kind, qualifiedLink(d), badge(d.change), before, now];
@@ -102,6 +107,8 @@ export function changes(parameters) {
     const turns = pager("changes", parameters, size(projects[0][1]));
     return [
       table(["Kind", ...CHANGES.map((change) => `${change}#`)], totals),
+      diff.may_be_lost > 0 &&
+        note(`VMs of retired hosts that are found nowhere else: ${number(diff.may_be_lost)}.`, UNPROVEN),
       project
         ? section("Changes", differenceTable(diff.differences), turns)
         : section("By project", paged("changes", parameters, projects, projectTable)),

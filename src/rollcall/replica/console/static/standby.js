@@ -70,8 +70,10 @@ function charts(parameters, history) {
 
 function checks({ ready, checks, forecast }) {
   const detail = (check) => [prose(check.detail), check.evidence.map((line) => note(prose(line)))];
+  const result = !ready ? "failed" : checks.some((check) => check.result === "warning") ? "warning" : "ok";
+  const verdict = { ok: "Ready", warning: "Ready to rebuild, with warnings", failed: "Not ready" }[result];
   return [
-    el("p", {}, badge(TONES[ready ? "ok" : "failed"], ready ? "Ready" : "Not ready")),
+    el("p", {}, badge(TONES[result], verdict)),
     table(
       ["Check", "Result", "Detail"],
       checks.map((check) => [check.name, badge(TONES[check.result], check.result), detail(check)]),

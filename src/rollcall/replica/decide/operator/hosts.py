@@ -5,6 +5,7 @@ from rollcall.model.errors import Refused
 from rollcall.replica.decide.operator.common import Result, name_some
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet import versions
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.moves import waiting
@@ -23,6 +24,10 @@ def _chosen(world: World, what: requests.OnHosts) -> list[str]:
     hosts = meant(world, what)
     if isinstance(what, requests.Readmit):
         return hosts
+    if running := [host for host in hosts if versions.of_turned_away(world.state, host)]:
+        message = f"These hosts run, with agents of another version: {name_some(running)}."
+        next_step = f"Run a new bundle on each. One that you switch off counts as silent after {versions.LASTS_S} s."
+        raise Refused(message, code="not-silent", next_step=next_step)
     away = _away(world, what.racks).intersection(hosts).difference(what.hosts)
     hosts = [host for host in hosts if host not in away]
     if away and all(map(topology.answers, hosts)):

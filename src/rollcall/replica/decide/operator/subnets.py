@@ -2,10 +2,11 @@
 
 from rollcall.model import requests
 from rollcall.model.addresses import canonical_ip
+from rollcall.model.commands import command
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import ANY_SUBNET, make_row
-from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
@@ -44,11 +45,22 @@ def seal_some(world: World, names: list[str], ruling: Ruling) -> list[str]:
 
 def sealed(world: World, chore: Chore, ruling: Ruling) -> Result:
     """A new generation may have come between two slices, and undone the earlier ones."""
-    return _summary([name for name in chore.done if name in world.state.operator.sealed])
+    names = [name for name in chore.done if name in world.state.operator.sealed]
+    if not (left := [name for name in chore.items if name not in world.state.operator.sealed]):
+        return _summary(names)
+    proof = _proof(world, subnet) if (subnet := world.topology.subnet(left[0])) else ""
+    why = (
+        f"{proof.message}. `{command('seal', left[0])}` says more"
+        if isinstance(proof, proofs.Obstacle)
+        else "Try again"
+    )
+    if not names:
+        return f"Nothing was sealed. {why}", 0
+    return f"Sealed {len(names)} subnets, but not {len(left)}: {name_some(left)}. {why}", len(names)
 
 
 def _summary(names: list[str]) -> Result:
-    return f"Sealed {len(names)} subnets: {', '.join(names)}", len(names)
+    return f"Sealed {len(names)} subnets: {', '.join(names) or 'none is known'}", len(names)
 
 
 def _check_within(row: SubnetRow) -> None:

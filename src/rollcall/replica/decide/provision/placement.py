@@ -132,6 +132,17 @@ def _check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obs
     return proofs.check_host(world, subnets, host, job) or taken_back.check(world, host)
 
 
+def _with_room_but_idle(world: World, subnets: list[Subnet], job: Job) -> Obstacle | None:
+    """Returns why some hypervisor that answers, and has room, takes no commands."""
+    topology = world.topology
+    for host in (host for rack in _racks(subnets) or topology.racks for host in topology.racks.get(rack, ())):
+        if topology.hosts[host].kind == "hypervisor" and (source := topology.agent(host)) and source.reachable:
+            obstacle = proofs.commandable(world, host, "hypervisor")
+            if isinstance(obstacle, Obstacle) and not proofs.check_fit(world, subnets, source, job):
+                return obstacle
+    return None
+
+
 def _racks(subnets: list[Subnet]) -> tuple[str, ...]:
     """The narrowest reach among them. Empty: any rack."""
     return min((subnet.racks for subnet in subnets if subnet.racks), key=len, default=())
@@ -320,6 +331,8 @@ class Placement:
         reached = " and that ".join(f"subnet {subnet.name} reaches" for subnet in subnets)
         message = f"No reachable, fenced hypervisor that {reached} has {size} free"
         passing = any(self._due_back(world, host, now) for host in reach.missing)
+        if idle := _with_room_but_idle(world, subnets, job):
+            return idle._replace(message=f"{message}. {idle.message}", hosts=reach.missing, passing=passing)
         return Obstacle("no-room", message, "Ask for less, or choose another subnet.", reach.missing, passing)
 
     def _choose_host(self, world: World, subnets: list[Subnet], job: Job, tried: list[str]) -> list[str]:

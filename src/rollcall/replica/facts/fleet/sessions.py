@@ -97,6 +97,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
     if is_agent_revoked(hello.host, opened.serial, state.epoch.revoked):
         facts.effects.barred.append(hello.host)  # The gateway misses the notice if it is changing stores.
         return drop(facts, connection, "its certificate is revoked", barred=True)
+    state.fleet.other_versions.pop(hello.host, None)
     _hear_of(state, hello.generation)
     suspension.note_hello(state, hello)
     for earlier in [c for c in facts.newcomers.get(hello.host, ()) if c.hello.boot == hello.boot]:

@@ -199,3 +199,4 @@ class Fleet(msgspec.Struct):
     changed_index: int = 0  # When any row last changed.
     wrong_clocks: dict[str, None] = {}  # Hosts whose last hello had no generation, and a time over a day off.
     spent: dict[str, int] = {}  # By host: bytes reported since the last signature or backup. See `allowance`.
+    other_versions: dict[str, tuple[str, float]] = {}  # By host: its agent's, and when that was last turned away.

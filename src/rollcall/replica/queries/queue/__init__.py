@@ -22,13 +22,13 @@ from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.world import World
 
 _TROUBLES = ("conflict:", "moving:", "like:")  # How the ids of conflicts, moves and their groups begin.
-_FOR_A_STANDBY = ("explain", "hosts", "queue", "retire", "abandon", "match", "handback")
+_FOR_A_STANDBY = ("explain", "hosts", "queue", "retire", "abandon", "match", "handback", "enroll")
 
 
 def _lines(world: World, *, grouped: bool, like: str = "", id: str = "", show: Show = "racks") -> list[Line]:
     if not world.state.epoch.ordered:
         return []
-    everything = Scopes(world, names=1 << 30).all()
+    everything = Scopes(world, names=1 << 30, to_blame=True).all()
     scopes = {scope.scope: scope for scope in everything if scope.state != "complete"}
     lines = (troubles := Troubles(world, scopes)).lines(grouped=grouped, like=like, id=id)
     if not grouped and not like:

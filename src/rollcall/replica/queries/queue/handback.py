@@ -8,11 +8,16 @@ from rollcall.replica.queries.queue.items import command, make_item, some
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.world import World
 
+_FIRST = 10**9  # As a weight. Nothing else matters until the hand-back goes on.
+
 
 def handback_items(world: World) -> Iterator[QueueItem]:
     if (release := world.state.handback.release) and (stop := release.stop):
         title = f"The hand-back has stopped: {stop.why}"
-        yield make_item("handback-stopped", "", title, stop.evidence, [*handback.to_hold(world), command("handback")])
+        commands = [*handback.to_hold(world), command("handback")]
+        item = make_item("handback-stopped", "", title, stop.evidence, commands)
+        item.weight = _FIRST
+        yield item
     if left := handing_back.left_behind(world):
         back = [host for host in left if world.topology.answers(host)]
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]

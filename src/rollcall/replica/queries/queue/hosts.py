@@ -9,6 +9,8 @@ import numpy as np
 
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE
 from rollcall.model.views import HostView, QueueItem, ScopeView
+from rollcall.replica.facts.fleet import versions
+from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries import census, explain, status
 from rollcall.replica.queries.queue import affected, sites
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
@@ -33,6 +35,7 @@ _DISPUTE = [
     "This clears once its present rack is in `rollcall roster confirm FILE`, and in its agent's `rack` setting.",
 ]
 _SILENT_SWITCH = "Without the switch, only `rollcall roster confirm` can prove that its rack holds no unknown host."
+_NEW_BUNDLE = command("enroll", "bundle", "--roster", "hosts.csv", "--out", "agent.run")
 _HOST_ADVICE = {
     "silent": [
         "Best is to restore it: this item then clears by itself.",
@@ -41,6 +44,7 @@ _HOST_ADVICE = {
     ],
     "attested": ["When it is back, `readmit` it. Until then the cloud cannot be complete.", _RETIRE],
     "blind": ["Mend what the agent reads, or its [machine] settings: this item then clears by itself."],
+    "other-version": ["These hosts are running. Run this release's bundle on each. Add your `--template` to make it."],
     "clone": [
         "If there are two, enrol one under its own name, or stop its agent. Then `retire` forgets the silent one.",
         "If there is one, with a new board or a new installation, `retire` forgets its past. Its agent must answer.",
@@ -115,6 +119,8 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
     """The cause, and what like hosts are grouped by."""
     if view.status == "clone":
         return "clone", view.host
+    if view.status == "silent" and versions.of_turned_away(world.state, view.host):
+        return "other-version", ""
     if view.status in ("silent", "blind"):
         switches = world.topology.cables(view.host)
         cabled = next((known.rack for switch in switches if (known := world.topology.hosts.get(switch))), "")
@@ -145,6 +151,8 @@ def _groups(world: World) -> sites.Groups:
             if cause[0] == "silent" and (others := absentees(view.rack).get(view.host)) is not None:
                 cause = "silent", others[0] if len(others) == 1 else ""
             groups.setdefault(cause, []).append(view)
+            if cause[0] in ("legacy", "unfit", "stale-generation") and unsure_of(world.topology.hosts[view.host].row):
+                groups.setdefault(("unsure", ""), []).append(view)  # That may take longer to mend.
     return groups
 
 
@@ -165,7 +173,8 @@ def host_items(world: World, scopes: dict[str, ScopeView], show: sites.Show = "r
     for item, views in about:
         cause_name, item.projects = item.cause, sorted(set[str]().union(*(projects[view.host] for view in views)))
         if (held := waiting.hold(item, (view.host for view in views)))["blocked"]:
-            item.evidence.insert(0, f"Scopes that wait for it: {held['blocked']:,} blocked, {held['open']:,} open.")
+            others = f"{held['open']:,} {'that only the hand-back blocks' if world.state.handback.closed else 'open'}"
+            item.evidence.insert(0, f"Scopes that wait for it: {held['blocked']:,} blocked, {others}.")
         advice = "attested" if cause_name == "silent" and all(view.attested for view in views) else cause_name
         items.append(item)
         advices[item.id] = _HOST_ADVICE[advice]
@@ -240,6 +249,7 @@ def _host_item(world: World, cause: str, name: str, views: list[HostView]) -> Qu
         "blind": (f"{who}: the agent cannot read its machine", [command("explain", "host", names[0])]),
         "unsure": (f"{who}: the agent cannot see everything", [command("explain", "host", names[0])]),
         "unfit": (f"{who}: the agent takes no commands", [command("explain", "host", names[0])]),
+        "other-version": (f"{who}: the agent is of another version", [_NEW_BUNDLE]),
         "clone": (f"Two machines report as {who}", [command("retire", *which)]),
         "displaced": (f"{who}: rebooted or replaced, and something is missing", [command("abandon", *names)]),
         "declined": (f"{who}: the agent refuses this store", [command("epoch", "advance")]),

@@ -2,6 +2,7 @@
 
 from rollcall.replica.facts.proofs import Proofs
 from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.facts.switches import Switch
 from rollcall.replica.rules.cover.absences import HOLDERS, anywhere, proof_now
 from rollcall.replica.rules.world import World
 
@@ -16,7 +17,9 @@ def remember(world: World) -> None:
     """
     state = world.state
     if state.index in (state.evidence.lost, state.evidence.given_up):
-        world.proofs = Proofs()
+        old, is_kept = world.proofs, state.index != state.evidence.lost and world.since(Switch.REPORTS_KEEP_PROOFS)
+        last = Proofs(old.tables, old.subnets) if old.tables or old.subnets else old.handed_back
+        world.proofs = Proofs(handed_back=last if is_kept else None)
     decided = state.audit.decisions[-1].index if state.audit.decisions else 0
     news = _has_answers(world) or (decided == state.index and (state.epoch.has_settled or not state.granting))
     if state.reports_count and state.fleet.round and news:

@@ -11,6 +11,7 @@ from typing import get_args
 import numpy as np
 from numpy.typing import NDArray
 
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE
 from rollcall.model.views import HostStatus
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet.host import Host, take_first
@@ -55,6 +56,11 @@ def host_status(sources: list[Source]) -> HostStatus:
 def is_fenced(sources: list[Source]) -> bool:
     """Given that the rebuild does more than observe."""
     return bool(sources) and all(source.reachable and not source.legacy for source in sources)
+
+
+def _awaits_signature(source: Source) -> bool:
+    """Returns whether it takes commands only after `epoch renew`, given that the rebuild does more than observe."""
+    return source.unfit == AWAITS_SIGNATURE if source.unfit else not source.obeys
 
 
 def _view(column: "array[int]") -> NDArray[np.int64]:
@@ -109,6 +115,7 @@ class Roll:
         self.plain: list[Plain | None] = []  # Of those that answer and obey, with nothing to remark on.
         self.codes, self.baselines, self.rounds = array("H"), array("q"), array("q")  # Unreachable: 0 and NEVER.
         self.owing = 0  # How many are marked so.
+        self.unsigned: set[str] = set()  # Those that answer, and would obey only a fresh signature.
         self._named: dict[str, _Named] = {}  # By kind.
         self._laggards: dict[str, int] = {}  # By kind: one that `has_answered` found wanting, to be looked at first.
         self._counts = [0] * (len(_STATUSES) << _STATUS_SHIFT)  # By code,
@@ -169,7 +176,9 @@ class Roll:
                 if not source.counted:
                     code |= FRESH
                 plain[place] = self._plain(host, source)
+                (self.unsigned.add if _awaits_signature(source) else self.unsigned.discard)(host.name)
             else:
+                self.unsigned.discard(host.name)
                 plain[place], baseline, round, host.answers = None, 0, NEVER, False
                 code = self._unreachable_code(host.name, sources) if host.expected else 0
             if changed := code ^ (old := codes[place]):

@@ -553,12 +553,16 @@ def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle
 
 
 def check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obstacle | None:
-    request, known = job.request, world.topology.hosts.get(host)
+    known = world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
         return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
     source = commandable(world, host, "hypervisor")
-    if isinstance(source, Obstacle):
-        return source
+    return source if isinstance(source, Obstacle) else check_fit(world, subnets, source, job)
+
+
+def check_fit(world: World, subnets: list[Subnet], source: Source, job: Job) -> Obstacle | None:
+    """Returns why this hypervisor could not have the VM even if it took commands."""
+    request, host, known = job.request, source.host, world.topology.hosts[source.host]
     if host in world.state.operator.barred:
         next_step = f"If it is in service again, run `{command('readmit', '--host', host)}`."
         return Obstacle("host-retired", f"{host} was retired", next_step)

@@ -188,7 +188,9 @@ def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: lis
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if windows.unfenced and table != "volumes":  # nova undefines a domain for a moment when it reboots it.
         because = "no agent reports it, but an old management daemon may be about to put it back"
-        return Verdict("unknown", "unconfirmed", because, shown, backup, windows.unfenced)
+        is_released = world.state.handback.release or world.state.stands_by  # Its proof is from while they were held.
+        proof = absences.proven(world, world.proofs.of(table), rows, backup) if is_released else None
+        return Verdict("unknown", "unconfirmed", because, shown, backup, windows.unfenced, proof)
     for claim in world.claims.current("attachments", key) if table == "volumes" else ():
         if image := unpack_attributes(claim.row.attributes).get("backend_id"):
             because = f"no storage node reports this id, but {claim.source.host} has it attached, stored as {image}"
