@@ -166,7 +166,8 @@ def test_an_address_that_a_gone_vm_of_the_backup_had_is_on_its_own_port_for_ever
         "backup"
         not in explain.explain(desk.world, requests.Ref(kind="ip", id=FIRST, within=SUBNET)).field_sources.values()
     )
-    (change,) = (each for each in diff.diff(desk.world, "p", 10).differences if each.kind == "ip")
+    (change,) = (each for each in diff.diff(desk.world, "", 10).differences if each.kind == "ip")
+    assert change.project == "p"
     assert (change.change, change.before, change.after) == ("changed", {"port": "port-5"}, {"port": port})
     assert billed(desk) == [(FIRST, False)]
     assert findings(desk, PLACES, order) == {}

@@ -101,8 +101,8 @@ def test_a_list_shows_values_that_equal_the_id(capsys):
 
 
 def test_a_reserved_vm_is_described_and_found_by_its_request_and_its_port(desk):
-    held = desk.provision("new", reserve=True, name="shop", project="acme")
+    held = desk.provision("new", reserve=True, project="acme")
     shown = explain.explain(desk.world, requests.Ref(kind="vm", id=held.vm)).reading.fields
-    assert shown == {"name": "shop", "project": "acme", "host": held.host, "ips": held.ports[0].ip}
+    assert shown == {"name": "new", "project": "acme", "host": held.host, "ips": held.ports[0].ip}
     for text in (held.request, held.ports[0].port):
         assert [each.id for each in search.search(desk.world, text)] == [held.vm]

@@ -4,6 +4,7 @@ No entry does this. It is for a copy that is then thrown away, such as a forked 
 """
 
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
@@ -29,6 +30,16 @@ def with_a_wrong_clock(facts: Facts) -> list[str]:
 
 def _connections(facts: Facts) -> Iterator[Connection]:
     return (each for gateway in facts.state.fleet.gateways.values() for each in gateway.connections.values())
+
+
+@contextmanager
+def counting_reports(facts: Facts) -> Iterator[None]:
+    """Has a standby's reports count as an incident's do, for a while. Nobody is taken to have answered or obeyed."""
+    facts.state.epoch.signed = Signed(b"", b"")
+    try:
+        yield
+    finally:
+        facts.state.epoch.signed = None
 
 
 def rebuild(facts: Facts, declining: Collection[str]) -> None:

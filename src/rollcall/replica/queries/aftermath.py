@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from rollcall.model.signed import Signed
+from rollcall.replica.ledger import rehearsal
 from rollcall.replica.rules.world import World
 
 
@@ -14,8 +14,9 @@ def with_the_incidents_proofs(world: World) -> Iterator[None]:
     if not (state.is_handed_back and proofs.handed_back):
         yield
         return
-    state.epoch.signed, world.proofs = Signed(b"", b""), proofs.handed_back
+    world.proofs = proofs.handed_back
     try:
-        yield
+        with rehearsal.counting_reports(world):
+            yield
     finally:
-        state.epoch.signed, world.proofs = None, proofs
+        world.proofs = proofs

@@ -85,7 +85,8 @@ def _refuse_strangers(world: World, goal: Goal, table: str, key: Key) -> None:
     """Refuses an id or a host that nothing names, of which "nothing to do" would say that the goal is reached."""
     if strange := [host for host in goal.hosts if host not in world.topology.hosts]:
         raise Refused(f"Not known: host {strange[0]}.", code="no-such-host", next_step="See `rollcall hosts`.")
-    if world.claims.find(table, key) or world.backup.find(table, key):
+    naming = (table, "attachments") if table == "volumes" else (table,)
+    if any(side.find(each, key) for side in (world.claims, world.backup) for each in naming):
         return
     found = [each for each in search.search(world, key[-1]) if each.kind == readings.KIND[table] and each.source]
     raise Refused(
