@@ -84,7 +84,7 @@ class Scripted:
                 ("members", "change_members"), Members(configuration=0, members=[], removed=[], waiting_for="")
             ),
             **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
-            **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.")),
+            **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.", count=1)),
             **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search", "reservations")},
         }
 

@@ -12,7 +12,7 @@ from rollcall.model.views import Reading, ReplicaView
 from rollcall.openstack.repair.report import withholdings
 from rollcall.openstack.repair.work import Topic
 from rollcall.replica.facts.fleet import versions
-from rollcall.replica.queries import explain, plans, queue, search, status
+from rollcall.replica.queries import explain, plans, queue, reservations, search, status
 from tests.ledger.desk import Desk, host_row, rows
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -101,8 +101,10 @@ def test_a_list_shows_values_that_equal_the_id(capsys):
 
 
 def test_a_reserved_vm_is_described_and_found_by_its_request_and_its_port(desk):
-    held = desk.provision("new", reserve=True, project="acme")
+    desk.ask("new", reserve=True, project="acme")
+    desk.run(2)
+    (held,) = reservations.listing(desk.world)
     shown = explain.explain(desk.world, requests.Ref(kind="vm", id=held.vm)).reading.fields
-    assert shown == {"name": "new", "project": "acme", "host": held.host, "ips": held.ports[0].ip}
+    assert shown == {"project": "acme", "host": held.host, "ips": held.ports[0].ip}
     for text in (held.request, held.ports[0].port):
         assert [each.id for each in search.search(desk.world, text)] == [held.vm]
