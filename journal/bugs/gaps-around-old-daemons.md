@@ -1,6 +1,6 @@
 # Four gaps around old daemons and nova's folders
 
-**Found by** developers (models), who had listed each only as a limit. All are fixed, but for one kind of container.
+**Found by** developers (models), who had listed each only as a limit. All are fixed.
 
 | How it showed | Cause | Fix | Cost |
 | --- | --- | --- | --- |
@@ -12,12 +12,11 @@
 Nothing says which subnet it is on, so none that reaches a host with that folder is `complete`. They stay open, since neutron's records hold its addresses.
 While nova is dead, the folder of a newer VM on a silent host has the same effect.
 
-**A container with none of those sockets,** such as a pod, leaves its host unfenced if it has its own process table and no agent. The hold is refused, since the daemon may serve another cloud.
-One that shares the host's process table shows by its control group, which Docker, Podman, containerd and CRI-O name after the container's id.
-That was tested with the text of such groups, and not under an engine.
+**A container with none of those sockets,** such as a pod, leaves its host unfenced if it has no agent. The hold is refused, since the daemon may serve another cloud.
 
-**Still open:** such namespaces made by hand, as with `unshare`. They have all the marks of another host in that table, as each of the labs' hosts is.
-To doubt them all would need every such host to declare itself, and QEMU gets no environment from libvirt in which to do so. That was not built.
+At first that needed a sign of a container: its own process table, or an engine's control group. Namespaces made by hand had neither, and were passed over,
+on the guess that the labs' hosts look the same. The guess was wrong: each lab's host has its own process table. An independent tester (a model) saw that, and the signs were deleted.
+Now every daemon that the agent can see, and that has no agent of its own, counts.
 
 **A woken daemon carried out orders that came meanwhile.** Now its agent first looks for unread input in the daemon's TCP, UDP and Unix sockets and its pipes, and for connections
 that it has yet to accept. If there is any, or a socket cannot be seen, it wakes no daemon. A reset connection counts, since what came before the reset can still be read.
@@ -32,4 +31,4 @@ What the daemons sent each other does not count.
 **Cost.** A daemon that keeps a connection to a broker can hardly be resumed, and must be started anew. An order that a broker still has reaches a new daemon as well as a woken one.
 An `exec` script answers for its own `unhold`.
 
-**Tests.** tests/machines/test_unread_orders.py, tests/machines/test_known_gaps.py, where the open case is expected to fail, and tests/real/machines/test_legacy.py.
+**Tests.** tests/machines/test_unread_orders.py, tests/machines/test_known_gaps.py, and tests/real/machines/test_legacy.py.

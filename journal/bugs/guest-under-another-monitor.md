@@ -10,10 +10,8 @@
 
 **In a container** that shares nothing with the host, such a guest makes the host unsure until the container has an agent. It is not reported, since it would read as a second copy whenever that agent restarts.
 
-So does a known monitor without KVM, if the container has its own process table, or [an engine's control group](gaps-around-old-daemons.md).
-
-**Still open.** One without KVM in namespaces made by hand, which share only the process table with the host. It has all the marks of another host's guest in that table, as in the labs, whose hosts often have no agent yet.
-tests/machines/test_known_gaps.py has these cases, the last as an expected failure.
+So does a known monitor without KVM. That first needed [a sign of a container](gaps-around-old-daemons.md), which namespaces made by hand lack.
+tests/machines/test_known_gaps.py has these cases.
 
 **Cost.** On a host with KVM, each scan lists every process's open files. That was not measured.
 

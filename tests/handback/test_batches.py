@@ -222,6 +222,13 @@ def test_a_daemon_that_nothing_starts_anew_costs_one_host():
     assert {host for _, host in desk.acts} == {"hv00"}
 
 
+def test_nor_does_one_pass_that_is_only_about_to_be_started():
+    desk = Incident()
+    desk.about["hv00"] = {"restarting": "nova-compute"}
+    desk.hand_back()
+    assert "nothing has started nova-compute" in desk.finish().stop.evidence[0]
+
+
 def test_a_new_generation_stops_it_and_the_batch_is_watched_anew():
     desk = Incident()
     batch = in_second_batch(desk)

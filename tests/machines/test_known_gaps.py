@@ -1,4 +1,4 @@
-"""Old daemons and guests in containers, and nova's shared folders: what agents find, and what they still miss."""
+"""Old daemons and guests in containers, and nova's shared folders: what agents find."""
 
 import subprocess
 import sys
@@ -12,9 +12,7 @@ from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.ids import folder_mark
 from tests.ledger.desk import Desk, host_row, rows
 from tests.machines.samples import APART, Guest
-from tests.open_bugs import bug
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gaps-around-old-daemons.md")
 A = Guest(11)
 
 
@@ -41,35 +39,11 @@ def test_a_daemon_with_a_network_and_a_name_of_its_own_is_found(start):
     assert legacy.survey()[0]
 
 
-@OPEN
 def test_also_if_it_has_none_of_the_hosts_sockets(start):
     assert start(*APART)[1].survey()[0]
 
 
-ENGINES = [
-    f"0::/system.slice/docker-{'a' * 64}.scope",
-    f"4:memory:/docker/{'a' * 64}\n0::/",
-    f"0::/machine.slice/libpod-{'a' * 64}.scope/container",
-    f"0::/kubepods.slice/kubepods-pod1.slice/cri-containerd-{'a' * 64}.scope",
-]
-
-
-@pytest.mark.parametrize("is_the_agents_too", [False, True])
-@pytest.mark.parametrize("group", ENGINES)
-def test_an_engines_container_that_shares_the_process_table_is_a_doubt(start, monkeypatch, group, is_the_agents_too):
-    daemon, legacy = start(*APART)
-    inside, text_of = (
-        {f"/proc/{pid}/cgroup" for pid in (daemon.pid, "self")[: 1 + is_the_agents_too]},
-        processes.text_of,
-    )
-    monkeypatch.setattr(processes, "text_of", lambda path: group if str(path) in inside else text_of(path))
-    assert bool(legacy.survey()[0]) != is_the_agents_too
-    guest = processes.Process(daemon.pid, ["qemu-system-x86_64"])
-    monkeypatch.setattr(processes, "everywhere", lambda wanted: list(filter(wanted, [guest])))
-    assert bool(qemu.unwatched()) != is_the_agents_too
-
-
-@pytest.mark.parametrize("has_kvm", [True, bug(False, "guest-under-another-monitor")])
+@pytest.mark.parametrize("has_kvm", [True, False])
 def test_a_guest_in_such_a_container_is_a_doubt_until_that_has_an_agent(start, monkeypatch, has_kvm):
     guest = processes.Process(start(*APART)[0].pid, ["qemu-system-x86_64"])
     running = [guest]

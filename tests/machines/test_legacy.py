@@ -73,16 +73,16 @@ def test_what_runs_under_a_name_with_no_daemon_in_it_is_neither_fenced_nor_signa
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as launcher:
         own = (launcher.pid, daemon := int(launcher.stdout.readline()))
         if started_by == "a service":
-            monkeypatch.setattr(processes, "service_of", lambda pid: name if pid in own else "")
+            monkeypatch.setattr(processes, "unit_of", lambda pid: f"{name}.service" if pid in own else "")
             monkeypatch.setattr(legacy, "_is_active", lambda _: True)
-        assert legacy.Legacy([f"{name}.service"]).survey() == ([name], [])
+        assert legacy.Legacy([f"{name}.service"]).survey()[:2] == ([name], [])
         with pytest.raises(ActionFailed, match="add the daemon's program"):
             legacy.Legacy([name]).hold()
         assert not any(map(processes.is_stopped, own))
         both = legacy.Legacy([name, program])
         try:
             both.hold()
-            assert both.survey() == ([], [program]) and processes.is_stopped(daemon)
+            assert both.survey()[:2] == ([], [program]) and processes.is_stopped(daemon)
         finally:
             both.unhold()
 
@@ -117,7 +117,7 @@ SCRIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/b
 
 @pytest.mark.parametrize("parent", ["supervisor", "terminal", "systemd", pytest.param("script", marks=SCRIPT)])
 def test_a_daemon_that_nothing_would_start_again_is_not_killed(tmp_path, monkeypatch, parent):
-    monkeypatch.setattr(processes, "service_of", lambda pid: "")
+    monkeypatch.setattr(processes, "unit_of", lambda pid: "")
     (daemon := tmp_path / f"daemon-{uuid.uuid4()}").write_text("import os, signal; print(os.getpid()); signal.pause()")
     (shell := tmp_path / ("systemd" if parent == "systemd" else "sh")).symlink_to("/bin/sh")
     line = f"{sys.executable} -u {daemon}; " * (2 if parent == "supervisor" else 1) + "exit\n"

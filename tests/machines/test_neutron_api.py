@@ -54,7 +54,7 @@ def test_every_agent_looks_for_it_and_for_its_workers(start, monkeypatch):
     worker = "neutron-ovn-maintenance-worker: maintenance worker (x)"
     found = [start("uwsgi", "uwsgi --module neutron.wsgi.api"), start("python3", worker)]
     monkeypatch.setattr("rollcall.agent.machines.processes.everywhere", lambda wanted: found)
-    assert Legacy(DAEMONS["switch"]).survey() == (["neutron-api", "neutron-ovn-maintenance-worker"], [])
+    assert Legacy(DAEMONS["switch"]).survey()[:2] == (["neutron-api", "neutron-ovn-maintenance-worker"], [])
 
 
 MOUNT = "<VirtualHost *:9696>\n  WSGIScriptAlias / /usr/bin/neutron-api\n</VirtualHost>"
@@ -82,7 +82,7 @@ def apache(start, tmp_path, monkeypatch):
 def test_an_apache_that_runs_it_unmarked_is_neither_fenced_nor_held(apache, include):
     """Its workers may serve keystone too."""
     legacy = apache(MOUNT, include)
-    assert legacy.survey() == (["neutron-api"], [])
+    assert legacy.survey()[:2] == (["neutron-api"], [])
     with pytest.raises(ActionFailed, match="stop it"):
         legacy.hold()
 
@@ -97,13 +97,13 @@ def test_an_apache_that_runs_it_unmarked_is_neither_fenced_nor_held(apache, incl
     ids=["comment", "another", "proxy"],
 )
 def test_an_apache_that_only_mentions_it_is_left_alone(apache, site):
-    assert apache(site).survey() == ([], [])
+    assert apache(site).survey()[:2] == ([], [])
 
 
 def test_so_is_one_whose_process_for_it_is_known_and_held(apache, monkeypatch):
     legacy = apache(MOUNT, below=["(wsgi:neutron-s -k start"])
     monkeypatch.setattr("rollcall.agent.machines.processes.is_stopped", lambda pid: True)
-    assert legacy.survey() == ([], ["neutron-api"])
+    assert legacy.survey()[:2] == ([], ["neutron-api"])
 
 
 def test_a_controller_reports_only_itself(machine):

@@ -21,6 +21,7 @@ REPORT_FORMAT = "2"
 SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that run them.
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
+RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.

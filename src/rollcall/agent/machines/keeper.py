@@ -6,6 +6,7 @@ The next agent waits for that process. It imports nothing but the standard libra
 """
 
 import contextlib
+import ctypes
 import fcntl
 import marshal
 import os
@@ -28,6 +29,7 @@ _NO_GUEST = re.compile(
     r"(ba|da|a|k|z)?sh|sudo|env|timeout|flock|xargs|sleep|yes|cat|tee|head|tail|sort|cut|tr|grep|sed|[gm]?awk|jq"
     r"|cp|mv|rm|dd|touch|mkdir|tar|ssh|scp|rsync|curl|wget|ip|virsh|qemu-img|ovs-vsctl|tgtadm|systemctl"
 )
+_CLOSE_ON_EXEC = 1  # Of memfd_create(2).
 _COMPLAINT_BYTES = 400
 _LOOK_EVERY_S = 0.02
 _SEEK_GUESTS_EVERY_S = 0.2
@@ -43,10 +45,18 @@ class _CutShort(Exception):
 
 
 def in_memory(contents: bytes = b"") -> BufferedRandom:
-    file = open(os.memfd_create("rollcall"), "w+b")  # noqa: SIM115
+    """Returns a file with no name, which needs no room on a disk."""
+    file = open(_memory_file(), "w+b")  # noqa: SIM115
     file.write(contents)
     file.seek(0)
     return file
+
+
+def _memory_file() -> int:
+    """Asks the C library, since a Python that was built against an old one, as conda's is, has no `os.memfd_create`."""
+    if (descriptor := int(ctypes.CDLL(None, use_errno=True).memfd_create(b"rollcall", _CLOSE_ON_EXEC))) < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
 
 
 def search_path() -> str:
@@ -175,18 +185,26 @@ def _has_open(pid: int, *starts: str) -> bool:
     return False
 
 
+def is_guest(pid: int) -> bool:
+    """Returns whether it is a known monitor, by its title or its file, or has a device open that guests use."""
+    programs = [_program(pid)]
+    with contextlib.suppress(OSError):
+        programs.append(os.path.basename(os.readlink(f"/proc/{pid}/exe")).removesuffix(" (deleted)"))
+    is_known = any(QEMU.fullmatch(each) or OTHER_MONITOR.fullmatch(each) for each in programs)
+    return is_known or _has_open(pid, *_OF_GUESTS)
+
+
 def _may_have_guest(session: int) -> bool:
     for pid in _members(session):
-        program = os.path.basename((line := _command_line(pid)).partition("\0")[0])
-        is_unknown = pid != session and line and not _NO_GUEST.fullmatch(program)
-        if is_unknown or QEMU.fullmatch(program) or OTHER_MONITOR.fullmatch(program) or _has_open(pid, *_OF_GUESTS):
+        is_unknown = pid != session and (program := _program(pid)) and not _NO_GUEST.fullmatch(program)
+        if is_unknown or is_guest(pid):
             return True
     return False
 
 
-def _command_line(pid: int) -> str:
+def _program(pid: int) -> str:
     with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline", errors="replace") as file:
-        return file.read()
+        return os.path.basename(file.read().partition("\0")[0])
     return ""
 
 

@@ -13,7 +13,17 @@ from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import MACHINE, REPORT_FORMAT, SCRIPT_HOLDS, UNHOLDABLE, ActionFailed, Blind, Change, Scan
+from rollcall.model.machine import (
+    MACHINE,
+    REPORT_FORMAT,
+    RESTARTING,
+    SCRIPT_HOLDS,
+    UNHOLDABLE,
+    ActionFailed,
+    Blind,
+    Change,
+    Scan,
+)
 from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row
 
@@ -65,10 +75,10 @@ class Machine:
                 programs.await_actions(self._host)
                 self._is_first_scan, began = False, time.monotonic()
             readings = [self._read(source) for source in self._sources]
-            active, held = self._legacy.survey()
+            active, held, restarting = self._legacy.survey()
             for source, reading in zip(self._sources, readings, strict=True):
                 source.add_unfinished(reading, active, held)
-            parts = _parts(readings) | {"hosts": [[self._own_row(readings, active, held)]]}
+            parts = _parts(readings) | {"hosts": [[self._own_row(readings, active, held, restarting)]]}
             whole, changes = self._deltas.tell(parts, self._changes)
         except Exception as error:
             self.start_over()
@@ -154,7 +164,7 @@ class Machine:
 
     def _hold(self, scripts: list[Source]) -> None:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
-        free = self._legacy.survey()[0]
+        free = self._legacy.survey().free
         scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
         daemons = None if scripted else Legacy(free).pids()
         self._check_hold(daemons, has_daemons=bool(free or scripts))
@@ -164,8 +174,8 @@ class Machine:
         try:
             if free or scripted:
                 self._check_hold(daemons, has_daemons=True)
-        except ActionFailed:  # Those that were held before stay held.
-            Legacy(free).wake()
+        except ActionFailed:
+            self._legacy.take_back()
             for script in (each for each in scripted if each.offers("unhold", {})):
                 script.act("unhold", {})
             raise
@@ -199,7 +209,7 @@ class Machine:
             return []
         return [guest.uuid for guest in qemu.running() if guest.destination()]
 
-    def _own_row(self, readings: list[Reading], active: list[str], held: list[str]) -> Row:
+    def _own_row(self, readings: list[Reading], active: list[str], held: list[str], restarting: list[str]) -> Row:
         described = self._described
         configured = {"rack": described.rack or None, "vcpus": described.vcpus, "ram_mb": described.ram_mb}
         fields = {name: value for reading in readings for name, value in reading.about_host.items()}
@@ -219,6 +229,7 @@ class Machine:
         fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
+        fields[RESTARTING] = " ".join(restarting)
         fields[MACHINE] = processes.machine()
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)

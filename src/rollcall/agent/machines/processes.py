@@ -72,11 +72,27 @@ def taps(pid: int) -> set[str]:
     return found
 
 
-def service_of(pid: int) -> str:
-    """The systemd service that it belongs to, if any."""
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError), open(f"/proc/{pid}/cgroup", "rb", 0) as file:
-        if found := re.findall(rb"/([^/\n]+)\.service\b", file.read()):
-            return str(found[-1].decode(errors="replace"))
+def unit_of(pid: int) -> str:
+    """Returns the systemd service that it belongs to, if any, as `NAME.service`."""
+    return ["", *re.findall(r"/([^/]+\.service)\b", group_of(pid))][-1]
+
+
+def group_of(pid: int | str) -> str:
+    """Returns its control group in the tree that systemd keeps. If the kernel has two such, one is flat or alike."""
+    lines = dict(line.split(":", 2)[1:] for line in text_of(Path(f"/proc/{pid}/cgroup")).splitlines())
+    return max(lines.get("", ""), lines.get("name=systemd", ""), key=len)
+
+
+def parent_of(pid: int) -> int:
+    """Returns 0 if it has ended, or its parent is outside our process table."""
+    fields = text_of(Path(f"/proc/{pid}/stat")).rpartition(") ")[2].split()
+    return int(fields[1]) if fields else 0
+
+
+def namespace(pid: int | str, kind: str) -> str:
+    """Returns its name, which is empty if the process has ended or is not ours to see."""
+    with contextlib.suppress(OSError):
+        return os.readlink(f"/proc/{pid}/ns/{kind}")
     return ""
 
 
@@ -123,25 +139,12 @@ def is_here(pid: int) -> bool:
         return False
 
 
-def is_contained(pid: int) -> bool:
-    """Whether one that is not here is in a container of this machine's. Each of the two then has a process table of
-    its own, with the network of that table's first process. Machines that share a table have not.
-    A container that shares ours shows only by the control group that its engine has given it."""
-    if (container := _container_of(pid)) and container != _container_of("self"):
-        return True
-    with contextlib.suppress(OSError):
-        tree = (each for each in (pid, *ancestors(pid)) if _inner_pids(each) == ["1"])
-        first = len(_inner_pids(pid)) == 1 and shares(1, "net") and next(tree, 0)
-        return bool(first) and _places(first)[:1] == _places(pid)[:1]
-    return False
-
-
-def _container_of(pid: int | str) -> str:
+def container_of(pid: int | str) -> str:
     """Docker, Podman, containerd and CRI-O name the group after the container's id."""
     return ["", *re.findall(r"\b[0-9a-f]{64}\b", text_of(Path(f"/proc/{pid}/cgroup")))][-1]
 
 
-def _inner_pids(pid: int) -> list[str]:
+def inner_pids(pid: int) -> list[str]:
     """Its numbers in the process tables below ours."""
     found = re.search(r"^NSpid:(.*)", text_of(Path(f"/proc/{pid}/status")), re.MULTILINE)
     return found[1].split()[1:] if found else []
@@ -159,9 +162,7 @@ def _is_agent(process: Process) -> bool:
 
 
 def _places(pid: int) -> list[str]:
-    with contextlib.suppress(OSError):
-        return [os.readlink(f"/proc/{pid}/ns/{each}") for each in ("net", "uts")]
-    return []
+    return list(filter(None, (namespace(pid, kind) for kind in ("net", "uts"))))
 
 
 def _has_ours(pid: int, path: str) -> bool:

@@ -6,6 +6,7 @@ have run for the whole watch, and each of its hosts has then answered a roll cal
 
 from collections.abc import Iterable
 
+from rollcall.model.machine import RESTARTING
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
@@ -13,7 +14,7 @@ from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.batch_watch import Watch
 from rollcall.replica.rules.handing_back import obedient
-from rollcall.replica.rules.machines import Machines
+from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
 
 GROWTH, LARGEST = 4, 1024
@@ -122,7 +123,9 @@ def _not_running(world: World, batch: Batch) -> list[str]:
         source = world.topology.agent(host)
         if not source or host not in batch.released:
             found.append(f"{host}: it does not answer")
-        elif names := [name for name in world.state.handback.owed.get(host, ()) if name not in source.legacy]:
+            continue
+        running = set(source.legacy) - words(world, host, RESTARTING)
+        if names := [name for name in world.state.handback.owed.get(host, ()) if name not in running]:
             found.append(f"{host}: nothing has started {', '.join(names)} anew. Start it, and add --resume")
     return found
 

@@ -49,6 +49,7 @@ _MARKS = frozenset(
         "renumbered",
         "folders",
         "resizing",
+        "restarting",
         "dhcp_ranges",
         "in_trash",
         "starts_at_boot",

@@ -1,0 +1,41 @@
+# Four faults of the hold and the release under a real systemd
+
+**Found by** an independent tester (a model), who booted systemd 257 in private namespaces. Every earlier test had a stand-in for it, which did what its author believed. Fixed.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| The hand-back killed a running QEMU | The daemon's wrapper script ended with it, and systemd emptied the control group. The agent looked for guests only if the daemon was the main process, and knew only QEMU | Nothing is killed while any guest could end with the daemon |
+| A host read `fenced`, and its daemon then started on the stale dump | cinder-volume exits without its database, and Kolla's units wait 11 s. The agent knew only processes | A daemon that is about to be started is free, and the hold waits for it |
+| `systemctl restart`, which the manual advised, ran a held daemon's old order | systemd follows SIGTERM with SIGCONT | The hold adds an `ExecStop` that kills what is still stopped |
+| A daemon under `runuser` stayed dead, and the hand-back passed | `runuser` and `su` stop themselves with their child, and so miss its end | Stopped wrappers are woken, and a service whose main process only launches the daemon is restarted |
+
+## Which guests could end
+
+A guest is a known monitor, by title or by file, any process with KVM, a tap or vhost open, or a process in a process table that is neither the host's nor a daemon's.
+It is at stake in the daemon's service unless `KillMode` spares it, in any unit that systemd stops with that one (`PartOf`, `BindsTo`, `Requires`), in the daemon's container, and as the daemon's descendant.
+The last is for `PR_SET_PDEATHSIG`, which /proc does not show. Moving guests to a scope of their own was dropped: it changes what runs, and loses their limits.
+
+**Cost.** A daemon whose guests are its children, or share a supervisor's service with it, can only be resumed. What a service's own `ExecStop` does is not read.
+
+## A daemon between two starts
+
+| Option | Outcome |
+| --- | --- |
+| Stop or mask the unit | Dropped. A second kind of hold, which the agent would have to remember through the loss of its disk |
+| Count every daemon as free for a minute after it ends | Dropped. Each `systemctl stop` would cost that minute |
+| **Ask systemd, wait for the start, and stop the process** | Built. The daemon runs for the tenth of a second between two looks, in which Python has not imported it |
+
+Docker's restart policy, supervisord and a shell's loop cannot be asked. There a daemon that has been replaced under the same parent or container within five minutes counts as free for 70 s after it ends.
+Before its first return, and for a daemon that cron starts, the host reads fenced until the next scan finds the process.
+The hand-back does not take such a daemon for started.
+
+**Cost.** One `systemctl list-units` for each scan, and a `show` while a service is starting. A systemd that does not answer in 4 s blinds the agent.
+
+## Stopping a held service
+
+Mending only the advice would leave package upgrades and shutdowns, which restart services unasked. `KillSignal=SIGKILL` in a drop-in would go on killing later daemons if it were left behind.
+The `ExecStop` names the held processes, and kills one only if it is stopped and in that service, so one that is left behind does nothing.
+
+**Cost.** A `daemon-reload` at the hold and one at the release.
+
+**Tests.** tests/real/machines/test_systemd.py boots Debian 12's systemd for each case, with none of the machine's own units.
