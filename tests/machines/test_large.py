@@ -1,7 +1,6 @@
 """Machines too large to read, or to compare, in full at every scan."""
 
 import json
-import sys
 from random import Random
 
 import pytest
@@ -10,39 +9,8 @@ from rollcall.agent.core.inventory import Inventory
 from rollcall.agent.machines import deltas
 from rollcall.agent.machines.storage import ceph
 from rollcall.model.machine import ActionFailed, Blind
+from tests.machines.pools import FakePool
 from tests.machines.samples import causes, find, one, rows
-
-PROBE = """
-import json, sys
-request, pool = json.load(sys.stdin), json.load(open(sys.argv[0] + ".json"))
-with open(sys.argv[0] + ".opened", "a") as opened:
-    opened.write("".join(image + " " for image in request.get("images", ())))
-seen = {image: {"size": 1, "watchers": pool[image]} for image in request.get("images", ())}
-json.dump(seen if "images" in request else {image: "volume-" + image for image in pool}, sys.stdout)
-"""
-
-
-class FakePool:
-    """Stands in for Ceph's Python, and notes which images are opened."""
-
-    def __init__(self, machine, folder, **source):
-        self._python = folder / "python"
-        self._python.write_text(f"#!{sys.executable}\n{PROBE}")
-        self._python.chmod(0o700)
-        self.agent = machine({"type": "rbd", "pool": "volumes", "python": str(self._python)} | source, kind="storage")
-
-    def has(self, **watchers):
-        found = {image: [f"{address}:0/1" for address in addresses] for image, addresses in watchers.items()}
-        self._python.with_suffix(".json").write_text(json.dumps(found))
-
-    def opened(self):
-        log = self._python.with_suffix(".opened")
-        images = sorted(log.read_text().split())
-        log.unlink()
-        return images
-
-    def exports(self):
-        return {(each["volume"], each["client"]) for each in find(self.agent.scan().whole, "exports")}
 
 
 def test_a_ceph_grant_that_no_client_takes_up_lapses(machine, tmp_path, monkeypatch):
@@ -70,6 +38,21 @@ def test_a_pools_images_take_turns_but_new_and_removed_ones_show_at_once(machine
     assert len(first := pool.opened()) == 3
     assert "f" in first
     assert pool.exports() == {(image, "198.51.100.7") for image in "bcdef"}
+
+
+def test_after_an_operators_roll_call_every_image_is_opened_again(machine, tmp_path, monkeypatch):
+    for name, value in {"REVISITS": 0, "_IMAGES_PER_PART": 2, "_MAX_PARTS": 1, "_REREADING_SHARE": 0}.items():
+        monkeypatch.setattr(ceph, name, value)
+    pool = FakePool(machine, tmp_path, timeout_s=600)
+    pool.has(**{image: ["198.51.100.7"] for image in "abcde"})
+    pool.agent.scan()
+    pool.has(a=[], b=[], c=[], d=[], e=[])
+    pool.agent.reread()
+    for left in (3, 1):
+        whole = pool.agent.scan().whole
+        assert one(whole, "hosts")["rereading"] == str(left) and len(whole["exports"]) == left and pool.agent.stale()
+    whole = pool.agent.scan().whole
+    assert "rereading" not in one(whole, "hosts") and not whole.get("exports")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/large-pool-is-read-slowly.md")

@@ -254,6 +254,8 @@ def test_a_hung_file_server_raises_a_doubt_until_it_answers_and_is_asked_only_on
         while unmatched(found := look(), is_novas=False):
             pass
         assert [disk.volume for disk in found] == [disk.volume for disk in look()] == [VOLUME]
+        servers.reread()
+        assert look() and servers.outdated
         with pytest.MonkeyPatch.context() as patch:
             patch.setattr(file_servers, "_KEPT_FOR_S", 0)
             assert unmatched(look(), is_novas=False)

@@ -50,6 +50,13 @@ def read(**addresses):
     return routers.read(addresses, 60)
 
 
+def test_routers_that_take_turns_are_counted_until_all_have_been_read_again(savers, monkeypatch):
+    read(a=["10.0.0.1"], b=["10.0.1.1"])
+    monkeypatch.setattr(routers, "_SCAN_S", -1)
+    routers.reread()
+    assert [(read(a=["10.0.0.1"], b=["10.0.1.1"]), routers.outdated())[1] for _ in range(2)] == [1, 0]
+
+
 def test_translations_and_routes(savers):
     found = read(a=["10.0.0.1"])["a"]
     assert found["nat"].split() == [

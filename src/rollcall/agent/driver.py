@@ -360,7 +360,9 @@ class Agent:
         match effect:
             case Send(link, message):
                 self._send(link, message)
-            case Look():
+            case Look(rereads):
+                if rereads and (reread := getattr(self._collector, "reread", None)):
+                    reread()
                 self._run(self._collector.scan, self._scanned, on=self._probes)
             case Act() if self._hear_namesakes():
                 self._core.called_off("older-generation", _now())

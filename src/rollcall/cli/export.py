@@ -113,15 +113,22 @@ def _done(form: Format, where: str, manifest: "Manifest") -> dict[str, object]:
 
 @contextmanager
 def exporting(client: "Client", northbound: Path | None) -> Iterator[Callable[[], Path]]:
-    """Gives a function that takes a new export into a scratch folder, in place of the last."""
+    """Gives a function that takes a new export into a scratch folder, in place of the last. No host that answers has
+    a reading in it from before this began, or from before the daemons were held."""
+    from rollcall.client.rereading import Rereading
     from rollcall.export.archive import Archive
     from rollcall.export.threads import read_ahead
 
+    rereading = Rereading(client, lambda line: say(line, stderr=True))
+
     def take_export() -> Path:
-        if northbound:
-            wait_out_ovns_pause(client)
-        Archive(read_ahead(client.export())).extract(Path(scratch))
-        return Path(scratch)
+        while True:
+            rereading.wait()
+            if northbound:
+                wait_out_ovns_pause(client)
+            Archive(read_ahead(client.export())).extract(Path(scratch))
+            if rereading.covers(Path(scratch)):
+                return Path(scratch)
 
     with tempfile.TemporaryDirectory(prefix="rollcall-export-") as scratch:
         yield take_export

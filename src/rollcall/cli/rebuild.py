@@ -136,7 +136,7 @@ def rebuild(
 
 
 def call(timeout: Timeout = None, why: WhyOption = "", config: ConfigOption = None, json: JsonOption = False) -> None:
-    """Have every reachable agent scan its machine again, and wait for the answers."""
+    """Have every reachable agent read its whole machine again, and wait for the answers."""
     client = connect(config)
     if (before := client.status()).phase == "empty" or before.backup_missing:
         message = "agents answer roll calls once a rebuild is ordered and its backup is in."

@@ -233,7 +233,8 @@ def begin(
 def wait_settled(
     client: Client, *, timeout_s: float | None = None, on_status: OnStatus | None = None, answered: int = 0
 ) -> Status:
-    """Waits through elections and outages, for `timeout_s` or for ever; and for the roll call `answered`, if given."""
+    """Waits through elections and outages, for `timeout_s` or for ever; and for the roll call `answered`, if given,
+    until no host that answers has a reading from before it."""
     deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
     while True:
         with contextlib.suppress(Unavailable):
@@ -242,7 +243,7 @@ def wait_settled(
                 on_status(status)
             if status.phase == "rolled-back":
                 raise Refused("the store was restored from an old copy", code="rolled-back", evidence=status.notices)
-            if status.settled and status.answered >= answered and not status.stale:
+            if status.settled and status.answered >= answered and not (status.stale or (answered and status.rereading)):
                 return status
         if time.monotonic() > deadline:
             message = f"the rebuild has not settled after {timeout_s:g} s. It goes on."

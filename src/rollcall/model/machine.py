@@ -22,6 +22,7 @@ SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that r
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
+REREADING = "rereading"  # Likewise: how many of its readings are still from before an operator's last roll call.
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
@@ -98,7 +99,11 @@ class Collector(Protocol):
         """
 
     def scan(self) -> Scan:
-        """Read the machine now, or raise `Blind`."""
+        """Read the machine now, or raise `Blind`.
+
+        A collector that keeps some readings from earlier scans has `reread()`, which never blocks. After that, a scan
+        either has none from before, or counts those that are left in its host's `REREADING`.
+        """
 
 
 class Actuator(Protocol):

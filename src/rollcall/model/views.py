@@ -205,6 +205,7 @@ class Status(View, kw_only=True):
     awaiting_renewal: int = 0  # Hosts that take no commands until `rollcall epoch renew`.
     handback: str = ""  # The stage of one that is under way. From its end until the next backup, `done`.
     notices: list[str] = []  # What needs the operator, each with the next step.
+    rereading: list[str] = []  # Hosts that answer, and still have readings from before an operator's last roll call.
 
 
 Outcome = Literal["created", "refused", "lapsed", "uncertain", "reserved", "cancelled"]

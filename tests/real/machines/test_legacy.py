@@ -5,6 +5,7 @@ import subprocess
 import psutil
 import pytest
 
+from rollcall.model.machine import ActionFailed
 from tests.machines.samples import Guest, one
 from tests.real.machines.guests import boot, migrate, plug, qemu_pids, start_daemon, virsh
 from tests.real.machines.remote import RemoteMachine
@@ -24,13 +25,18 @@ def test_a_hold_reaches_only_this_machines_daemons(hv1):
     plain = start_daemon(hv1, "nova-compute", "plain")
     in_container = start_daemon(hv1, "neutron-openvswitch-agent", "container", "--mount", "--uts")
     metadata = start_daemon(hv1, "neutron-metadata-agent", "metadata")
-    elsewhere = start_apart(hv1, "neutron-l3-agent", "elsewhere")
-    everyone = [plain, in_container, metadata, elsewhere, psutil.Process(*qemu_pids(A.vm))]
+    everyone = [plain, in_container, metadata, psutil.Process(*qemu_pids(A.vm))]
 
     def stopped():
         return [each for each in everyone if each.status() == psutil.STATUS_STOPPED]
 
     with RemoteMachine(hv1, "hypervisor", {"type": "libvirt"}) as machine:
+        elsewhere = start_apart(hv1, "neutron-l3-agent", "elsewhere")
+        assert "neutron-l3-agent" in machine.scan().legacy
+        with pytest.raises(ActionFailed, match="may serve another cloud"):
+            machine.act("hold", {})
+        assert not stopped() and elsewhere.status() != psutil.STATUS_STOPPED
+        hv1.stop("elsewhere")
         before = machine.scan()
         assert before.legacy == ["neutron-openvswitch-agent", "nova-compute"]
         machine.act("hold", {})
@@ -45,7 +51,7 @@ def test_a_hold_reaches_only_this_machines_daemons(hv1):
         assert restarted.scan().legacy == ["nova-compute"]
         restarted.act("unhold", {})
     assert not stopped()
-    for name in ("plain", "container", "metadata", "elsewhere", "respawned"):
+    for name in ("plain", "container", "metadata", "respawned"):
         hv1.stop(name)
 
 

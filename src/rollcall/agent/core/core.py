@@ -61,6 +61,7 @@ class AgentCore:
         self._scan_at = now.steady
         self._scans = 0
         self._needs_whole = True
+        self._must_reread = False
         self._busy = False  # With a `Look` or an `Act`,
         self._busy_since = now.steady  # since then.
         self._seen_at = now.steady  # The inventory holds every change before then.
@@ -361,6 +362,7 @@ class AgentCore:
                     self._ask_again(other, now)
             self._commands.begin(session)
         line.session, line.leave_at = session, inf
+        self._note_reread(line, welcome.reread)
         line.admitted(now.steady, is_astray=admit.is_astray)
         if line.number == 0:
             self._look_back(line, admit, now)
@@ -377,6 +379,7 @@ class AgentCore:
         match message:
             case wire.Call() if message.round > session.called:
                 session.called, self._scan_at = message.round, now.steady
+                self._note_reread(line, message.reread)
                 if message.position and session.obeys:
                     self.fence.advance(0, message.position)
                     self._owed_revision = self.fence.revision
@@ -397,6 +400,10 @@ class AgentCore:
                     session.hold(message.digest, blocks.decode(message.blocks))
                 except (BadInput, LookupError, TypeError, ValueError) as error:
                     self._hang_up(line, f"the rows that the store holds are damaged: {error}", now)
+
+    def _note_reread(self, line: Line, round: int) -> None:
+        self._must_reread |= round != line.reread
+        line.reread = round
 
     def _await_a_traceless_vm(self, now: Now) -> None:
         self.inventory.holds.doubt(now.steady, now.steady - self._commands.left_no_trace_at)
@@ -508,7 +515,8 @@ class AgentCore:
                 if line.session:
                     self.as_of(line, now)  # It stays at this if the scan finds news that must wait.
                     line.session.scan_begins()
-            self._occupy(Look(), self.scan_deadline_s, "the scan", now)
+            self._occupy(Look(self._must_reread), self.scan_deadline_s, "the scan", now)
+            self._must_reread = False
 
     def _save_if_due(self, now: Now) -> None:
         fence = self.fence

@@ -52,6 +52,8 @@ class Save(msgspec.Struct, frozen=True):
 class Look(msgspec.Struct, frozen=True):
     """Scan the machine, then answer with `scanned` or `scan_failed`. At most one `Look` or `Act` is outstanding."""
 
+    rereads: bool = False  # First call the collector's `reread`, if it has one.
+
 
 class Act(msgspec.Struct, frozen=True):
     """Run the actuator, then answer with `acted`. Or answer with `called_off`."""

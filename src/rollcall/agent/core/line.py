@@ -46,6 +46,7 @@ class Line:
         self.attempt = 0  # Of the Hello that stands; 0 if none does.
         self.asked: Memory | None = None  # The memory that it spoke of.
         self.welcomed = 0  # The latest session offered in answer to it.
+        self.reread = 0  # As in the last `Call` or `Welcome`.
         self.session: Session | None = None
         self.acknowledged = ("", 0, 0)  # A store, its generation, and the inventory's version that it has saved.
         self.in_doubt: bytes | None = None  # The digest of a report whose session ended before it was acknowledged.

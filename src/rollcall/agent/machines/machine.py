@@ -16,6 +16,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.machine import (
     MACHINE,
     REPORT_FORMAT,
+    REREADING,
     RESTARTING,
     SCRIPT_HOLDS,
     UNHOLDABLE,
@@ -66,7 +67,12 @@ class Machine:
         return sum(source.timeout_s for source in self._described.sources) + self._deltas.size // 100_000
 
     def stale(self) -> bool:
-        return time.monotonic() >= self._rhythm.due_at or any(source.stale() for source in self._sources)
+        is_due = time.monotonic() >= self._rhythm.due_at or any(each.rereading for each in self._readings.values())
+        return is_due or any(source.stale() for source in self._sources)
+
+    def reread(self) -> None:
+        for source in self._sources:
+            source.reread()
 
     def scan(self) -> Scan:
         began = time.monotonic()
@@ -230,6 +236,7 @@ class Machine:
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields[RESTARTING] = " ".join(restarting)
+        fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
         fields[MACHINE] = processes.machine()
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)

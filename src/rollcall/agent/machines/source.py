@@ -24,6 +24,7 @@ class Reading:
     maybe_left: list[Change] = field(default_factory=list)  # Likewise.
     legacy: list[str] = field(default_factory=list)
     about_host: Fields = field(default_factory=dict)  # Goes into the machine's `hosts` row.
+    rereading: int = 0  # How many things it has yet to read again since `Source.reread`.
     subnets: set[str] = field(default_factory=set)  # Those that it has a row for.
     unnamed: set[str] = field(default_factory=set)  # Why it is unsure of attachments: quoted paths, or "" for more.
 
@@ -66,6 +67,10 @@ class Source(ABC):
     def stale(self) -> bool:
         """Whether it has heard of a change since the last reading. Never blocks."""
         return False
+
+    def reread(self) -> None:
+        """Makes it read again all that it keeps from earlier readings. Never blocks."""
+        return
 
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
         """Add to its last reading the doubts about what old daemons that are not `free` have left half done."""

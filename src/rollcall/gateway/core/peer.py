@@ -157,6 +157,7 @@ class Peer:
                     with_receipt(uplink.position, visit.generation, uplink.secret),
                     standing.digest,
                     standing.heard,
+                    uplink.reread,
                 )
             )
             self.leased_until = -inf
@@ -192,7 +193,7 @@ class Peer:
             if round > max(visit.called, visit.session):
                 visit.called = round
                 self._uplink.outbox.note_call(visit.connection, round)
-                self.tell(Call(visit.session, round, self._to_sync(visit)))
+                self.tell(Call(visit.session, round, self._to_sync(visit), self._uplink.reread))
 
     def _to_sync(self, visit: Visit) -> Position | None:
         if (uplink := self._uplink).sync_from <= visit.synced_from:

@@ -65,7 +65,7 @@ class Uplink:
         self.lease, self._throughput = Lease(now), Throughput()
         self.position, self.term = Position(), 0  # Of the latest feed.
         self.generation: Signed | None = None
-        self.secret, self.sync_from = b"", 0
+        self.secret, self.sync_from, self.reread = b"", 0, 0
         self.registered = False
         self.hands_over = False  # It shares a slow link with its first store, so its agents are better off elsewhere.
         self._leaderless = False
@@ -164,7 +164,7 @@ class Uplink:
         new_term = feed.term != self.term
         self.position, self.term, self.generation = feed.position, feed.term, feed.generation
         self.registered, self._fed_at, self.secret = True, now, feed.secret
-        self.sync_from = feed.sync_from
+        self.sync_from, self.reread = feed.sync_from, feed.reread
         self.lease.on_feed(feed.position)
         unapplied = self.outbox.sent_bytes
         if self.outbox.acknowledge(feed.sequence) or feed.probed > self._probed or self._store_is_behind(now):

@@ -202,6 +202,7 @@ class Welcome(Message, frozen=True):
     position: Position
     digest: bytes  # Of the rows that the store holds for this agent.
     heard: int | None = None  # The version of this process's last saved report: 0 if none, None if unknown.
+    reread: int = 0  # As in `Call`, since a new session answers the calls before it.
 
 
 class Ping(Message, frozen=True):
@@ -226,6 +227,7 @@ class Call(Message, frozen=True):
     session: int
     round: int
     position: Position | None = None  # To be synced first. An agent that cannot save answers anyway.
+    reread: int = 0  # The last round that an operator called. At a new one, the agent reads again all that it keeps.
 
 
 class Slot(Message, frozen=True):

@@ -159,6 +159,7 @@ class Feed(Message, frozen=True):
     gateways: int = 0  # How many hold a lease, and so share the store's time.
     secret: bytes = b""  # For receipts. No agent may learn it.
     sync_from: int = 0  # Agents sync a position from this index on before they answer a call.
+    reread: int = 0  # For `Call.reread`.
 
 
 class Fetched(Message, frozen=True):

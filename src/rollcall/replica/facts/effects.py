@@ -22,6 +22,7 @@ from rollcall.replica.facts.standby import Name
 
 class Called(Message, frozen=True):
     hosts: list[str] | None  # None: everyone.
+    rereads: bool = False  # Agents also read again all that they keep from earlier scans.
 
 
 class SessionEnded(Message, frozen=True):

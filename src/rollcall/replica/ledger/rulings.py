@@ -51,6 +51,7 @@ def _record(facts: Facts, effect: effects.Effect) -> None:
         unreported.note_proof(state, effect.round)
     elif isinstance(effect, effects.Called):
         sessions.call(facts, effect.hosts)
+        state.fleet.reread = state.index if effect.rereads else state.fleet.reread
     elif isinstance(effect, effects.Audited):
         kind, who, what, why = effect.kind, effect.who, effect.what, effect.why
         facts.audit(AuditRecord(index=state.index, at=state.at, kind=kind, who=who, what=what, why=why))

@@ -48,6 +48,7 @@ _MARKS = frozenset(
         "omits",
         "renumbered",
         "folders",
+        "rereading",
         "resizing",
         "restarting",
         "dhcp_ranges",

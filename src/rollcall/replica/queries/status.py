@@ -45,6 +45,11 @@ def why_waiting(gap_s: float) -> str:
     return f"waits for VMs that may have left unseen, until it has watched for {gap_s:g} s (its source's `gap_s`)"
 
 
+def _rereading(world: World) -> list[str]:
+    counts = world.topology.rereading
+    return sorted({host for count in counts.by_owner for host in counts[count] if world.topology.answers(host)})
+
+
 def _waits(world: World) -> list[str]:
     moves, sources = world.state.moves, world.state.fleet.sources
     agents = filter(None, map(world.topology.agent, world.topology.unsure))
@@ -291,6 +296,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         waits=_waits(world),
         handback=handback.stage(world) if state.handback.closed else "done" * state.is_handed_back,
         awaiting_renewal=_awaiting_renewal(world),
+        rereading=_rereading(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
         + handback.notices(world)

@@ -116,8 +116,14 @@ class FileServers:
         self._servers: dict[str, _Server] = {}
         self._asked: dict[tuple[str, int], _Header] = {}  # In this look.
         self._earlier: dict[tuple[str, int], _Header] = {}  # In the one before. A VM that runs may change its headers.
+        self._reread_at = 0.0
+        self.outdated = 0  # The answers in this look that date from before `reread`.
+
+    def reread(self) -> None:
+        self._reread_at = time.monotonic()
 
     def begin_look(self) -> None:
+        self.outdated = 0
         self._left_s, self._earlier, self._asked = self._within_s, self._asked, {}
         for mount in [mount for mount, server in self._servers.items() if not (self._earlier or server.busy_since)]:
             self._servers.pop(mount).close()
@@ -130,6 +136,7 @@ class FileServers:
         answer = header.answer
         if answer.content is None or (header.is_awaited and time.monotonic() > answer.at + _KEPT_FOR_S):
             raise Unread
+        self.outdated += answer.at < self._reread_at
         return answer.content
 
     def _refresh(self, mount: str, header: _Header) -> None:

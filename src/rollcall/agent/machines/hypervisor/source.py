@@ -21,6 +21,7 @@ from rollcall.agent.machines.hypervisor.rows import Describer, Surroundings, plu
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
 from rollcall.agent.machines.hypervisor.template import domain_name
 from rollcall.agent.machines.hypervisor.watch import Look, Watch
+from rollcall.agent.machines.network import routers
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
@@ -57,6 +58,13 @@ class Hypervisor(Source):
 
     def stale(self) -> bool:
         return self._is_migrating or (self._watch is not None and self._watch.history.has_news)
+
+    def reread(self) -> None:
+        self._surveyor.forget_rules()
+        self._resizes.forget()
+        routers.reread()
+        if watch := self._watch:
+            watch.servers.reread()
 
     def offers(self, action: Action, rows: Tables) -> bool:
         of_no_vm = action == "unplug" and not any(port["vm"] for port in fields_of(rows, "ports"))
@@ -188,6 +196,7 @@ class Hypervisor(Source):
                 self._lost_events |= self._previous is not None
             reading.about_host |= self._watch.about_host
             look = self._watch.look()
+            reading.rereading += self._watch.servers.outdated
         except libvirt.libvirtError as error:
             self._disconnect()
             raise Blind(f"libvirt at {self._described.uri}: {error}") from error

@@ -27,6 +27,9 @@ class Surveyor:
         )
         return self._switch.read() if self._has_switch else SwitchView()
 
+    def forget_rules(self) -> None:
+        self._switch.forget_rules()
+
     def survey(self, domains: list[Domain]) -> Surroundings:
         switch = self.switch()
         self._switch.read_allowed(switch)

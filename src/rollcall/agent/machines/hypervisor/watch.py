@@ -69,7 +69,7 @@ class Watch:
     def __init__(self, uri: str, leftovers: Leftovers, naming: Naming | None = None) -> None:
         start_events()
         self._uri, self._leftovers = uri, leftovers
-        self._naming, self._servers = naming or Naming(), FileServers()
+        self._naming, self.servers = naming or Naming(), FileServers()
         self.history = History()
         self._jobs = Jobs()
         self._powers: dict[str, str] = {}  # At the last listing.
@@ -92,7 +92,7 @@ class Watch:
         return bool(self._connection.isAlive())
 
     def close(self) -> None:
-        self._servers.close()
+        self.servers.close()
         for callback in self._callbacks:
             with contextlib.suppress(libvirt.libvirtError):
                 self._connection.domainEventDeregisterAny(callback)
@@ -100,8 +100,8 @@ class Watch:
             self._connection.close()
 
     def look(self) -> Look:
-        self._servers.begin_look()
-        return self._look(self._servers)
+        self.servers.begin_look()
+        return self._look(self.servers)
 
     def _look(self, servers: FileServers) -> Look:
         tries, deadline = 0, time.monotonic() + _AGREE_WITHIN_S

@@ -120,6 +120,9 @@ class Switch:
             under_ovn="ovn-remote" in ids,
         )
 
+    def forget_rules(self) -> None:
+        self._firewalls.clear()
+
     def read_allowed(self, view: SwitchView) -> None:
         if view.under_ovn:  # Its tables have other meanings.
             return

@@ -24,6 +24,15 @@ _SNAT = re.compile(r"^-A \S+-snat -o qg-\S+ -j SNAT ", re.MULTILINE)
 
 # By namespace, the oldest reading first: the addresses that it had then, and what was read.
 _last: dict[str, tuple[list[str], Fields]] = {}
+_outdated: set[str] = set()  # Those that have not been read since `reread`.
+
+
+def reread() -> None:
+    _outdated.update(_last)
+
+
+def outdated() -> int:
+    return len(_outdated & _last.keys())
 
 
 def read(addresses: Mapping[str, list[str]], timeout_s: float) -> dict[str, Fields]:
@@ -33,6 +42,7 @@ def read(addresses: Mapping[str, list[str]], timeout_s: float) -> dict[str, Fiel
     deadline = time.monotonic() + _SCAN_S
     for name in [*sorted(addresses.keys() - _last.keys()), *_last]:
         _last.pop(name, None)
+        _outdated.discard(name)
         _last[name] = addresses[name], _read_one(name, timeout_s)
         if time.monotonic() > deadline:
             break

@@ -31,6 +31,9 @@ class ServicePorts(Source):
         self._switch = Switch(described.database, described.timeout_s)
         self._timeout_s = described.timeout_s
 
+    def reread(self) -> None:
+        routers.reread()
+
     def read(self) -> Reading:
         reading = Reading(self._host)
         switch = self._switch.read()
@@ -46,6 +49,7 @@ def add_switch(reading: Reading, switch: SwitchView, timeout_s: float, *, reads_
     plugs = [plug for plug in switch.plugs if plug.port and not _is_known_otherwise(plug, switch)]
     found = _devices_of(plugs, timeout_s) if plugs else {}
     _describe_routers([device for devices in found.values() for device in devices], timeout_s)
+    reading.rereading += routers.outdated()
     for plug in plugs:
         for device in found[plug.name]:
             _add(reading, plug, device, may_claim=not reads_guests)

@@ -32,6 +32,7 @@ GRANT_S = 60
 REVISITS = 250  # Images that a scan opens again, those that have waited longest first.
 _URGENT_S = 120  # How long an image is opened at every scan after it was acted on.
 _SHARE_OF_TIME = 0.4  # Of a scan's limit. New images that are not opened by then are left for the next scan.
+_REREADING_SHARE = 0.2  # Less, since the agent answers roll calls meanwhile, and each waits for up to two scans.
 _IMAGES_PER_PART = 250
 _MAX_PARTS = min(8, os.cpu_count() or 1)
 
@@ -60,10 +61,14 @@ class Pool(Source):
         self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
         self._urgent: dict[str, float] = {}  # Volume -> until when.
         self._own: set[str] = set()
+        self._outdated: set[str] = set()  # Images that have not been opened since `reread`.
 
     def stale(self) -> bool:
         """A client that opened and closed the image unseen would leave its grant standing."""
         return bool(self._grants)
+
+    def reread(self) -> None:
+        self._outdated = set(self._images)
 
     def read(self) -> Reading:
         described, began = self._described, time.monotonic()
@@ -86,7 +91,7 @@ class Pool(Source):
             for (volume, client), until in self._grants.items()
             if began < until and volume in self._ids and client not in self._watchers(volume)
         }
-        reading = Reading(self._host)
+        reading = Reading(self._host, rereading=len(self._outdated))
         self._rows = {
             volume: self._describe(volume, names[id].startswith(_IN_TRASH)) for volume, id in self._ids.items()
         }
@@ -157,6 +162,7 @@ class Pool(Source):
 
     def _refresh(self, ids: dict[str, str], began: float) -> None:
         """Open the new images, for as long as a scan may take, and then some of the others."""
+        self._outdated.intersection_update(ids.values())
         listed = set(ids.values())
         self._images = {image: seen for image, seen in self._images.items() if image in listed}
         self._urgent = {volume: until for volume, until in self._urgent.items() if began < until and volume in ids}
@@ -168,6 +174,10 @@ class Pool(Source):
             if time.monotonic() > began + self._described.timeout_s * _SHARE_OF_TIME:
                 raise Blind(f"still reading the pool's images, at {len(self._images):,} of {len(listed):,}")
         self._open([*again, *new])
+        while self._outdated:
+            self._open(list(islice(self._outdated, portion)))
+            if time.monotonic() > began + self._described.timeout_s * _REREADING_SHARE:
+                break
 
     def _open(self, images: list[str]) -> None:
         """Threads alone speed this up less than processes do."""
@@ -176,6 +186,7 @@ class Pool(Source):
             for answer in threads.map(lambda part: self._probe(images=images[part::parts]), range(parts)):
                 for image, seen in msgspec.json.decode(answer, type=dict[str, Image | None]).items():
                     self._images.pop(image, None)
+                    self._outdated.discard(image)
                     self._images |= {image: seen} if seen else {}
 
     def _probe(self, **request: object) -> bytes:

@@ -96,5 +96,5 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:
-            ruling.effects.append(effects.Called(None))
+            ruling.effects.append(effects.Called(None, rereads=True))
             return "Called the roll", 0

@@ -200,3 +200,4 @@ class Fleet(msgspec.Struct):
     wrong_clocks: dict[str, None] = {}  # Hosts whose last hello had no generation, and a time over a day off.
     spent: dict[str, int] = {}  # By host: bytes reported since the last signature or backup. See `allowance`.
     other_versions: dict[str, tuple[str, float]] = {}  # By host: its agent's, and when that was last turned away.
+    reread: int = 0  # The last round that an operator called, for which agents read again all that they keep.

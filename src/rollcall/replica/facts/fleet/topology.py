@@ -11,7 +11,7 @@ from functools import partial
 from itertools import chain, filterfalse
 
 from rollcall.model.doubts import ANYTHING, HIDES
-from rollcall.model.machine import SERVER_ROLE
+from rollcall.model.machine import REREADING, SERVER_ROLE
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import KINDS, Row, gathered, make_row, pack_attributes, row_fields, unpack_attributes
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
@@ -96,6 +96,7 @@ class Topology:
         self.omitting = Pairs()  # By each word of `omits`, such as `cables`: the hosts that do not list them all.
         self.unjoined: set[str] = set()  # Subnets that this entry has changed. See `renaming.rejoin_described`.
         self.leasing = Pairs()  # By `NETWORK/FIRST-LAST`: the hypervisors that lease those addresses to any card.
+        self.rereading = Pairs()  # By how many of its readings a host has yet to take again.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
@@ -283,6 +284,7 @@ class Topology:
             "unfiltered": self.unfiltered,
             "omits": self.omitting,
             "dhcp_ranges": self.leasing,
+            REREADING: self.rereading,
         }
         for name, pairs in lists.items():
             if row and name in row.attributes:
