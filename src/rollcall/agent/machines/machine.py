@@ -7,7 +7,7 @@ from itertools import chain
 
 from rollcall.agent.machines import processes, programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
-from rollcall.agent.machines.hypervisor import qemu
+from rollcall.agent.machines.hypervisor import image_cache, nova, qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
 from rollcall.agent.machines.network import extensions
 from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
@@ -161,6 +161,8 @@ class Machine:
         if action == "hold":
             self._hold(scripts)
             return
+        if nova.DAEMON in self._legacy.survey().held:
+            image_cache.protect()
         if action == "restart":  # First, so that a script's `unhold` wakes none of these.
             self._legacy.restart()
         else:
@@ -185,6 +187,9 @@ class Machine:
             for script in (each for each in scripted if each.offers("unhold", {})):
                 script.act("unhold", {})
             raise
+        if nova.DAEMON in free:  # Already now, since a reboot or a host that is not held may start a nova at any time.
+            with contextlib.suppress(ActionFailed):
+                image_cache.protect()
 
     def _check_hold(self, daemons: list[int] | None, *, has_daemons: bool) -> None:
         """A daemon may lead a migration through each phase, or wire the port once the guest has moved."""

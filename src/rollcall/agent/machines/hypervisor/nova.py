@@ -23,6 +23,7 @@ class View:
     instances: Path | None = INSTANCES  # None if its configuration cannot be read.
     homes: tuple[str, ...] = ()  # The folders in which it looks for its id.
     message_bus: str = ""  # Hosts that share one are in the same cell.
+    image_cache: str = "_base"  # Its name in `instances`.
 
     def path(self, path: Path | str) -> Path:
         return oslo.seen_by(self.pid, path)
@@ -47,12 +48,15 @@ def views() -> list[View]:
 
 def view_of(process: processes.Process) -> View:
     named = oslo.named_files(process)
+    files = [oslo.seen_by(process.pid, file) for file in named or _USUAL]
     try:
-        values = _DEFAULTS | oslo.section("DEFAULT", (oslo.seen_by(process.pid, file) for file in named or _USUAL))
+        values, of_cache = _DEFAULTS | oslo.section("DEFAULT", files), oslo.section("image_cache", files)
     except oslo.UNREADABLE:
         return View(str(process.pid), None)
     homes = (*map(os.path.dirname, named or _USUAL[:1]), values["state_path"])
-    return View(str(process.pid), oslo.folder(values, "instances_path"), homes, _bus(values.get("transport_url", "")))
+    cache = of_cache.get("subdirectory_name") or values.get("image_cache_subdirectory_name") or View.image_cache
+    bus = _bus(values.get("transport_url", ""))
+    return View(str(process.pid), oslo.folder(values, "instances_path"), homes, bus, cache)
 
 
 def _bus(url: str) -> str:

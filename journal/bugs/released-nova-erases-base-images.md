@@ -1,0 +1,25 @@
+# After a hold of a day, a released nova-compute erases other hosts' base images
+
+**Found by** an independent tester (a model), with nova's own cache task on Zed, 2025.1 and 2026.2. Fixed.
+
+**How it showed.** Two hosts shared nova's folder of instances. After a hold of 23 hours, the first to be released kept the base image of the other's guest. After 25 it erased it.
+
+**Cause.** The task (`_run_image_cache_manager_pass`) asks the database only for the VMs of hosts whose entry in `compute_nodes` is under a day old (virt/storage_users.py).
+It erases every other image whose file is a day old, or an hour for a resized one (virt/libvirt/imagecache.py). A held, dark or excepted host renews neither.
+
+| Option | Outcome |
+| --- | --- |
+| Each agent keeps touching its own guests' bases | The tester's proposal. Dropped: a dark host's agent may be dead, and a scan would write to the machine |
+| Renew every entry in `compute_nodes` at the release | Dropped. It lapses a day later, while a host is still dark |
+| Set `remove_unused_base_images` | Dropped. It changes the site's settings, and nothing would set it back |
+| **Date every entry a year ahead** | Built. nova's test is `now - entry < a day`, and each host overwrites only its own entry, so that ends by itself |
+| **Date every image a year ahead** | Built too. The repaired database lacks a dark host's newer VMs, so no entry protects their images |
+
+It is done under nova's own lock, within the signed hold and again before the release. Local storage with one user is left alone.
+
+**Cost.** Unused images stay for a year, unless someone touches them. A release is refused while the file server does not answer in 6 s.
+
+**What remains.** nova sets back the date of an image that a known VM uses. If all such VMs are then deleted, and a day passes, it erases the image although a VM that the database lacks rests on it.
+That needs a host to stay dark and unrepaired for that long. And no agent acts where no nova-compute was held on that storage at all.
+
+**Tests.** tests/real/machines/test_image_cache.py runs nova's own task beside a held stand-in, with only its query replaced.

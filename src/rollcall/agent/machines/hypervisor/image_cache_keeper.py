@@ -1,0 +1,81 @@
+"""Keeps nova from erasing base images on shared storage: see `image_cache`. Its arguments are the folder of instances,
+the name of the cache in it, and `shared` if that is on a file server.
+
+It is a program of its own, because a dead file server can hold it for ever, and because it acts as each file's owner:
+a server may give root no rights, and a file of root's would shut nova out. It imports only the standard library.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import stat
+import sys
+import time
+from collections.abc import Iterator
+
+_USERS, _LOCK = "compute_nodes", "locks/nova-storage-registry-lock"
+_AHEAD_S = 365 * 86_400
+
+
+@contextlib.contextmanager
+def _as_owner(of: os.stat_result) -> Iterator[None]:
+    if os.getuid():
+        yield
+        return
+    os.setegid(of.st_gid)
+    os.seteuid(of.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
+
+
+def _users() -> dict[str, float]:
+    """Returns when each host last said that it uses this storage. nova too takes a damaged file for an empty one."""
+    with contextlib.suppress(FileNotFoundError, ValueError), open(_USERS) as file:
+        return dict(json.load(file))
+    return {}
+
+
+def _keep_users(until: float, enough: float) -> None:
+    """Takes nova's lock only if it must write, since a nova that is held may have that."""
+    if all(at > enough for at in _users().values()):
+        return
+    with open(_LOCK, "a") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        with open(new := f"{_USERS}.rollcall", "w") as file:
+            json.dump(dict.fromkeys(_users(), until), file)
+            file.flush()
+            os.fchmod(file.fileno(), stat.S_IMODE(os.stat(_USERS).st_mode))
+            os.fsync(file.fileno())
+        os.replace(new, _USERS)
+
+
+def main(instances: str, cache: str, kind: str) -> None:
+    until, enough = time.time() + _AHEAD_S, time.time() + _AHEAD_S / 2
+    try:
+        os.chdir(instances)
+        owner = os.stat(cache)
+    except FileNotFoundError:
+        return
+    with _as_owner(owner):
+        if kind != "shared" and len(_users()) < 2:  # A host may itself serve its folder to others.
+            return
+        images = {each.path: each.stat() for each in os.scandir(cache) if each.is_file()}
+    for path, found in images.items():
+        if found.st_mtime < enough:
+            with contextlib.suppress(FileNotFoundError), _as_owner(found):
+                os.utime(path, (found.st_atime, until))
+    if os.path.exists(_USERS):
+        with _as_owner(os.stat(_USERS)):
+            os.makedirs(os.path.dirname(_LOCK), exist_ok=True)
+            _keep_users(until, enough)
+
+
+if __name__ == "__main__":
+    try:
+        main(*sys.argv[1:])
+    except OSError as error:
+        sys.exit(str(error))

@@ -1,0 +1,74 @@
+"""See journal/bugs/released-nova-erases-base-images.md."""
+
+import fcntl
+import hashlib
+import json
+import os
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+
+from rollcall.model.machine import ActionFailed
+from tests.real.machines.guests import start_daemon
+from tests.real.machines.remote import RemoteMachine
+
+INSTANCES, NOVA = "/var/lib/nova/instances", 4242
+IMAGES = {image: hashlib.sha1(image.encode()).hexdigest() for image in ("of-a-dark-host", "of-a-newer-vm")}
+
+
+def age(root, *hosts):
+    """As it is two days after these hosts' last tasks."""
+    then = time.time() - 2 * 86_400
+    for folder in ("_base", "locks"):
+        (root / folder).mkdir(parents=True, exist_ok=True)
+    (root / "compute_nodes").write_text(json.dumps(dict.fromkeys(hosts, then)))
+    for name in IMAGES.values():
+        (root / "_base" / name).touch()
+    for path in (root, *root.rglob("*")):
+        os.utime(path, (then, then))
+        os.chown(path, NOVA, NOVA)
+
+
+def left_by_nova(node):
+    node.run("/usr/bin/python3", "-I", Path(__file__).with_name("cache_task.py"), INSTANCES, "hv2,of-a-dark-host")
+    return {image for image, name in IMAGES.items() if node.path(f"{INSTANCES}/_base/{name}").exists()}
+
+
+@pytest.fixture
+def agent(bare):
+    daemon = start_daemon(bare, "nova-compute", "nova")
+    with RemoteMachine(bare, "switch", {"type": "daemons"}) as machine:
+        machine.daemon = daemon
+        yield machine
+    bare.stop("nova")
+
+
+@pytest.mark.parametrize("action", ["hold", "restart", "unhold"])
+def test_nova_keeps_the_images_of_hosts_that_stay_held_or_dark(bare, agent, action):
+    if action != "hold":
+        agent.act("hold", {})
+    age(root := bare.path(INSTANCES), "hv1", "hv2")
+    agent.act(action, {})
+    assert {path.stat().st_uid for path in root.rglob("*")} == {NOVA}
+    assert left_by_nova(bare) == IMAGES.keys()
+    users, now = json.loads((root / "compute_nodes").read_text()), time.time()
+    assert users["hv1"] <= now < users["hv2"] and (root / "_base" / IMAGES["of-a-dark-host"]).stat().st_mtime <= now
+
+
+def test_a_cache_that_no_other_host_uses_is_cleared_as_usual(bare, agent):
+    age(bare.path(INSTANCES), "hv1")
+    agent.act("hold", {}), agent.act("restart", {})
+    assert not left_by_nova(bare)
+
+
+def test_nova_stays_held_while_that_cannot_be_done(bare, agent):
+    agent.act("hold", {})
+    age(root := bare.path(INSTANCES), "hv1", "hv2")
+    with (root / "locks/nova-storage-registry-lock").open("a") as lock:
+        os.fchown(lock.fileno(), NOVA, NOVA)
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        with pytest.raises(ActionFailed, match="could erase base images"):
+            agent.act("restart", {})
+    assert agent.daemon.status() == psutil.STATUS_STOPPED
