@@ -196,7 +196,8 @@ def test_the_command_hands_the_export_and_the_dumps_to_the_repair(tmp_path, monk
         assert (str(delete), isolated, lock_all, northbound) == (__file__, ["hv2", "hv3"], True, None)
         return {"given": len(dumps), "bytes": len((export() / "vms.csv").read_bytes())}
 
-    monkeypatch.setattr("rollcall.backup.openstack.write_repair", write_repair)
+    monkeypatch.setattr("rollcall.openstack.repair.steps.write_repair", write_repair)
+    monkeypatch.setattr("rollcall.client.rereading.Rereading", lambda *_: SimpleNamespace(wait=bool, covers=bool))
     dumps = ["--dump", __file__] * 2 + ["--delete", __file__, "--isolated", "hv2", "--isolated=hv3", "--lock-all"]
     result = run_command(monkeypatch, "--format", "openstack", "--out", str(tmp_path), *dumps, "--json")
     assert json.loads(result.stdout)["repair"] == {"given": 2, "bytes": len(sample.members()["vms.csv"])}
