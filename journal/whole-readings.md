@@ -21,4 +21,4 @@ The repair's export calls again if a host was held after its call, and is taken 
 **Cost.** One roll call before a repair or `verify`, which therefore needs the `operate` role. A pool is opened once more, by up to 8 processes of 8 threads, for a fifth of each scan's limit.
 The first reading of 90,000 images [took 90 s](reading-ceph.md) at twice that share. The rereading was not timed at that size. An agent that starts after such a call reads its pool twice.
 
-**Not covered.** An agent of 0.6.0 ignores the mark, and its silence looks like a finished rereading. A silent host's last report stands, marked `unknown`.
+**Not covered.** A silent host's last report stands, marked `unknown`.

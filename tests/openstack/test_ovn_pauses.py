@@ -54,6 +54,7 @@ def test_the_evidence_is_taken_once_ovn_answers_again(command, states, waits_s, 
     monkeypatch.setattr(export, "time", store, raising=False)
     for name in ("rollcall.cli.verify.find_config", "rollcall.cli.verify.load", "rollcall.client.rebuild.operator_key"):
         monkeypatch.setattr(name, lambda *_: None)
+    monkeypatch.setattr("rollcall.client.rereading.Rereading.wait", lambda _: None)
     monkeypatch.setattr("rollcall.client.handback.closed_for_a_repair", nullcontext)
     monkeypatch.setattr("rollcall.openstack.verify.rehearsal.rehearsing", nullcontext)
     monkeypatch.setattr("rollcall.openstack.verify.steps.verify_on", lambda _, take_export, *more: take_export())
