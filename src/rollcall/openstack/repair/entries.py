@@ -20,7 +20,7 @@ class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
     id: str
     field: str
     standing: Standing
-    value: object = msgspec.UNSET  # A dumped field's is in the dump.
+    value: object = msgspec.UNSET  # It has none if the dump has it, or if the database's server will choose it.
     why: str = ""
 
     def __post_init__(self) -> None:

@@ -47,6 +47,7 @@ class Safe:
     value: int | Raw | None
     key: tuple[str, ...]  # The columns that find the row again.
     effect: str  # A template, for the row's columns.
+    named: tuple[str, str]  # For report.json: the kind of resource, and the column with its id.
     short_key: tuple[str, ...] = ()  # Enough in the dump itself, and faster for the server to plan by.
 
 
@@ -86,6 +87,7 @@ KEEP_VOLUME = Safe(
     0,
     ("instance_uuid", "volume_id", "device_name", "disk_bus", "deleted"),
     "volume {volume_id} is kept when VM {instance_uuid} is deleted (delete_on_termination)",
+    ("volume", "volume_id"),
     ("volume_id", "deleted", "delete_on_termination"),
 )
 NOT_FORCED_DOWN = Safe(
@@ -93,18 +95,21 @@ NOT_FORCED_DOWN = Safe(
     0,
     ("host", "binary", "deleted"),
     "{binary} on {host} is not forced down, so no VM is evacuated while that host still answers",
+    ("service", "host"),
 )
 NO_TRANSFER = Safe(
     schema.Transfer,
     1,
     ("id",),
     "volume {volume_id} cannot be accepted, taken back or deleted: its transfer may have been cancelled or accepted",
+    ("transfer", "id"),
 )
 UNGROUPED = Safe(
     schema.Volume,
     None,
     ("id", "project_id"),
     "volume {id} is not in group {group_id}, which it may have left, so it is not deleted with that",
+    ("volume", "id"),
 )
 NO_CONSISTENCY_GROUP = replace(UNGROUPED, effect=UNGROUPED.effect.replace("group_id", "consistencygroup_id"))
 _NOBODY = Raw("CONCAT('withheld-', id)")  # An object can be shared with a project only once.
@@ -114,6 +119,7 @@ UNSHARED = [
         _NOBODY,
         ("id",),
         what + " {object_id} is not shared with project {target_project}, since no VM shows that it still is",
+        ("share", "id"),
     )
     for what, kind in (
         ("network", schema.NetworkShare),
@@ -377,27 +383,38 @@ UNREPAIRED = {
     "keystone": "users, passwords, roles and application credentials. Revoke again what was revoked since the dump",
     "glance": "images, and whom they are shared with. Newer images are not listed, and deleted ones are",
 }
+# By kind, the resources that no machine shows, so that newer ones are lost without a name.
+UNSHOWN = {
+    "server": "VMs that are shelved, or on a host that has not reported",
+    "floatingip": "Floating IPs that lead nowhere",
+}
+UNSHOWN_WITHOUT_OVN = {
+    "port": "Ports that are on no host, or on one that has not reported",
+    "security-group": "Security groups as such: a host shows only the rules of its ports",
+    "security-group-rule": "Which group a rule is in, and rules that no running port has",
+}
 # By kind of resource, the fields of which report.json may speak, under the names that the APIs give them.
 FIELDS = {
     kind: fields.split()
     for kind, fields in {
         "server": "host vm_state power_state locked flavor image instance_name ports volumes",
-        "compute-service": "status forced_down",
+        "service": "status forced_down",
         "volume": "status project_id volume_type multiattach attachments delete_on_termination group_id "
-        "consistencygroup_id",
+        "consistencygroup_id attached_by_project",
         "snapshot": "status project_id",
-        "transfer": "",
+        "transfer": "deleted",
         "share": "target_project",
         "network": "project_id network_type segmentation_id",
-        "subnet": "project_id allocation_pools gateway_ip dns_nameservers ipv6_address_mode ipv6_ra_mode",
-        "address": "",
+        "subnet": "project_id free_addresses allocation_pools gateway_ip dns_nameservers ipv6_address_mode "
+        "ipv6_ra_mode",
+        "address": "is_free",
         "port": "project_id device_id mac_address admin_state_up status fixed_ips allowed_address_pairs "
         "security_groups port_security_enabled",
         "security-group": "project_id rules stateful",
         "security-group-rule": "",
         "address-group": "project_id",
         "router": "project_id enable_snat",
-        "floatingip": "project_id port_id floating_port_id",
+        "floatingip": "project_id port_id fixed_ip_address router_id status floating_port_id",
     }.items()
 }
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 
 from rollcall.openstack.repair import policy
-from rollcall.openstack.repair.entries import Standing
+from rollcall.openstack.repair.entries import Entry, Standing
 from rollcall.openstack.repair.sql import one_line
 from rollcall.openstack.repair.work import Topic, Work
 
@@ -37,10 +37,7 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
             yield from ("", f"{topic.value} ({len(found)})")
             yield from (f"  {one_line(text)}" for text in found)
     yield from ("", "No agent reads these, so they stay as in the dump, and newer ones are lost")
-    if work.northbound:
-        yield "  Floating IPs that lead nowhere"
-    else:
-        yield "  Security groups as such: a host shows only the rules of its ports"
+    yield from (f"  {what}" for what in _unshown(work).values())
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})
     yield from ("", "These come back as dumped, since no machine shows what has changed in them")
@@ -67,7 +64,10 @@ def report_json(work: Work, title: str) -> Iterator[str]:
             {"service": service, "table": table, "columns": columns, "standing": _standing(work, treatment)}
             for service, table, columns, treatment in policy.entries()
         ],
-        "resources": [work.entries[key] for key in sorted(work.entries)],
+        "resources": [
+            *(Entry(kind, policy.EVERY, "exists", Standing.LOST, False, why) for kind, why in _unshown(work).items()),
+            *(work.entries[key] for key in sorted(work.entries)),
+        ],
     }
     yield _json(head).removesuffix("}")
     for name, items in lists.items():
@@ -75,6 +75,10 @@ def report_json(work: Work, title: str) -> Iterator[str]:
         yield from (_json(item) + "," * (number < len(items)) for number, item in enumerate(items, 1))
         yield "]"
     yield "}"
+
+
+def _unshown(work: Work) -> dict[str, str]:
+    return policy.UNSHOWN | ({} if work.is_all_in_ovn else policy.UNSHOWN_WITHOUT_OVN)
 
 
 def _json(value: object) -> str:

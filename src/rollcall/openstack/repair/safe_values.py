@@ -10,6 +10,7 @@ import msgspec
 
 from rollcall.backup.openstack.dump.databases import is_deleted
 from rollcall.openstack.repair import policy
+from rollcall.openstack.repair.entries import made_safe
 from rollcall.openstack.repair.neutron.shares import Shares
 from rollcall.openstack.repair.sql import Writer
 from rollcall.openstack.repair.work import Topic, Work
@@ -26,7 +27,9 @@ def give_safe_values(work: Work) -> None:
             for row in filter(is_unsafe[safe], database.rows(safe.kind)):
                 dumped = msgspec.structs.asdict(row)
                 key, effect = {name: dumped[name] for name in safe.key if dumped[name]}, safe.effect.format_map(dumped)
-                work.change(Topic.SAFE, effect)
+                kind, resource = safe.named[0], dumped[safe.named[1]]
+                value = bool(safe.value) if isinstance(safe.value, int) else None
+                work.change(Topic.SAFE, effect, made_safe(kind, resource, **dict.fromkeys(columns, value)))
                 own = {name: dumped[name] for name in safe.short_key} or key
                 work.writer(database).update(table, own, dict.fromkeys(columns, safe.value))
                 undo.about(f"Undo: {effect}")

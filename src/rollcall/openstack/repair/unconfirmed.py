@@ -2,6 +2,7 @@
 
 from rollcall.backup.openstack import schema
 from rollcall.model.tables import gathered
+from rollcall.openstack.repair.entries import dumped
 from rollcall.openstack.repair.policy import Driver
 from rollcall.openstack.repair.work import Topic, Work
 
@@ -11,7 +12,7 @@ def note_unconfirmed(work: Work) -> None:
         _of_neutron(work)
     for vm in sorted(work.doubts.keys() - work.servers.keys()):  # Its host's word is not taken.
         for port in work.evidence.ports_by_vm.get(vm, ()) if vm else ():
-            work.note(Topic.UNCONFIRMED, f"port {port['port']} of the locked VM {vm}")
+            work.note(Topic.UNCONFIRMED, f"port {port['port']} of the locked VM {vm}", dumped("port", port["port"]))
     _of_cinder(work)
 
 
@@ -20,22 +21,26 @@ def _of_neutron(work: Work) -> None:
     seen = {port: fact for port, fact in evidence.ports.items() if fact.reported}
     for port in neutron.rows(schema.Port):
         if port.id not in seen and (port.id in evidence.ports or port.device_owner in ("", "network:dhcp")):
-            work.note(Topic.UNCONFIRMED, f"port {port.id}")
+            work.note(Topic.UNCONFIRMED, f"port {port.id}", dumped("port", port.id))
     used = {fact["network"] for fact in seen.values()}
     for network in sorted(set(neutron.column(schema.Network, "id")) - used):
-        work.note(Topic.UNCONFIRMED, f"network {network}")
+        work.note(Topic.UNCONFIRMED, f"network {network}", dumped("network", network))
     for subnet in neutron.rows(schema.Subnet):
         if subnet.network_id not in used:
-            work.note(Topic.UNCONFIRMED, f"subnet {subnet.id} ({subnet.cidr})")
+            work.note(Topic.UNCONFIRMED, f"subnet {subnet.id} ({subnet.cidr})", dumped("subnet", subnet.id))
     routed = {each["ip"] for each in evidence.on_routers}
     for floating in neutron.rows(schema.FloatingIp):
         if floating.floating_ip_address not in routed:
-            work.note(Topic.UNCONFIRMED, f"floating IP {floating.id}, which leads nowhere")
+            work.note(
+                Topic.UNCONFIRMED, f"floating IP {floating.id}, which leads nowhere", dumped("floatingip", floating.id)
+            )
     if Driver.OVS in work.drivers:
         running = {port for port, fact in seen.items() if evidence.is_in_use(fact)}
         enforced = {row.security_group_id for row in neutron.rows(schema.GroupBinding) if row.port_id in running}
         for group in sorted(set(neutron.column(schema.SecurityGroup, "id")) - enforced):
-            work.note(Topic.UNCONFIRMED, f"the rules of security group {group}")
+            work.note(
+                Topic.UNCONFIRMED, f"the rules of security group {group}", dumped("security-group", group, "rules")
+            )
 
 
 def _of_cinder(work: Work) -> None:
@@ -43,4 +48,8 @@ def _of_cinder(work: Work) -> None:
     stored = {word.partition(",")[0] for fact in volumes for word in gathered(fact, "snapshots")}
     for snapshot in work.databases.one("cinder").current(schema.Snapshot):
         if snapshot.id not in stored:
-            work.note(Topic.UNCONFIRMED, f"snapshot {snapshot.id} of volume {snapshot.volume_id}")
+            work.note(
+                Topic.UNCONFIRMED,
+                f"snapshot {snapshot.id} of volume {snapshot.volume_id}",
+                dumped("snapshot", snapshot.id),
+            )

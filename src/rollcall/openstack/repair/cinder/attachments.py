@@ -8,6 +8,7 @@ from rollcall.backup.openstack import schema
 from rollcall.model.ids import UUID
 from rollcall.openstack.repair import understood
 from rollcall.openstack.repair.cinder import connections, volume_kinds
+from rollcall.openstack.repair.entries import dumped, lost
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.nova.instances import GONE, NEW, disks, root_disk
 from rollcall.openstack.repair.sql import NOW, Columns
@@ -55,6 +56,10 @@ class Attachments:
         return "in-use" if volume in self.attached else "reserved" if volume in self.reserved else "available"
 
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
+        of_vm = dumped("server", vm, "volumes") if vm in self._vms else []
+        self.work.state(
+            f"No domain confirms volume {volume} on VM {vm}", dumped("volume", volume, "attachments"), of_vm
+        )
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
             self.attached.add(volume)
         elif self._records.get((volume, vm)) and (volume, vm) in self._devices:
@@ -211,6 +216,7 @@ class Attachments:
         kind = {"source_type": "volume", "destination_type": "volume", "device_type": "disk", "disk_bus": fact["bus"]}
         # `delete_on_termination` is lost. Keeping a volume too long is the mistake that can be mended.
         rest = {"boot_index": 0 if is_root(fact, server.fact) else None, "delete_on_termination": 0, "no_device": 0}
+        self.work.state("No machine shows it", lost("volume", volume, delete_on_termination=False))
         row |= {**kind, **drive, **rest, "volume_size": int(size) if size else None}
         nova.insert("block_device_mapping", row)
 

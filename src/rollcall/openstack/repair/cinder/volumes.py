@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import storage_host
@@ -11,6 +12,7 @@ from rollcall.model.tables import gathered
 from rollcall.openstack.repair.cinder import volume_kinds
 from rollcall.openstack.repair.cinder.attachments import CINDER_GONE, Attachments, image_of, is_root
 from rollcall.openstack.repair.cinder.backends import Backends
+from rollcall.openstack.repair.entries import Entry, dumped, lost, seen, withheld
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.nova.instances import NEW
 from rollcall.openstack.repair.sql import NOW, Writer, condition
@@ -43,6 +45,7 @@ class Volumes:
         self._snapshots: dict[str, list[str]] = defaultdict(list)  # By volume.
         for snapshot in self.cinder.current(schema.Snapshot):
             self._snapshots[snapshot.volume_id].append(snapshot.id)
+        self._dumped_snapshots = set(self.cinder.column(schema.Snapshot, "id"))
         self._backends = Backends(((row, self._fact(row)) for row in self.rows.values()), records)
         self._misplaced = {row.id for row in self.rows.values() if self._backends.is_misplaced(row, self._fact(row))}
 
@@ -54,7 +57,7 @@ class Volumes:
         for row in self.rows.values():
             if not row.project_id and (owner := self._owner(row.id)):  # An earlier repair could not see its VM.
                 self._complete(row.id, owner)
-        known = set(self.cinder.column(schema.Snapshot, "id"))
+        known = set(self._dumped_snapshots)
         for row in self.rows.values():
             self._add_snapshots(row, known)
         attachments = Attachments(self.work, self.rows, self._misplaced)
@@ -64,7 +67,13 @@ class Volumes:
             is_attached, is_held = row.id in attachments.attached, row.id in attachments.held
             is_missing = self._fact(row).absent and not is_attached
             if self._fact(row).absent and is_attached:
-                self.work.note(Topic.UNCONFIRMED, f"volume {row.id}, which a VM's record has, and no storage")
+                self.work.note(
+                    Topic.UNCONFIRMED,
+                    f"volume {row.id}, which a VM's record has, and no storage",
+                    dumped("volume", row.id),
+                )
+            if is_missing:
+                self.work.state("No storage has it", dumped("volume", row.id))
             if is_missing and (not row.host or row.host in unread):
                 # An agent that was never pointed at this backend would also report none of its volumes.
                 self.work.note(Topic.LOST, f"Volume {row.id} is kept: no agent is known to read {row.host}.")
@@ -99,6 +108,7 @@ class Volumes:
             place = f"{self._fact(row).location} on {self._fact(row)['host']}"
             return f"is {place}, which may not be its backend {row.host}: correct its `host` and its type"
         if project := self._newer_project(row):
+            self.work.state("It may have been transferred", seen("volume", row.id, attached_by_project=project))
             owners = f"`project_id` and `user_id` of volume {self._with_snapshots(row.id)}"
             mend = f"If it was transferred, set {owners}. If not, reset its state. Repair again"
             return f"belongs to project {row.project_id} in the dump, but a VM of project {project} has it. {mend}"
@@ -134,12 +144,21 @@ class Volumes:
             return
         backend, volume_type = self._backend(fact)
         if not backend or not volume_type or not re.fullmatch(UUID, volume):
-            self.work.note(Topic.LOST, f"The {about} is not added: use `cinder manage` if it is cinder's.")
+            self.work.note(
+                Topic.LOST,
+                f"The {about} is not added: use `cinder manage` if it is cinder's.",
+                lost("volume", volume, exists=False),
+            )
             return
         owner = self._owner(volume)
         project, user = (owner.project, owner.user) if owner else ("", "")
-        self.work.change(Topic.ADDED, about)
-        self.work.note(Topic.LOST, f"Volume {volume} has lost its name and type{'' if owner else ', and its owner'}.")
+        self.work.change(Topic.ADDED, about, seen("volume", volume, exists=True))
+        said = f"Volume {volume} has lost its name and type{'' if owner else ', and its owner'}."
+        self.work.note(
+            Topic.LOST,
+            said,
+            lost("volume", volume, volume_type=DEFAULT_TYPE, **({} if owner else {"project_id": None})),
+        )
         service = self._services.get(backend.partition("#")[0])
         shared = volume_kinds.shown(self.work, volume) == volume_kinds.MULTI
         boots = self._boots(volume)
@@ -184,12 +203,15 @@ class Volumes:
                 continue
             known.add(snapshot)
             self._snapshots[row.id].append(snapshot)
+            guessed = lost("snapshot", snapshot, project_id=row.project_id or None)
             if not row.project_id:
-                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, as its volume has.")
+                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, as its volume has.", guessed)
             elif not self._owner(row.id) or self._newer_project(row):
                 guess = "gets that of its volume in the dump, which may have been transferred since"
-                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, and {guess}.")
-            self.work.change(Topic.ADDED, f"snapshot {snapshot} of volume {row.id}")
+                self.work.note(Topic.LOST, f"Snapshot {snapshot} has lost its owner, and {guess}.", guessed)
+            self.work.change(
+                Topic.ADDED, f"snapshot {snapshot} of volume {row.id}", seen("snapshot", snapshot, exists=True)
+            )
             of_volume = ("project_id", "user_id", "volume_type_id")
             columns: dict[str, object] = {name: self.sql.select("volumes", name, {"id": row.id}) for name in of_volume}
             columns |= {"id": snapshot, "volume_id": row.id, "volume_size": max(int(size) >> 30, 1), "use_quota": 1}
@@ -210,7 +232,7 @@ class Volumes:
         return min(backends) if len(backends) == 1 else "", default
 
     def _delete(self, row: schema.Volume) -> None:
-        self.work.change(Topic.DELETED, f"volume {row.id}")
+        self.work.change(Topic.DELETED, f"volume {row.id}", seen("volume", row.id, exists=False))
         self.sql.update("volumes", {"id": row.id}, {**CINDER_GONE, "status": "deleted", "attach_status": "detached"})
 
     def _settle(self, row: schema.Volume, attachments: Attachments, is_held: bool) -> None:
@@ -218,7 +240,9 @@ class Volumes:
         is_attached, has_changed = row.id in attachments.attached, row.id in attachments.changed
         if status == "maintenance" and row.id in self._withheld:
             why = "an operator may have put it there, before or after the last repair. Reset its state to free it"
-            self.work.note(Topic.LOST, f"Volume {row.id} stays in maintenance: {why}.")
+            self.work.note(
+                Topic.LOST, f"Volume {row.id} stays in maintenance: {why}.", withheld("volume", row.id, status=status)
+            )
         elif status in HALF_WRITTEN and not is_attached:
             status = "error"
         elif has_changed or status in (*ABANDONED, *HALF_WRITTEN, "available", "in-use", "deleted"):
@@ -230,7 +254,7 @@ class Volumes:
             about = self._with_snapshots(row.id)
             if is_held and self._may_be_anothers(row, status) and not fact.absent:
                 self.work.note(Topic.LOST, f"No machine shows the owner of volume {about}. It may be another by now.")
-            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, about)
+            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, about, *self._as_held(row, is_held))
             wanted["status"] = "maintenance"
             self._hold(row.id, status)
             if not is_held:
@@ -242,7 +266,9 @@ class Volumes:
             self._hold(row.id, status)  # `maintenance` alone does not protect its snapshots.
             if row.id in self._snapshots:
                 about = f"No machine shows the owner of volume {self._with_snapshots(row.id)}"
-                self.work.note(Topic.LOST, f"{about}. Check that, and then reset the state of each.")
+                self.work.note(
+                    Topic.LOST, f"{about}. Check that, and then reset the state of each.", *self._as_held(row, False)
+                )
         elif row.id in self._withheld:
             if status != "maintenance":
                 self.work.change(Topic.LIFTED, f"volume {row.id}")
@@ -251,6 +277,19 @@ class Volumes:
             self.work.change(Topic.CORRECTED, f"volume {row.id} is {status}")
         if changes := {name: value for name, value in wanted.items() if getattr(row, name) != value}:
             self.sql.update("volumes", {"id": row.id}, {**changes, "updated_at": NOW})
+
+    def _as_held(self, row: schema.Volume, may_be_attached: bool) -> Iterator[list[Entry]]:
+        """Yield what report.json says of a volume in maintenance, and of its snapshots."""
+        is_owner_unseen = row.project_id and (not self._owner(row.id) or self._newer_project(row))
+        yield withheld("volume", row.id, status="maintenance")
+        if may_be_attached:
+            yield dumped("volume", row.id, "attachments")
+        if is_owner_unseen:
+            yield dumped("volume", row.id, "project_id")
+        for snapshot in self._snapshots.get(row.id, ()):
+            yield withheld("snapshot", snapshot, status=FROZEN)
+            if is_owner_unseen and snapshot in self._dumped_snapshots:
+                yield dumped("snapshot", snapshot, "project_id")
 
     def _with_snapshots(self, volume: str) -> str:
         return " with snapshot ".join([volume, *self._snapshots.get(volume, ())])

@@ -12,6 +12,7 @@ from sys import intern
 
 from rollcall.backup.openstack import schema
 from rollcall.model.tables import ANY_SUBNET
+from rollcall.openstack.repair.entries import made_safe, withheld
 from rollcall.openstack.repair.evidence import Address, Fact
 from rollcall.openstack.repair.neutron.networks import Networks, Subnet, unlinked
 from rollcall.openstack.repair.sql import Columns, Raw, literal
@@ -101,7 +102,10 @@ class Addresses:
         for floating in self._floating.pop((port, ip), ()):
             outside = floating.floating_ip_address
             self.routed.discard((floating.router_id, outside))
-            self.work.note(Topic.LOST, f"Floating IP {outside} is dissociated: port {port} has {ip} no more.")
+            idle = made_safe(
+                "floatingip", floating.id, port_id=None, fixed_ip_address=None, router_id=None, status="DOWN"
+            )
+            self.work.note(Topic.LOST, f"Floating IP {outside} is dissociated: port {port} has {ip} no more.", idle)
         unset = dict.fromkeys(("fixed_port_id", "fixed_ip_address", "router_id"))
         self.sql.update("floatingips", {"fixed_port_id": port, "fixed_ip_address": ip}, {**unset, "status": "DOWN"})
         self.sql.delete("portforwardings", {"internal_neutron_port_id": port, "internal_ip_address": ip})
@@ -134,13 +138,21 @@ class Addresses:
             if not subnet.ipam:
                 self.work.note(Topic.LOST, f"Subnet {subnet.id} has another allocator: nothing is withheld in it.")
             elif not self._is_proven(subnet):
-                self.work.change(Topic.RANGES, f"{subnet.range} of network {subnet.network}")
+                self.work.change(
+                    Topic.RANGES,
+                    f"{subnet.range} of network {subnet.network}",
+                    withheld("subnet", subnet.id, free_addresses=0),
+                )
                 self._withhold_range(subnet)
             else:
                 if subnet.id in self._withheld_before:
                     self.work.note(Topic.LIFTED, f"range {subnet.range}, but for any addresses listed as withheld")
                 for ip in sorted(singles.get(subnet.id, ())):
-                    self.work.change(Topic.HELD_ADDRESSES, f"{ip} in network {subnet.network}")
+                    self.work.change(
+                        Topic.HELD_ADDRESSES,
+                        f"{ip} in network {subnet.network}",
+                        withheld("address", f"{subnet.id}/{ip}", is_free=False),
+                    )
                     self._take(subnet, ip)
         if self._listed:
             self.work.script.add(f"DROP TEMPORARY TABLE {self.sql.table(OFFSETS)}")

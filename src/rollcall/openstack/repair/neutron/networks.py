@@ -12,6 +12,7 @@ from rollcall.backup.openstack import schema
 from rollcall.model import dhcp
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.ids import subnet_id
+from rollcall.openstack.repair.entries import dumped, lost, made_safe, seen
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.sql import NOW, Columns, Raw, Writer
 from rollcall.openstack.repair.work import Doubt, Topic, Work, derived_id
@@ -121,9 +122,9 @@ class Networks:
             cidr = ipaddress.ip_network(row.cidr, strict=False)
             subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless, row.segment_id)
             self.subnets[subnet.space].append(subnet)
-        self._dumped: dict[str, list[Subnet]] = defaultdict(list)  # By network.
+        self.dumped: dict[str, list[Subnet]] = defaultdict(list)  # By network.
         for subnet in chain.from_iterable(self.subnets.values()):
-            self._dumped[subnet.network].append(subnet)
+            self.dumped[subnet.network].append(subnet)
         self.settings = {
             row.id: Settings(row.enable_dhcp != "0", row.ipv6_address_mode) for row in database.rows(schema.Subnet)
         }
@@ -218,7 +219,11 @@ class Networks:
     def _add_network(self, network: str, ports: list[Fact]) -> None:
         port = next((port for port in ports if port["network_type"]), None)
         if port is None:
-            self.work.note(Topic.LOST, f"Network {network} is not in the dump, and no machine tells its segment.")
+            self.work.note(
+                Topic.LOST,
+                f"Network {network} is not in the dump, and no machine tells its segment.",
+                lost("network", network, exists=False),
+            )
             return
         place = _place_seen(port)
         if place == OVNS_OWN:  # OVN numbers its tunnels itself, so neutron's number only has to be unused.
@@ -231,9 +236,13 @@ class Networks:
         segment = schema.Segment(derived_id("segment", network), network, *place)
         self.by_id[network] = Network(row, [segment])
         self._users[place] = network
-        self.work.change(Topic.ADDED, f"network {network}")
+        self.work.change(Topic.ADDED, f"network {network}", seen("network", network, exists=True))
         owner = f"is given to project {project}, whose VMs are on it" if project else "has no owner"
-        self.work.note(Topic.LOST, f"Network {network} {owner}. Its name, sharing and routers are lost.")
+        self.work.note(
+            Topic.LOST,
+            f"Network {network} {owner}. Its name, sharing and routers are lost.",
+            lost("network", network, project_id=project),
+        )
         columns = {"id": network, "name": row.name, "project_id": project, "mtu": int(mtu)}
         insert_resource(self.sql, "networks", {**columns, "status": "ACTIVE", "admin_state_up": 1}, self.revision)
         self.sql.insert("networksecuritybindings", {"network_id": network, "port_security_enabled": 1})
@@ -245,7 +254,11 @@ class Networks:
         if any(port.reported and port["network"] == rival for port in self.work.evidence.ports.values()):
             self.work.note(Topic.LOST, f"Network {network} cannot have its segment: {rival} has it, and is in use.")
             return False
-        self.work.change(Topic.LOST, f"Network {rival} has lost its segment to {network}. It was probably deleted.")
+        self.work.change(
+            Topic.LOST,
+            f"Network {rival} has lost its segment to {network}. It was probably deleted.",
+            made_safe("network", rival, network_type="local", segmentation_id=None),
+        )
         segment = next(segment for segment in self.by_id[rival].segments if _place(segment) == place)
         nowhere = {"network_type": "local", "physical_network": None, "segmentation_id": None}
         self.sql.update("networksegments", {"id": segment.id}, nowhere)
@@ -314,7 +327,7 @@ class Networks:
     def _segment_for(self, subnet: Subnet, ports: list[Fact]) -> str:
         """That of a newer subnet. On a routed network, no DHCP agent serves one that has none."""
         segments = {_place(each): each.id for each in self.by_id[subnet.network].segments}
-        siblings = self._dumped.get(subnet.network, [])
+        siblings = self.dumped.get(subnet.network, [])
         is_routed = any(each.segment for each in siblings)  # neutron gives one to all of its subnets, or to none.
         if not is_routed and (siblings or len(segments) <= 1):
             return ""
@@ -417,7 +430,11 @@ class Networks:
         if not is_hearsay:
             self._switch_on(subnet)
         if is_anothers := is_hearsay and not self._own_servers(subnet):
-            self.work.note(Topic.UNCONFIRMED, f"the gateway of {about}: no server of its segment is read")
+            self.work.note(
+                Topic.UNCONFIRMED,
+                f"the gateway of {about}: no server of its segment is read",
+                dumped("subnet", subnet.id, "gateway_ip"),
+            )
         listed = space.as_reported("gateways").split()
         # Among several ranges, a gateway outside this one may be another's, or the router of a single port.
         is_alone = len(space.as_reported("cidrs").split()) == 1
@@ -452,14 +469,17 @@ class Networks:
     def _add_subnet(self, subnet: Subnet, ipv6_mode: str, *, has_dhcp: bool) -> None:
         self.subnets[subnet.space].append(subnet)
         self.links[subnet.id], self.settings[subnet.id] = subnet.ipam, Settings(has_dhcp, ipv6_mode)
-        self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})")
-        lost = "has lost its name and pools."
-        if subnet.range.version == 6:
-            lost += " Its IPv6 modes are inferred from its addresses." if ipv6_mode else " It has no IPv6 mode."
-        if not subnet.gateway:
-            lost += " It has no gateway: set one if it had."
-        self.work.note(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) {lost}")
+        self.work.change(Topic.ADDED, f"subnet {subnet.id} ({subnet.range})", seen("subnet", subnet.id, exists=True))
         project = self.by_id[subnet.network].row.project_id
+        said = "has lost its name and pools."
+        guessed: dict[str, object] = {"project_id": project, "allocation_pools": _pools(subnet)}
+        if subnet.range.version == 6:
+            guessed |= dict.fromkeys(("ipv6_address_mode", "ipv6_ra_mode"), ipv6_mode or None)
+            said += " Its IPv6 modes are inferred from its addresses." if ipv6_mode else " It has no IPv6 mode."
+        if not subnet.gateway:
+            guessed["gateway_ip"] = None
+            said += " It has no gateway: set one if it had."
+        self.work.note(Topic.LOST, f"Subnet {subnet.id} ({subnet.range}) {said}", lost("subnet", subnet.id, **guessed))
         row = {
             "id": subnet.id,
             "name": "",

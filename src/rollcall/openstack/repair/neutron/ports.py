@@ -11,6 +11,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.model.ids import UUID, mac_for
 from rollcall.openstack.repair import understood
+from rollcall.openstack.repair.entries import dumped, lost, seen, withheld
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.assignments import Assignments
@@ -73,6 +74,7 @@ class Ports:
                 self._of_server(port, fact, server)
             elif fact["vm"] in self.work.doubts and port not in self.rows:
                 self.work.keep_stopped(f"{fact['host']}: port {port} of VM {fact['vm']} is not added", fact["host"])
+                self.work.state(f"Its VM {fact['vm']} is locked", lost("port", port, exists=False))
             elif fact["vm"] and port not in self.rows:
                 self._outside_nova(port, fact)
             elif fact["owner"] == "dhcp" and port in self.rows:
@@ -99,7 +101,7 @@ class Ports:
                 self._is_novas(reported[row.id]) if row.id in reported else self.work.evidence.has_blind_spot
             ):
                 held.add(row.id)
-                self.work.change(Topic.HELD_PORTS, f"port {row.id}")
+                self.work.change(Topic.HELD_PORTS, f"port {row.id}", withheld("port", row.id, device_id=MARK))
                 self.sql.update("ports", {"id": row.id, "device_id": ""}, {"device_id": MARK})
         for port in sorted(self._withheld_before - held):
             self.work.note(Topic.LIFTED, f"port {port}")
@@ -143,13 +145,18 @@ class Ports:
             return
         about = f"no longer on VM {vm}" if vm else "its addresses have been released"
         if not is_orphan and not self.work.gone.is_approved("port", row.id, about=about):
+            self.work.state(f"It seems gone: {about}", dumped("port", row.id))
             if vm:
                 self.work.doubt(vm, Doubt.LEFTOVER, f"port {row.id} seems to have left it")
         elif is_released:
             self.work.change(Topic.DELETED, f"port {row.id}, whose addresses have been released")
             self.delete(row)
         else:
-            self.work.change(Topic.CORRECTED, f"port {row.id} has left VM {row.device_id}, and keeps its addresses")
+            self.work.change(
+                Topic.CORRECTED,
+                f"port {row.id} has left VM {row.device_id}, and keeps its addresses",
+                withheld("port", row.id, exists=True, device_id=""),
+            )
             self.sql.update("ports", {"id": row.id}, {"device_id": "", "device_owner": "", "status": "DOWN"})
             self.bindings.write(row.id, UNBOUND)
             self._unplug(row)
@@ -261,6 +268,7 @@ class Ports:
     def _leave(self, port: str, fact: Fact, server: Server, why: str) -> None:
         vm, outcome = fact["vm"], "stays as in the dump" if port in self.rows else "is not added"
         self.work.doubt(vm, Doubt.UNKNOWN, f"port {port} {outcome}: {why}")
+        self.work.state(why, dumped("port", port) if port in self.rows else lost("port", port, exists=False))
         is_bound = port in self.rows and self.bindings.is_bound_to(port, server.host)
         if not is_bound or (_has_new_mac(self.rows[port], fact) and self.work.evidence.is_in_use(fact)):
             self.work.keep_stopped(f"{server.host}: port {port} of VM {vm} {outcome}: {why}", server.host)
@@ -302,8 +310,10 @@ class Ports:
         if not network:
             return
         if why := self._add(row, network.row.project_id, f"DHCP port {port}"):
-            self.work.note(Topic.LOST, f"DHCP port {port} is not added: {why}.")
+            self.work.note(Topic.LOST, f"DHCP port {port} is not added: {why}.", lost("port", port, exists=False))
         else:
+            if not network.row.project_id:
+                self.work.state("Its network has no owner", lost("port", port, project_id=""))
             self.sql.insert("portsecuritybindings", {"port_id": port, "port_security_enabled": 0})
             if self.bindings.obstacles(port, fact, host):
                 self.bindings.write(port, UNBOUND)  # The agent has it bound when it takes it over.
@@ -327,7 +337,7 @@ class Ports:
         if rival:
             self.work.change(Topic.DELETED, f"port {rival.id}, whose MAC address a newer port has")
             self.delete(rival)
-        self.work.change(Topic.ADDED, about)
+        self.work.change(Topic.ADDED, about, seen("port", row.id, exists=True))
         self.insert(row, project, status)
         return ""
 
@@ -342,10 +352,10 @@ class Ports:
         if self.security.secure(port, fact, server):
             return
         # Too closed can be seen and mended; too open goes unnoticed. The host keeps its rules while the agent rests.
-        lost = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"
-        self.work.note(Topic.LOST, f"The {lost}.")
+        why = f"port {port} of VM {fact['vm']} has its project's default security group, as its own cannot be read"
+        self.work.note(Topic.LOST, f"The {why}.", lost("port", port, security_groups=msgspec.UNSET))
         if self.work.evidence.is_in_use(fact):
-            self.work.keep_stopped(f"{server.host}: {lost}", server.host)
+            self.work.keep_stopped(f"{server.host}: {why}", server.host)
             self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
 
     def _add_stand_ins(self, newer: list[Fact]) -> None:
@@ -377,7 +387,7 @@ class Ports:
                 self._add_stand_in(schema.Port(port, network, mac_for(port), "", MARK), about)
 
     def _add_stand_in(self, row: schema.Port, about: str) -> None:
-        self.work.change(Topic.STAND_INS, f"port {row.id} for {about}")
+        self.work.change(Topic.STAND_INS, f"port {row.id} for {about}", withheld("port", row.id, exists=True))
         self.insert(row, "", "DOWN")
         self.bindings.write(row.id, UNBOUND)
         self._stand_ins.add(row.id)

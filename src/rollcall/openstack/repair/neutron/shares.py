@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.openstack.ovn import records
+from rollcall.openstack.repair.entries import made_safe
 from rollcall.openstack.repair.sql import Writer
 from rollcall.openstack.repair.work import Topic, Work, derived_id
 
@@ -38,7 +39,7 @@ class Shares:
                     while key in ids:  # An earlier repair has withheld it.
                         key = derived_id(key)
                     effect = f"{row.object_id} is shared with project {project}, which uses it"
-                    self.work.change(Topic.SAFE, effect)
+                    self.work.change(Topic.SAFE, effect, made_safe("share", key, exists=True, target_project=project))
                     share = {"id": key, "object_id": row.object_id, "project_id": row.project_id}
                     sql.insert(kind.table, share | {"action": row.action, "target_project": project})
                     self.work.undo.about(f"Undo: {effect}")

@@ -6,6 +6,7 @@ from itertools import filterfalse
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import LIBVIRT_TYPES
 from rollcall.backup.openstack.dump.databases import Database
+from rollcall.openstack.repair.entries import lost, withheld
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.nova.instances import NEW
 from rollcall.openstack.repair.sql import NOW
@@ -81,9 +82,14 @@ class Hypervisors:
         heal = "Once its nova-compute has run, run `nova-manage placement heal_allocations`, and enable it"
         if cell is None or cell not in cell_ids or not any(each.host == host for each in work.servers.values()):
             advice = "Once its nova-compute has registered, run `nova-manage cell_v2 discover_hosts`."
-            work.note(Topic.LOST, f"Hypervisor {host} is not in the dump, and has no VM in a known cell. {advice}")
+            work.note(
+                Topic.LOST,
+                f"Hypervisor {host} is not in the dump, and has no VM in a known cell. {advice}",
+                lost("service", host, exists=False),
+            )
             return
-        work.change(Topic.DISABLED, f"{host} (it is newer than the dump, so placement lacks its VMs. {heal})")
+        about = f"{host} (it is newer than the dump, so placement lacks its VMs. {heal})"
+        work.change(Topic.DISABLED, about, withheld("service", host, status="disabled"))
         sql, api = work.writer(cell), work.writer(work.databases.one("nova_api"))
         version = max(int(row.version or 0) for row in cell.rows(schema.Service))  # It puts in its own as it starts.
         key = {"host": host, "binary": "nova-compute", "deleted": 0}
@@ -103,11 +109,12 @@ class Hypervisors:
         state = self.state(service.host)
         # libvirt's driver lifts its own AUTO marks, so they would not hold. An operator's mark stays as it is.
         is_enabled = service.disabled != "1" or service.disabled_reason.startswith("AUTO:")
+        disabled = withheld("service", service.host, status="disabled")
         if service.host in self.work.crowded and (is_enabled or service.disabled_reason == REASON):
-            self.work.change(Topic.DISABLED, f"{service.host} ({self.work.crowded[service.host]})")
+            self.work.change(Topic.DISABLED, f"{service.host} ({self.work.crowded[service.host]})", disabled)
             self.work.writer(cell).update("services", where, {"disabled": 1, "disabled_reason": CROWDED})
         elif state == "unknown" and (is_enabled or service.disabled_reason == REASON):
-            self.work.change(Topic.DISABLED, service.host)
+            self.work.change(Topic.DISABLED, service.host, disabled)
             self.work.writer(cell).update("services", where, {"disabled": 1, "disabled_reason": REASON})
         elif state == "live" and service.disabled_reason == REASON:
             self.work.change(Topic.LIFTED, f"host {service.host}")

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
+from rollcall.openstack.repair.entries import dumped, made_safe, withheld
 from rollcall.openstack.repair.nova.instances import NEW
 from rollcall.openstack.repair.sql import Columns, Writer, label
 from rollcall.openstack.repair.work import MARK, REASON, Doubt, Topic, Work
@@ -91,10 +92,12 @@ class Locks:
 
     def lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
         """A lock stops users. It does not stop nova's own tasks, which leave a VM alone only in ERROR."""
-        self.work.change(Topic.LOCKED, f"{uuid} ({'; '.join(doubts)})")
         sql, child = self.work.writer(cell), {"instance_uuid": uuid}
         is_placed = row is None or bool(row.host) or uuid in self.work.servers
         state: Columns = {"vm_state": "error"} if is_placed and set(doubts.values()) != {Doubt.LEFTOVER} else {}
+        unseen = [] if uuid in self.work.servers else dumped("server", uuid)
+        about = f"{uuid} ({'; '.join(doubts)})"
+        self.work.change(Topic.LOCKED, about, withheld("server", uuid, locked=True, **state), unseen)
         sql.update("instances", {"uuid": uuid}, {**state, "task_state": None, **_lock_of("admin")})
         lasting = "; ".join(why for why, doubt in doubts.items() if doubt is Doubt.INEXACT)
         notes, before = {INEXACT: label(lasting)} if lasting else {}, self._without_our_lock(row)
@@ -116,10 +119,10 @@ class Locks:
     def _lock_until_vouched_for(self, cell: Database, row: schema.Instance) -> None:
         """A safe value, with no mark: no later repair knows better, and only the operator knows a dump to be fresh."""
         if (locked_by := self._without_our_lock(row).locked_by) == "admin":
-            self.work.note(Topic.UNCONFIRMED, f"VM {row.uuid}: {self.unproven[row.uuid]}")
+            self.work.note(Topic.UNCONFIRMED, f"VM {row.uuid}: {self.unproven[row.uuid]}", dumped("server", row.uuid))
             return
         about = f"VM {row.uuid} is locked: {self.unproven[row.uuid]}"
-        self.work.change(Topic.SAFE, about)
+        self.work.change(Topic.SAFE, about, made_safe("server", row.uuid, locked=True), dumped("server", row.uuid))
         self.work.writer(cell).update("instances", {"uuid": row.uuid}, _lock_of("admin"))
         self.work.undo.about(about)
         where = {"uuid": row.uuid, "locked_by": "admin", "vm_state": row.vm_state}

@@ -2,10 +2,13 @@
 
 from collections import Counter, defaultdict
 
+from msgspec import UNSET
+
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
 from rollcall.model.errors import BadInput
 from rollcall.openstack.repair import understood
+from rollcall.openstack.repair.entries import dumped, lost, made_safe, seen
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.nova import fittings, images, instances, local_disks, properties
 from rollcall.openstack.repair.nova.flavors import Flavor, Flavors
@@ -104,7 +107,11 @@ class Servers:
         uuid, hypervisor = fact["vm"], self.hypervisors.of(fact["host"])
         cell, row = self.rows.get(uuid, (hypervisor.cell, None))
         if row is None and fact["manager"] != "nova":
-            self.work.note(Topic.LOST, f"{_describe(fact)} was not made by nova, and is not added to it.")
+            self.work.note(
+                Topic.LOST,
+                f"{_describe(fact)} was not made by nova, and is not added to it.",
+                lost("server", uuid, exists=False),
+            )
             return
         if cell is None or cell not in self.cell_ids or hypervisor.cell not in (None, cell):
             self.work.note(Topic.LOST, f"{_describe(fact)} is not recorded there: the cell is unknown or has changed.")
@@ -152,6 +159,7 @@ class Servers:
             Topic.LOST,
             f"{_describe(fact)} keeps image {row.image_ref}. Its domain names {fact['image']}: either it was "
             "rebuilt from that, or that was the snapshot from which it was unshelved.",
+            dumped("server", row.uuid, "image"),
         )
         return Fact(fact, image=row.image_ref or fact["image"])
 
@@ -168,7 +176,9 @@ class Servers:
         """The record stays as the dump has it, unless that would have nova destroy the domain."""
         if fact["vm"] not in self.rows:
             self.work.note(
-                Topic.LOST, f"{_describe(fact)} is not added, and its addresses and volumes are held: {why}."
+                Topic.LOST,
+                f"{_describe(fact)} is not added, and its addresses and volumes are held: {why}.",
+                lost("server", fact["vm"], exists=False),
             )
             self.work.keep_stopped(f"every host that has VM {fact['vm']}: neutron lacks its ports")
             return
@@ -207,10 +217,14 @@ class Servers:
 
     def _add(self, server: Server, hypervisor: Hypervisor) -> None:
         fact, flavor = server.fact, self.flavors.of(server.fact)
-        self.work.change(Topic.ADDED, _describe(fact))
+        self.work.change(Topic.ADDED, _describe(fact), seen("server", fact["vm"], exists=True, host=server.host))
         number = instances.instance_id(fact)
         if number is None or (server.cell, number) in self.numbers:
-            self.work.note(Topic.LOST, f"{_describe(fact)} gets a new number, so a hard reboot will rename its domain.")
+            self.work.note(
+                Topic.LOST,
+                f"{_describe(fact)} gets a new number, so a hard reboot will rename its domain.",
+                lost("server", fact["vm"], instance_name=UNSET),
+            )
             number = None
         else:
             self.numbers.add((server.cell, number))
@@ -227,7 +241,9 @@ class Servers:
         self.placement.put(server, hypervisor.provider, resources, resized=resized)
         if resized and not flavor.id:
             self.work.note(
-                Topic.LOST, f"{_describe(server.fact)} keeps the sizes of flavor {flavor.name}, but no extra specs."
+                Topic.LOST,
+                f"{_describe(server.fact)} keeps the sizes of flavor {flavor.name}, but no extra specs.",
+                lost("server", server.fact["vm"], flavor={"extra_specs": flavor.extra_specs}),
             )
         if resized and (further := " ".join(flavor.further_resources())):
             remedy = f"nova-manage placement heal_allocations --force --instance {server.fact['vm']}"
@@ -244,8 +260,8 @@ class Servers:
         wanted = {"host": hypervisor.host, "node": hypervisor.node, "task_state": ""}
         if _is_certain(fact):
             wanted |= _power(fact)
-            if (dumped := self.locks.state_of(row)) in ERASED_IN_TIME:
-                why = f"the dump has it as {dumped}, in which state nova would erase its disk"
+            if (state := self.locks.state_of(row)) in ERASED_IN_TIME:
+                why = f"the dump has it as {state}, in which state nova would erase its disk"
                 self.work.note(Topic.LOST, f"{_describe(fact)} is {wanted['vm_state']}: {why}.")
         changes: dict[str, object] = {
             name: value or None for name, value in wanted.items() if getattr(row, name) != value
@@ -300,8 +316,11 @@ class Servers:
         needs_mapping = server.is_new or row.uuid not in self.mapped
         if not changes and not hardware and is_placed and not needs_mapping:
             return
+        shown = {name: changes[name] for name in ("host", "vm_state") if name in changes}
         what = ["not deleted"] * server.is_new + [*changes, *hardware] + ["placement"] * (not is_placed)
-        self.work.change(Topic.CORRECTED, f"{_describe(fact)}: {', '.join(what) or 'cell'}")
+        self.work.change(
+            Topic.CORRECTED, f"{_describe(fact)}: {', '.join(what) or 'cell'}", seen("server", row.uuid, **shown)
+        )
         if server.is_new:
             self._restore(server.cell, row)
         sql.update("instances", {"uuid": row.uuid}, {**changes, "updated_at": NOW})
@@ -408,14 +427,18 @@ class Servers:
             return
         if vm_state == "building":
             vm_state = "error"
-            self.work.note(Topic.LOST, f"VM {row.uuid} has no domain, but may not have been deleted: it is in ERROR.")
+            self.work.note(
+                Topic.LOST,
+                f"VM {row.uuid} has no domain, but may not have been deleted: it is in ERROR.",
+                made_safe("server", row.uuid, vm_state=vm_state),
+            )
         if vm_state != row.vm_state or row.task_state:
             self.work.change(Topic.CORRECTED, f"VM {row.uuid} is {vm_state}, with no task pending")
             self.work.writer(cell).update("instances", {"uuid": row.uuid}, {"vm_state": vm_state, "task_state": None})
 
     def _delete(self, cell: Database, row: schema.Instance) -> None:
         sql = self.work.writer(cell)
-        self.work.change(Topic.DELETED, f"VM {row.uuid} ({row.display_name})")
+        self.work.change(Topic.DELETED, f"VM {row.uuid} ({row.display_name})", seen("server", row.uuid, exists=False))
         self.work.deleted[row.uuid] = cell
         # `cleaned` keeps nova from erasing any files that are left: we have only seen that no domain is.
         end: Columns = {"vm_state": "deleted", "power_state": 0, "task_state": None, "terminated_at": NOW, "cleaned": 1}

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from rollcall.backup.openstack import schema
 from rollcall.openstack.ovn import wiring
+from rollcall.openstack.repair import entries
 from rollcall.openstack.repair.neutron.networks import delete_resource, insert_resource
 from rollcall.openstack.repair.neutron.northbound.networks import OvnNetworks
 from rollcall.openstack.repair.work import Topic
@@ -63,9 +64,14 @@ class Groups:
 
     def _insert(self, table: str, kind: str, group: str, **more: object) -> None:
         project = self._projects[group]
-        self.work.change(Topic.ADDED, f"{kind.lower()} {group}, from ovn")
+        named = kind.lower().replace(" ", "-")
+        self.work.change(Topic.ADDED, f"{kind.lower()} {group}, from ovn", entries.seen(named, group, exists=True))
         owner = f"is given to project {project}, which alone uses it" if project else "has no owner"
-        self.work.note(Topic.LOST, f"{kind} {group} has lost its name and sharing, and {owner}.")
+        self.work.note(
+            Topic.LOST,
+            f"{kind} {group} has lost its name and sharing, and {owner}.",
+            entries.lost(named, group, project_id=project),
+        )
         row = {"id": group, "project_id": project, "name": f"recovered-{group[:8]}", **more}
         insert_resource(self.sql, table, row, self.revision)
 

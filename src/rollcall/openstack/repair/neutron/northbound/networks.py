@@ -11,6 +11,7 @@ from rollcall.backup.openstack import schema
 from rollcall.openstack.ovn import wiring
 from rollcall.openstack.ovn.recorded import NO_SERVER, Recorded
 from rollcall.openstack.ovn.running import Running, range_of
+from rollcall.openstack.repair import entries
 from rollcall.openstack.repair.neutron.networks import Network, Networks, Subnet, delete_resource, insert_resource
 from rollcall.openstack.repair.sql import label
 from rollcall.openstack.repair.work import Topic, Work, derived_id
@@ -48,7 +49,11 @@ class OvnNetworks(Networks):
         for adrift in sorted(self.running.adrift - self.recorded.subnets.keys()):
             self.lost.append(ipaddress.ip_network(cidr := self.running.dhcp[adrift].cidr))
             why = "no port uses it, and OVN does not name its network. Create it again"
-            self.work.note(Topic.LOST, f"Subnet {adrift} ({cidr}) is not added: {why}.")
+            self.work.note(
+                Topic.LOST,
+                f"Subnet {adrift} ({cidr}) is not added: {why}.",
+                entries.lost("subnet", adrift, exists=False),
+            )
         self.work.script.about("neutron makes anew, in OVN, whatever has a revision that is behind")
         gone = (self.recorded.networks.keys() - self.running.networks.keys()) | (
             self.recorded.ports.keys() - self.running.ports.keys()
@@ -58,9 +63,9 @@ class OvnNetworks(Networks):
 
     def delete(self, network: str) -> None:
         """Only when it has no port."""
-        subnets = "".join(f", with subnet {each.id}" for each in self._dumped[network])
+        subnets = "".join(f", with subnet {each.id}" for each in self.dumped[network])
         self.work.change(Topic.CORRECTED, f"network {network} is deleted{subnets}, from ovn")
-        for subnet in self._dumped[network]:
+        for subnet in self.dumped[network]:
             self._delete_subnet(subnet)
         for segment in self.by_id.pop(network).segments:
             delete_resource(self.sql, "networksegments", segment.id)
@@ -96,13 +101,21 @@ class OvnNetworks(Networks):
         if not own.segments and network not in self.recorded.networks:
             place = next(each for number in self._numbers if (each := ("geneve", "", str(number))) not in self._users)
             self._give_segment(schema.Segment(derived_id("segment", network), network, *place))
-            self.work.note(Topic.LOST, f"Network {network} has lost its tunnel's number, which OVN does not use.")
+            self.work.note(
+                Topic.LOST,
+                f"Network {network} has lost its tunnel's number, which OVN does not use.",
+                entries.lost("network", network, segmentation_id=int(place[2])),
+            )
 
     def _insert_network(self, network: str, wired: wiring.Network) -> None:
         project, name, mtu = self._owners.get(network, ""), label(self.running.about[network].name), wired.mtu or 1500
         self.by_id[network] = Network(schema.Network(network, "1", name, project, str(mtu)), [])
-        self.work.change(Topic.ADDED, f"network {network}, from ovn")
-        self.work.note(Topic.LOST, f"Network {network} has lost its sharing{'' if project else ' and its owner'}.")
+        self.work.change(Topic.ADDED, f"network {network}, from ovn", entries.seen("network", network, exists=True))
+        self.work.note(
+            Topic.LOST,
+            f"Network {network} has lost its sharing{'' if project else ' and its owner'}.",
+            entries.lost("network", network, project_id=project),
+        )
         row = {"id": network, "name": name, "project_id": project, "mtu": mtu, "status": "ACTIVE", "admin_state_up": 1}
         insert_resource(self.sql, "networks", {**row, "vlan_transparent": wired.passes_vlans or None}, self.revision)
         self.sql.insert("networksecuritybindings", {"network_id": network, "port_security_enabled": 1})
@@ -140,7 +153,7 @@ class OvnNetworks(Networks):
         is_stateless, segment = mode in ("slaac", "dhcpv6-stateless"), self._segment_for(subnet, [])
         subnet = dataclasses.replace(subnet, gateway=self._gateway(subnet), is_stateless=is_stateless, segment=segment)
         self._add_subnet(subnet, mode, has_dhcp=bool(dhcp or mode))
-        if not segment and any(each.segment for each in self._dumped[network]):
+        if not segment and any(each.segment for each in self.dumped[network]):
             self.work.note(Topic.LOST, f"Subnet {known} has no segment. Set its `segment_id`.")
 
     def _gateway(self, subnet: Subnet) -> str:
@@ -197,7 +210,11 @@ class OvnNetworks(Networks):
                 why = (
                     "which may be neutron's default and not its own" if served.dns else "so that DHCP still names none"
                 )
-                self.work.note(Topic.LOST, f"Subnet {subnet.id} gets DNS server {', '.join(servers)}, {why}.")
+                self.work.note(
+                    Topic.LOST,
+                    f"Subnet {subnet.id} gets DNS server {', '.join(servers)}, {why}.",
+                    entries.lost("subnet", subnet.id, dns_nameservers=servers),
+                )
             self.settings[subnet.id].dns = servers
             for order, address in enumerate(servers):
                 self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})

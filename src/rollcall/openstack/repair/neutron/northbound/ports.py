@@ -9,6 +9,7 @@ from rollcall.backup.openstack import schema
 from rollcall.model.ids import mac_for
 from rollcall.openstack.ovn import records, wiring
 from rollcall.openstack.ovn.recorded import grouped
+from rollcall.openstack.repair.entries import dumped, lost, seen
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.bindings import UNBOUND
@@ -33,7 +34,7 @@ class OvnPorts(Ports):
         super().repair()
         for port in sorted(self.rows.keys() - self.running.ports.keys()):
             if self.rows[port].device_owner.startswith("compute:"):
-                self.work.note(Topic.UNCONFIRMED, f"port {port}")
+                self.work.note(Topic.UNCONFIRMED, f"port {port}", dumped("port", port))
 
     def delete_networks(self) -> None:
         """Those that OVN lacks, with neutron's own ports there. Comes when no router has one of them."""
@@ -49,7 +50,9 @@ class OvnPorts(Ports):
                 self.networks.delete(network)
             else:
                 ports = ", ".join(row.id for row in left[network])
-                self.work.note(Topic.LOST, f"Network {network} was deleted, but is kept for its ports: {ports}.")
+                kept = [dumped("network", network), *(dumped("port", row.id) for row in left[network])]
+                kept += (dumped("subnet", each.id) for each in self.networks.dumped[network])
+                self.work.note(Topic.LOST, f"Network {network} was deleted, but is kept for its ports: {ports}.", *kept)
 
     def _of_server(self, port: str, fact: Fact, server: Server) -> None:
         if not (fact.is_subport and port in self.running.ports):  # nova knows nothing of a subport.
@@ -98,7 +101,11 @@ class OvnPorts(Ports):
             if self._add(row, about.project, f"port {port}, from ovn", "ACTIVE" if about.is_up else "DOWN"):
                 return
             if not wired.mac:
-                self.work.note(Topic.LOST, f"Port {port} has a new MAC address, since OVN does not tell its own.")
+                self.work.note(
+                    Topic.LOST,
+                    f"Port {port} has a new MAC address, since OVN does not tell its own.",
+                    lost("port", port, mac_address=row.mac_address),
+                )
         # One that has only left its VM stays with it until that is approved.
         elif not is_plugged and (about.device, about.owner) != (row.device_id, row.device_owner):
             changes |= {"device": about.device} if about.owner or not row.device_owner.startswith("compute:") else {}
@@ -206,5 +213,7 @@ class OvnPorts(Ports):
         is_users = not row.device_owner.startswith(("network:", "compute:", PROVISIONED, MARK))
         is_reported = self.work.evidence.ports.get(row.id, Fact()).reported
         if is_users and not is_reported and self.work.gone.is_approved("port", row.id, about="not in OVN"):
-            self.work.change(Topic.DELETED, f"port {row.id}, which is not in OVN")
+            self.work.change(Topic.DELETED, f"port {row.id}, which is not in OVN", seen("port", row.id, exists=False))
             self.delete(row)
+        elif is_users:
+            self.work.state("It seems gone: it is not in OVN", dumped("port", row.id))

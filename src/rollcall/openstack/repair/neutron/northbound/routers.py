@@ -7,6 +7,7 @@ from rollcall.backup.openstack import schema
 from rollcall.model.ids import mac_for
 from rollcall.openstack.ovn import records, wiring
 from rollcall.openstack.ovn.recorded import grouped, unrolled
+from rollcall.openstack.repair import entries
 from rollcall.openstack.repair.neutron.bindings import UNBOUND
 from rollcall.openstack.repair.neutron.networks import delete_resource, insert_resource
 from rollcall.openstack.repair.neutron.northbound.ports import OvnPorts
@@ -38,7 +39,11 @@ class Routers:
             if changes := seen.unlike(recorded.floating_ips.get(floating)):
                 self._associate(floating, seen, changes)
         for floating in sorted(self._floating - running.floating_ips.keys()):
-            self.work.note(Topic.UNCONFIRMED, f"floating IP {floating}, which leads nowhere")
+            self.work.note(
+                Topic.UNCONFIRMED,
+                f"floating IP {floating}, which leads nowhere",
+                entries.dumped("floatingip", floating),
+            )
 
     def _dissociate(self, floating: str) -> None:
         if seen := self.running.floating_ips.get(floating):
@@ -83,7 +88,7 @@ class Routers:
             effect = (
                 f"router {router} has no source NAT: OVN has no rule for it, though it has no IPv4 interface either"
             )
-            self.work.note(Topic.SAFE, effect)
+            self.work.note(Topic.SAFE, effect, entries.made_safe("router", router, enable_snat=False))
             self.work.undo.about(f"Undo: {effect}")
             Writer(self.work.undo, self.sql.database).update("routers", {"id": router}, {"enable_snat": 1})
         for port in sorted(wired.ports - (dumped.ports if dumped else frozenset())):
@@ -99,9 +104,11 @@ class Routers:
 
     def _insert_router(self, router: str) -> None:
         about = self.running.about[router]
-        self.work.change(Topic.ADDED, f"router {router}, from ovn")
+        self.work.change(Topic.ADDED, f"router {router}, from ovn", entries.seen("router", router, exists=True))
         owner = f"is given to project {about.project}, which has its ports" if about.project else "has no owner"
-        self.work.note(Topic.LOST, f"Router {router} {owner}.")
+        self.work.note(
+            Topic.LOST, f"Router {router} {owner}.", entries.lost("router", router, project_id=about.project)
+        )
         row = {"id": router, "project_id": about.project, "name": label(about.name), "status": "ACTIVE"}
         insert_resource(self.sql, "routers", row, self.revision)
         has_providers = self.recorded.release != "Zed"
@@ -132,8 +139,16 @@ class Routers:
     def _insert_floating(self, floating: str, address: str, network: str, project: str) -> None:
         """OVN has nothing of the port that holds its address."""
         own = derived_id("port", floating)
-        self.work.change(Topic.ADDED, f"floating IP {floating} ({address}), from ovn")
-        self.work.note(Topic.LOST, f"Floating IP {floating} is given to project {project}, with the new port {own}.")
+        self.work.change(
+            Topic.ADDED,
+            f"floating IP {floating} ({address}), from ovn",
+            entries.seen("floatingip", floating, exists=True),
+        )
+        self.work.note(
+            Topic.LOST,
+            f"Floating IP {floating} is given to project {project}, with the new port {own}.",
+            entries.lost("floatingip", floating, project_id=project, floating_port_id=own),
+        )
         port = schema.Port(own, network, self.running.about[floating].mac or mac_for(own), floating, wiring.FLOATING)
         self.ports.insert(port, "", "N/A")
         self.ports.bindings.write(own, UNBOUND)
