@@ -5,29 +5,34 @@ The tests run in order, on one cloud. tests/real/oracle/run.sh runs them on othe
 
 # Clouds: 2026.2-ovs
 
-import json
 import os
+import pickle
 import re
+import threading
 from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
 
-from tests.openstack.samples import locked
 from tests.openstack.test_policy import untreated
 from tests.real.cloud.recovery import Operator
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import Cloud, together
-from tests.real.oracle import locks, machines, records
-from tests.real.oracle.extensions import EXTENSIONS, ExtendedTenants
-from tests.real.oracle.report import lasting
+from tests.real.oracle import access, locks, machines
+from tests.real.oracle.extensions import EXTENSIONS
+from tests.real.oracle.firewalls import FIREWALLS, FirewallTenants
+from tests.real.oracle.interruption import Interrupted, interrupt
+from tests.real.oracle.listing import listing, of_kind
+from tests.real.oracle.records import Comparison
+from tests.real.oracle.report import Report
 from tests.real.oracle.tenants import HOST
 
 SEED = int(os.environ.get("ROLLCALL_SEED", "0"))
 HAS_DARK_HOST, HAS_NEWER_HOST = SEED % 3 == 0, SEED % 7 in (0, 1, 4)
 CALLS_BEFORE, ROUTING_CALLS_BEFORE, CALLS_AFTER = 10, 6, {"ovs": 25, "ovn": 32}
-FIRST_WITH_EXTENSIONS = 2000  # Earlier seeds draw as they did without those.
-PROJECT = "os-vol-tenant-attr:tenant_id"
+FIRST_WITH_EXTENSIONS, FIRST_WITH_FIREWALLS = 2000, 4002  # Earlier seeds draw as they did without those.
+HAS_FIREWALLS = SEED >= FIRST_WITH_FIREWALLS
+IS_CUT_SHORT = HAS_FIREWALLS and SEED % 13 in (0, 3, 6, 9)
 WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
 
 
@@ -53,13 +58,16 @@ def cloud():
 
 @pytest.fixture(scope="module")
 def tenants(cloud):
-    tenants = ExtendedTenants(cloud, SEED)
+    tenants = FirewallTenants(cloud, SEED)
     more = [EXTENSIONS] * (cloud.driver.name == "ovn" and SEED >= FIRST_WITH_EXTENSIONS)
+    firewalls = [FIREWALLS] * HAS_FIREWALLS
     tenants.begin()
-    tenants.work(CALLS_BEFORE, None)
+    if HAS_FIREWALLS:
+        tenants.add_firewalls()
+    tenants.work(CALLS_BEFORE, None, *firewalls)
     tenants.work(ROUTING_CALLS_BEFORE, "ovn", *more)
     cloud.database.dump(tenants.dump, *cloud.lost_databases)
-    tenants.dumped = records.listing(cloud)
+    tenants.dumped = listing(cloud)
     tenants.rebuilt.clear()
     print("\nThe dump is taken.")
     if HAS_NEWER_HOST:
@@ -67,7 +75,7 @@ def tenants(cloud):
         cloud.driver.wait_until_wired(cloud)  # Zed takes a new chassis for dead until it has answered a sync.
         wait_for("neutron to use it", lambda: any(a["alive"] for a in cloud.api.get("network", "/agents?host=hv4")))
         tenants.add_vm("hv4")
-    tenants.work(CALLS_AFTER[cloud.driver.name], None, cloud.driver.name, *more)
+    tenants.work(CALLS_AFTER[cloud.driver.name] + 4 * HAS_FIREWALLS, None, cloud.driver.name, *more, *firewalls)
     cloud.driver.wait_until_wired(cloud)
     return tenants
 
@@ -79,13 +87,17 @@ def operator(cloud, tenants):
 
 @pytest.fixture(scope="module")
 def lost(cloud, tenants, operator):
+    interrupted = interrupt(tenants) if IS_CUT_SHORT else Interrupted()
+    machines.settled(cloud, lambda: (machines.guests(cloud), machines.domains(cloud)))
     dump = cloud.database.dump(operator.folder / "lost.sql", *cloud.lost_databases)
-    guests, listed = machines.guests(cloud), records.listing(cloud)
+    guests, listed = machines.guests(cloud), listing(cloud)
     ports = {port: row for port, row in tenants.ports().items() if row[0] in guests.get(row[1], ())}
-    wiring, domains = machines.settled_wiring(cloud, ports), machines.domains(cloud)
+    ports = {port: row for port, row in ports.items() if row[0] != interrupted.vm}
+    wiring, domains = machines.settled(cloud, lambda: machines.wiring(cloud, ports)), machines.domains(cloud)
     machinery = {"guests": guests, "ports": ports, "wiring": wiring, "domains": domains}
     machinery["up"] = machines.ports_up(cloud, wiring, tenants.ports().keys() - ports.keys())
-    return SimpleNamespace(dump=dump, records=listed, dumped=tenants.dumped, rebuilt=tenants.rebuilt, **machinery)
+    records = {"dump": dump, "records": listed, "dumped": tenants.dumped, "later_dumps": []}
+    return SimpleNamespace(**records, **machinery, rebuilt=tenants.rebuilt, interrupted=interrupted)
 
 
 @pytest.fixture(scope="module")
@@ -102,6 +114,8 @@ def first(cloud, tenants, operator, lost, dark):
     operator.install(tenants.dump, newer=["hv4"] * HAS_NEWER_HOST)
     operator.rebuild(operator.folder / "backup", silent=dark)
     operator.hold(silent=dark)
+    if vm := lost.interrupted.vm:  # Its hypervisor may have given up, and undone the call, until it was held.
+        lost.guests, lost.domains = machines.with_the_present(cloud, vm, lost.guests, lost.domains)
     if not dark:
         operator.wait_until_complete()
     repair = operator.export("first", tenants.dump, *(f"--isolated={node.name}" for node in dark))
@@ -110,32 +124,44 @@ def first(cloud, tenants, operator, lost, dark):
     operator.apply(repair, release=False)
     cloud.start_control_plane()
     operator.hand_back("--watch=1", "--stay", repair=repair, without=[node.name for node in dark])
+    report = Report.of(repair)
     if HAS_NEWER_HOST:  # As the report says.
         cloud.wait_for_periodic_tasks(cloud.hypervisors["hv4"])
         if any(server[HOST] == "hv4" for server in tenants.listed().values()):
             cloud.run("nova-manage", "placement", "heal_allocations")
-        if "run `nova-manage cell_v2 discover_hosts`" in (repair / "report.txt").read_text():
+        if report.states("service", "hv4", "exists", False):
             cloud.run("nova-manage", "cell_v2", "discover_hosts")
         (service,) = cloud.api.get("compute", "/os-services?host=hv4")
         cloud.api.call("PUT", "compute", f"/os-services/{service['id']}", {"status": "enabled"})
-    return (repair / "report.txt").read_text()
+    return report
 
 
 def record_transfers(cloud, lost, report):
     """As the report asks, for each volume that another project's VM has. Each must have been transferred indeed."""
-    volumes = re.findall(r"Volume (\S+) belongs to project (\S+) in the dump, but a VM of project (\S+) has", report)
-    for volume, former, project in volumes:
+    volumes = {volume: each["value"] for volume, each in report.values("volume", "attached_by_project").items()}
+    for volume, project in volumes.items():
         old, new = lost.dumped["volume", volume], lost.records["volume", volume]
-        assert (old[PROJECT], new[PROJECT]) == (former, project)
+        assert old["project_id"] != new["project_id"] == project
         owner = f"SET project_id = '{project}', user_id = '{new['user_id']}'"
         cloud.database.execute(f"UPDATE cinder.volumes {owner} WHERE id = '{volume}'")
         cloud.database.execute(f"UPDATE cinder.snapshots {owner} WHERE volume_id = '{volume}'")
     return volumes
 
 
+def release_untransferred(cloud, lost, repair):
+    """As release-volumes.sql asks. The lost records stand for cinder's logs."""
+    dumped, volumes = of_kind(lost.dumped, "volume"), of_kind(lost.records, "volume")
+    moved = [
+        each for each in dumped.keys() & volumes.keys() if dumped[each]["project_id"] != volumes[each]["project_id"]
+    ]
+    lines = (repair / "release-volumes.sql").read_text().splitlines()
+    cloud.database.execute("\n".join(line for line in lines if not any(volume in line for volume in moved)))
+
+
 @pytest.fixture(scope="module")
 def second(cloud, operator, lost, first, dark):
     """That of a repair of a fresh dump, once every host reports, with all that seems gone approved."""
+    lost.later_dumps.append(listing(cloud))
     cloud.stop_control_plane()
     for node in dark:
         node.heal()
@@ -143,21 +169,24 @@ def second(cloud, operator, lost, first, dark):
     operator.hold()
     operator.wait_until_complete()
     repair = operator.export_approved("second", dump := operator.dump_again())
-    if record_transfers(cloud, lost, (repair / "report.txt").read_text()):
+    if record_transfers(cloud, lost, Report.of(repair)):
         repair = operator.export_approved("second-mended", dump := operator.dump_again())
     assert operator.verify(repair, dump)["locked"] == []
-    operator.apply(repair)
+    operator.apply(repair, release=False)
+    release_untransferred(cloud, lost, repair)
     cloud.start_control_plane()
     assert operator.hand_back("--watch=1", repair=repair)["left"] == {}
-    return (repair / "report.txt").read_text()
+    return Report.of(repair, earlier=first)
 
 
 @pytest.fixture(scope="module")
 def used(cloud, tenants, lost, second):
     """Each resource is edited, and each VM is hard rebooted and migrated. A locked one is first unlocked, unmended."""
+    sending = {host: threading.Lock() for host in cloud.hypervisors}  # nova moves one VM from a host at a time.
+    tenants.vms = {label: vm for label, vm in tenants.vms.items() if vm != lost.interrupted.vm or vm in lost.domains}
 
     def use(label):
-        if (vm := tenants.vms[label]) in locked(second):
+        if (vm := tenants.vms[label]) in second.locks():
             tenants.request(label, "unlock", None)
             if tenants.server(label)["status"] == "ERROR":
                 is_on = any(vm in running for running in lost.guests.values())  # nova finds out, and stops any other.
@@ -167,61 +196,76 @@ def used(cloud, tenants, lost, second):
             tenants.wake_vm(label)
         tenants.act(label, "reboot", {"type": "HARD"})
         for host in tenants.other_hosts(label)[:1]:
-            tenants.migrate(label, host)
+            with sending[tenants.server(label)[HOST]]:
+                tenants.migrate(label, host)
 
-    for kind, resource in records.listing(cloud):
-        if kind not in ("server", "volume", "snapshot"):
+    for kind, resource in listing(cloud):
+        if kind not in ("server", "service", "volume", "snapshot"):
             tenants.edit(kind.replace("-", "_"), resource, description="edited")
     together(*(lambda label=label: use(label) for label in tenants.vms))
+    # Since 2025.1, neutron's agent forgets a member that has left its host, also with the true database.
+    cloud.restart(*(each for each in cloud.daemons if each[1] in cloud.driver.hypervisor_daemons))
     cloud.driver.wait_until_wired(cloud)
 
 
-def rewiring(cloud, lost, seen):
-    """What the network does differently.
-
-    Hosts' lists of members may have been wrong before the loss, so the lost records judge a change in those.
-    """
-    before, now = seen(lost.wiring), seen(machines.wiring(cloud, lost.ports))
-    taken = {each["ip_address"] for row in lost.records.values() for each in row.get("fixed_ips", ())}
-    gone = (port for port in cloud.api.get("network", "/ports") if ("port", port["id"]) not in lost.records)
-    unused = {each["ip_address"] for port in gone for each in port["fixed_ips"]} - taken  # And nobody can take them.
-
-    def is_right(line):
-        if not (found := machines.member_in(line)):
-            return False
-        is_member = found[1] in records.admitted(lost.records, found[0])
-        if line in now:
-            return is_member or found[1] in unused
-        return not is_member or line.replace(" admits ", " passes ") in now
-
-    return [f"{'gained' if line in now else 'lost'}: {line}" for line in sorted(now ^ before) if not is_right(line)]
+def lost_in_flight(lost, now):
+    """The ids of all that the interrupted call may have changed, and the words by which the network knows its ports."""
+    vm, volume = lost.interrupted.vm, lost.interrupted.volume
+    listed = (each for listing in (lost.dumped, lost.records, now) for each in of_kind(listing, "port").items())
+    ports = [(port, row) for port, row in listed if vm and row["device_id"] == vm]
+    addresses = {ip for _, row in ports for ip in access.addresses(row)}
+    ids = {vm, volume, *(port for port, _ in ports)} - {""}
+    return SimpleNamespace(
+        ids=ids, addresses=addresses, words=ids | addresses | {row["mac_address"] for _, row in ports}
+    )
 
 
-def assert_wired_as_before(cloud, lost, seen=set, but=lambda change: False):
+def assert_wired_as_before(cloud, lost, seen=set):
+    listed = listing(cloud)
+    moving = lost_in_flight(lost, listed)
+
+    def settled(lines):
+        return {line for line in seen(lines) if moving.words.isdisjoint(re.findall(r"[\w.:/-]+", line))}
+
     def changes():
-        return [change for change in rewiring(cloud, lost, seen) if not but(change)]
+        now = settled(machines.wiring(cloud, lost.ports))
+        return access.rewiring(settled(lost.wiring), now, lost.records, access.nobodys(lost.records, listed))
 
     with suppress(TimeoutError):
         wait_for("the network to be as it was", lambda: not changes(), 60)
     assert not (found := changes()), "\n".join(found)
 
 
-def assert_named(cloud, lost, out, *reports, is_knowable=lambda resource: True):
-    now = records.listing(cloud)
-    truth = {key: row for key, row in lost.records.items() if key in now or is_knowable(key[1])}
-    truth = records.caught_up(truth, now, lost.up)
-    listings = {"lost": truth, "now": now, "dumped": lost.dumped}  # For whoever looks into a failure.
-    out.write_text(json.dumps({name: list(each.items()) for name, each in listings.items()} | {"reports": reports}))
-    assert not (found := records.unnamed(truth, now, lost.dumped, *reports)), "\n".join(found)
-
-
 def assert_undisturbed(cloud, lost, but=()):
     nodes = [node for node in cloud.hypervisors.values() if node not in but]
     together(*(lambda node=node: cloud.wait_for_periodic_tasks(node) for node in nodes))
     assert machines.guests(cloud) == lost.guests and machines.domains(cloud) == lost.domains
-    # A dark member's pairs get rules of their own, until the second repair. Those must pass just what passed before.
-    same = {f"gained: {line.replace(' admits ', ' passes ')}" for line in lost.wiring if but}
-    assert_wired_as_before(cloud, lost, but=same.__contains__)
+    assert_wired_as_before(cloud, lost)
+
+
+def compared(cloud, operator, lost, report, name, dark=()):
+    """The repaired records beside the lost ones. They are saved for whoever looks into a failure."""
+    now = listing(cloud)
+    dumps, ids = [lost.dumped, *lost.later_dumps], lost_in_flight(lost, now).ids
+    comparison = Comparison(lost.records, now, dumps, report, set(lost.up), [node.name for node in dark], ids)
+    (operator.folder / f"{name}.pickle").write_bytes(pickle.dumps((comparison, lost)))
+    return comparison
+
+
+@pytest.fixture(scope="module")
+def after_first(cloud, operator, lost, first, dark):
+    return compared(cloud, operator, lost, first, "first", dark)
+
+
+@pytest.fixture(scope="module")
+def after_second(cloud, operator, lost, second):
+    return compared(cloud, operator, lost, second, "second")
+
+
+def assert_nothing_opened(lost, after):
+    running = {vm for guests in lost.guests.values() for vm in guests}
+    idle, moving = after.report.locks().keys() - running, lost_in_flight(lost, after.now).addresses
+    assert not (found := list(access.opened(after.lost, after.now, idle, after.dark, moving))), "\n".join(found)
 
 
 def test_every_column_that_was_used_has_a_treatment(lost):
@@ -232,26 +276,52 @@ def test_the_first_repair_disturbs_nothing(cloud, lost, first, dark):
     assert_undisturbed(cloud, lost, but=dark)
 
 
-def test_it_names_each_difference(cloud, tenants, operator, lost, first, dark):
-    """While a host is dark, a newer resource may be known there alone."""
-    dumped = tenants.dump.read_text()
-    assert_named(
-        cloud, lost, operator.folder / "first.json", first, is_knowable=lambda resource: not dark or resource in dumped
-    )
+def test_it_states_each_difference(after_first):
+    assert not (found := after_first.unnamed()), "\n".join(found)
+
+
+def test_it_opens_nothing(lost, after_first):
+    assert_nothing_opened(lost, after_first)
 
 
 def test_the_second_disturbs_nothing(cloud, lost, second):
     assert_undisturbed(cloud, lost)
 
 
-def test_what_still_differs_has_been_named(cloud, operator, lost, first, second):
-    assert_named(cloud, lost, operator.folder / "second.json", lasting(first), second)
+def test_what_still_differs_has_been_stated(after_second):
+    assert not (found := after_second.unnamed()), "\n".join(found)
 
 
-def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, tenants, lost, second):
-    servers = {vm: row[HOST] for (kind, vm), row in lost.records.items() if kind == "server"}
-    assert {vm: row[HOST] for vm, row in tenants.listed().items()} == servers
+def test_it_opens_nothing_and_closes_nothing_that_runs(lost, after_second):
+    assert_nothing_opened(lost, after_second)
+    moving = lost_in_flight(lost, after_second.now)
+    found = list(access.closed(lost.records, after_second.now, lost.ports.keys() - moving.ids, moving.addresses))
+    assert not found, "\n".join(found)
+
+
+def test_every_vm_is_back_and_only_unusual_ones_are_locked(cloud, lost, second, after_second):
+    before, now = (
+        {vm: row["host"] for vm, row in of_kind(each, "server").items() if vm != lost.interrupted.vm}
+        for each in (lost.records, after_second.now)
+    )
+    assert now == before
     assert not locks.unfounded(second, lost, is_terse=cloud.release.name in ("zed", "2025.1"))
+
+
+def test_an_interrupted_call_has_ended_as_far_as_it_came(cloud, lost, second, after_second):
+    if not (vm := lost.interrupted.vm):
+        pytest.skip("This seed's loss comes between calls.")
+    server, is_locked = after_second.now.get(("server", vm)), vm in second.locks()
+    if vm in lost.domains or lost.interrupted.call not in ("boot", "delete"):
+        is_on = any(vm in running for running in lost.guests.values())
+        assert server and not server["task_state"]
+        assert is_locked or (vm in lost.domains and server["vm_state"] == ("active" if is_on else "stopped"))
+    else:
+        assert not server or is_locked
+    if volume := lost.interrupted.volume:
+        is_attached = any(volume in part for part in lost.domains[vm])
+        assert (volume in server["volumes"]) == is_attached
+        assert after_second.now["volume", volume]["status"] in ("maintenance", "in-use" if is_attached else "available")
 
 
 def test_further_use_builds_the_same_machines(cloud, lost, second, used):
@@ -266,12 +336,7 @@ def test_further_use_builds_the_same_machines(cloud, lost, second, used):
 
 
 def test_and_the_same_network(cloud, lost, used):
-    """Since 2025.1, neutron's agent forgets a member that has left its host, also with the true database."""
-
-    def is_forgotten(change):
-        return cloud.release.name != "zed" and re.match(r"lost: \S+ admits ", change)
-
-    assert_wired_as_before(cloud, lost, machines.after_an_edit, is_forgotten)
+    assert_wired_as_before(cloud, lost, machines.after_an_edit)
 
 
 def test_a_new_vm_boots_on_every_host_with_an_address_of_its_own(cloud, tenants, lost, used):

@@ -231,11 +231,14 @@ def allowed_addresses(node):
     return set(re.findall(r"dl_src=([0-9a-f:]+),(?:arp_spa|ipv6_src)=([0-9a-f.:]+)", flows))
 
 
-def firewall(node, port):
-    """What the hypervisor's firewall lets into and out of a port. A group's number changes, so it is left out."""
+def firewall(node, port, actions=""):
+    """What the hypervisor's firewall lets into and out of a port. A group's number changes, so it is left out.
+
+    `actions` is a pattern for what a flow must do.
+    """
     number = int(node.run("ovs-vsctl", "get", "Interface", f"tap{port[:11]}", "ofport"))
     flows = node.run("ovs-ofctl", "--no-stats", "dump-flows", "br-int", f"reg5={number}")
-    return set(re.findall(r"table=([78]2), priority=7\d,(ct_state\S+) actions", flows))
+    return set(re.findall(rf"table=([78]2), priority=7\d,(ct_state\S+) actions={actions}", flows))
 
 
 def disks(node, vm):

@@ -105,14 +105,16 @@ class Cloud:
 
     def stop_control_plane(self, but=()):
         for node, program in (*self.control_plane, (self.controller, "placement-api")):
-            if program not in but:
+            if program not in but and program in node.services:
                 node.stop(program)
 
     def start_daemons(self, nodes=None):
         """Start, or kill and start again, the daemons beside the data plane. Wait until each is at work."""
-        chosen = [(node, program) for node, program in self.daemons if nodes is None or node in nodes]
+        self.restart(*((node, program) for node, program in self.daemons if nodes is None or node in nodes))
+
+    def restart(self, *daemons):
         marks = {}
-        for node, program in chosen:
+        for node, program in daemons:
             if program in node.services:
                 node.stop(program)
             marks[node, program] = self.log_size(node, program)

@@ -2,8 +2,6 @@
 
 import re
 
-from tests.openstack.samples import section
-
 _DORMANT = r"port \S+ would admit what security group \S+ does in the dump, which no running port confirms"
 _PROPERTY = r"(image_)?hw_(qemu_guest_agent|watchdog_action|input_bus|video_model)(=\w+)?"
 _OF_A_REBUILD = (
@@ -23,20 +21,21 @@ _PARTS = {
 
 def warns_of(report, vm, part):
     """Whether the VM's lock names this part of its domain. Each such device may take a root port."""
-    line = next((line for line in section(report, "VMs locked") if vm in line), "")
+    line = " ".join(report.locks().get(vm, ()))
     return any(word in line and re.match(rf"{its}|\d+ root ports in use", part) for word, its in _PARTS.items())
 
 
 def unfounded(report, lost, *, is_terse):
     """`is_terse` is for releases up to 2025.1, whose domains do not say which property or extra spec gave a device."""
     found = []
-    for line in section(report, "VMs locked"):
-        vm, reasons = re.fullmatch(r"  (\S+) \((.*)\)", line).groups()
+    for vm, reasons in report.locks().items():
+        if vm == lost.interrupted.vm:
+            continue
         allowed = [_DORMANT] * all(vm not in running for running in lost.guests.values())
         if is_terse and vm in lost.rebuilt:
             allowed += _OF_A_REBUILD
         parts = " ".join(lost.domains.get(vm, ()))
         if is_terse and (devices := "|".join(re.findall(r"<(channel|watchdog) ", parts))):
             allowed.append(rf"not restored: (devices/({devices})(, )?)+")
-        found += [f"{vm}: {why}" for why in reasons.split("; ") if not any(re.fullmatch(it, why) for it in allowed)]
+        found += [f"{vm}: {why}" for why in reasons if not any(re.fullmatch(it, why) for it in allowed)]
     return found

@@ -102,7 +102,8 @@ def wiring(cloud, ports):
                 lines.add(f"{port} is {'cut off' if tag == '4095' else f'on {segment}'}")
                 lines |= {f"{port} sends from {ip}" for own, ip in allowed if own == mac}
                 # reg5 is the port's number on its switch, which is new at each start.
-                lines |= {re.sub(r",reg5=\w+", "", f"{port} passes {rule}") for rule in firewall(node, port)}
+                whole = firewall(node, port, "(?!conjunction)")  # Half of a conjunction passes nothing by itself.
+                lines |= {re.sub(r",reg5=\w+", "", f"{port} passes {rule}") for rule in whole}
                 number = int(node.run("ovs-vsctl", "get", "Interface", f"tap{port[:11]}", "ofport"))
                 lines |= {f"{port} admits {each}" for each in admissions[number, int(tag)]}
     macs = {mac for _, _, mac, _ in ports.values()}
@@ -114,13 +115,23 @@ def wiring(cloud, ports):
     return lines | set(_routers(cloud.network))
 
 
-def settled_wiring(cloud, ports):
+def settled(cloud, read):
     """neutron's agents hear of a change some rounds after the call that made it has returned."""
     before = None
-    while (now := wiring(cloud, ports)) != before:
+    while (now := read()) != before:
         before = now
         cloud.driver.wait_until_wired(cloud)
     return now
+
+
+def with_the_present(cloud, vm, old_guests, old_domains):
+    """Earlier readings of `guests` and `domains`, with this one VM as it is now."""
+
+    def updated(old, new):
+        return {each: value for each, value in old.items() if each != vm} | ({vm: new[vm]} if vm in new else {})
+
+    now = guests(cloud)
+    return {host: updated(old_guests[host], now[host]) for host in now}, updated(old_domains, domains(cloud))
 
 
 def ports_up(cloud, lines, resting):
@@ -134,23 +145,17 @@ def ports_up(cloud, lines, resting):
 def _admissions(node):
     """By a port's number and VLAN, each member that its rules for groups pass, written as a rule for that address."""
     halves = {"1": defaultdict(list), "2": defaultdict(list)}  # Members by VLAN, and kinds of traffic by port.
-    flows = node.run("ovs-ofctl", "--no-stats", "dump-flows", "br-int", "table=82")
-    for kind, number, rest, actions in re.findall(
-        r"priority=7\d,(ct_state\S+),reg[56]=(\w+)(\S*) actions=(\S+)", flows
+    flows = node.run("ovs-ofctl", "--no-stats", "dump-flows", "br-int")
+    for table, kind, number, rest, actions in re.findall(
+        r"table=([78]2), priority=7\d,(ct_state\S+),reg[56]=(\w+)(\S*) actions=(\S+)", flows
     ):
         for conjunction, half in re.findall(r"conjunction\((\d+),(\d)/2\)", actions):
-            halves[half][conjunction].append((int(number, 16), kind, rest))
+            halves[half][table, conjunction].append((int(number, 16), kind, rest))
     found = defaultdict(set)
     for conjunction, members in halves["1"].items():
         for (vlan, _, source), (port, kind, rest) in product(members, halves["2"][conjunction]):
-            found[port, vlan].add(("82", kind + source + rest))
+            found[port, vlan].add((conjunction[0], kind + source + rest))
     return found
-
-
-def member_in(line):
-    """The port and the address, if the line says that a port admits a group's member."""
-    found = re.match(r"(\S+) admits .*(?:nw|ipv6)_src=([\da-f.:/]+)", line)
-    return found and found.groups()
 
 
 def _routers(node):

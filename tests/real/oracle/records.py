@@ -1,231 +1,159 @@
-"""All that OpenStack's APIs list, and the differences between two such listings that a report fails to name."""
+"""The differences between the lost listing and the repaired one that report.json does not state."""
 
-import json
-import re
-from collections import Counter, defaultdict
+from dataclasses import dataclass, field
 
-from tests.openstack.samples import section
-from tests.real.oracle.report import warnings
+from tests.real.oracle.listing import fixed_ips, in_order, of_kind
+from tests.real.oracle.report import Report
 
-LISTS = {
-    "server": ("compute", "/servers/detail?all_tenants=1"),
-    "volume": ("volumev3", "/volumes/detail?all_tenants=1"),
-    "snapshot": ("volumev3", "/snapshots/detail?all_tenants=1"),
-    **{kind: ("network", f"/{kind}s") for kind in ("network", "subnet", "port", "security-group")},
-    **{kind: ("network", f"/{kind}s") for kind in ("router", "floatingip")},
+# Any write moves these.
+_BOOKKEEPING = {"created", "updated", "created_at", "updated_at", "launched_at", "revision_number", "progress"}
+_NAMED = ("network", "subnet", "port", "security-group", "router")
+# The fields that no machine shows, each with its column. report.json must say that it keeps that as dumped.
+_UNSHOWN = {
+    ("server", "name"): "nova.instances.display_name",
+    ("server", "description"): "nova.instances.display_description",
+    ("server", "hostname"): "nova.instances.hostname",
+    ("server", "reservation_id"): "nova.instances.reservation_id",
+    ("server", "tags"): "nova.tags.*",
+    ("server", "metadata"): "nova.instance_metadata.value",
+    ("volume", "name"): "cinder.volumes.display_name",
+    ("volume", "user_id"): "cinder.volumes.user_id",
+    ("volume", "bootable"): "cinder.volumes.bootable",
+    ("volume", "volume_image_metadata"): "cinder.volume_glance_metadata.*",
+    ("snapshot", "name"): "cinder.snapshots.display_name",
+    ("snapshot", "user_id"): "cinder.snapshots.user_id",
+    **{(kind, "name"): f"neutron.{kind.replace('-', '')}s.name" for kind in _NAMED},
+    **{(kind, "description"): "neutron.standardattributes.description" for kind in (*_NAMED, "floatingip")},
 }
-# These may differ unnamed: an old value destroys no data, exposes no VM and changes nothing that runs.
-HARMLESS = {
-    "labels": "name description tags metadata OS-EXT-SRV-ATTR:hostname",
-    "times and counters": "created updated created_at updated_at OS-SRV-USG:launched_at revision_number progress",
-    "history": "OS-EXT-SRV-ATTR:reservation_id volume.user_id snapshot.user_id",
-    "for later requests": "volume_image_metadata bootable",
-    "compared by their effect, on rules and flows": "port.member_of",
-}
-_HARMLESS = {field for fields in HARMLESS.values() for field in fields.split()}
-_RULE = ("direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix")
-_DOOMED = "delete_on_termination"  # Also harmless once it is cleared.
-_MAC, _TYPE = "OS-EXT-IPS-MAC:mac_addr", "OS-EXT-IPS:type"
-_HOST = "OS-EXT-SRV-ATTR:host"
-_OWNER = ("project_id", "tenant_id")
-_GROUPS = "Security groups as such"
-_PROTOCOLS = {"6": "tcp", "17": "udp"}
 
 
-def listing(cloud):
-    """{(kind, id): fields}"""
-    found = {(kind, row["id"]): row for kind, where in LISTS.items() for row in cloud.api.get(*where)}
-    rules = {
-        group: [_rule(rule) for rule in row["security_group_rules"]]
-        for (kind, group), row in found.items()
-        if kind == "security-group"
-    }
-    # By name, since on Zed a newer hypervisor keeps its id nowhere.
-    providers = {each["uuid"]: each["name"] for each in cloud.api.get("placement", "/resource_providers")}
-    providers = providers if cloud.release.name == "zed" else {}
-    ways, groups = _ways_to_an_address(cloud), _groups_by_name(found)
-    for (kind, resource), row in found.items():
-        if kind == "server":
-            row["uses_dhcp"] = ways[resource]
-            listed = (groups[resource, each["name"]] or [each["name"]] for each in row.get("security_groups", ()))
-            row["security_groups"] = [ids.pop() for ids in listed]
-            row["addresses"] = [each for network in row["addresses"].values() for each in network]  # Keyed by names.
-            for volume in row["os-extended-volumes:volumes_attached"]:
-                found["volume", volume["id"]][_DOOMED] = volume.pop(_DOOMED)
-            taken = cloud.api.request("GET", "placement", f"/allocations/{resource}")[1]["allocations"]
-            row["allocations"] = {
-                providers.get(provider, provider): each["resources"] for provider, each in taken.items()
-            }
-        elif kind == "volume":
-            row["attachments"] = [[each[name] for name in ("server_id", "host_name")] for each in row["attachments"]]
-        elif kind == "network":
-            row |= {flag: bool(row.get(flag)) for flag in ("qinq", "vlan_transparent")}  # Unset is off.
-        elif kind == "floatingip" and row["port_details"]:
-            del row["port_details"]["status"]  # It is compared on the port.
-        elif kind == "security-group":
-            row["security_group_rules"] = rules[resource]
-        elif kind == "port":  # Open vSwitch shows what a port's groups pass, and not which groups those are.
-            row["binding:profile"].pop("os_vif_delegation", None)  # Left over from a migration.
-            if policy := row.get("qos_policy_id"):  # Likewise, OVN shows its limits.
-                limits = cloud.api.get("network", f"/qos/policies/{policy}")["rules"]
-                row["qos_policy_id"] = [[each["direction"], each["max_kbps"]] for each in limits] or None
-            row["member_of"] = row["security_groups"]
-            row["security_groups"] = list({rule for group in row["security_groups"] for rule in rules[group]})
-    return {key: _in_order(row) for key, row in found.items()}
+@dataclass
+class Comparison:
+    lost: dict
+    now: dict
+    dumps: list  # The backup's listing, and then that of each later dump that was repaired.
+    report: Report
+    up: set  # The ports that were up on a switch.
+    dark: list = field(default_factory=list)
+    in_flight: set = field(default_factory=set)  # The ids of what a call was changing when the loss came.
 
+    def unnamed(self):
+        silent = []
+        for difference, is_named in self._differences():
+            print("named:" if is_named else "UNNAMED:", difference)
+            silent += [difference] * (not is_named)
+        return silent
 
-def _groups_by_name(found):
-    """By VM and name, the ids of its ports' groups. nova lists only names, which are compared on the groups."""
-    groups = defaultdict(list)
-    for port in (row for (kind, _), row in found.items() if kind == "port"):
-        for group in port["security_groups"]:
-            groups[port["device_id"], found["security-group", group]["name"] or group].append(group)
-    return groups
-
-
-def _ways_to_an_address(cloud):
-    """By VM and subnet, whether nova's metadata tells the guest to use DHCP. No API lists that."""
-    cells = [name for name in cloud.lost_databases if name.startswith("nova") and name != "nova_api"]
-    caches = (cloud.database.rows("instance_uuid, network_info", f"FROM {cell}.instance_info_caches") for cell in cells)
-    return {
-        vm: {
-            subnet["cidr"]: bool(subnet["meta"].get("dhcp_server") or subnet["meta"].get("enable_dhcp"))
-            for card in json.loads(cards or "[]")
-            for subnet in card["network"]["subnets"]
-        }
-        for rows in caches
-        for vm, cards in rows
-    }
-
-
-def _rule(rule):
-    words = (str(rule[name]) for name in (*_RULE, "remote_group_id"))
-    return " ".join(_PROTOCOLS.get(word, word) for word in words)
-
-
-def _in_order(value):
-    if isinstance(value, dict):
-        return {key: _in_order(value[key]) for key in sorted(value) if key != "links"}
-    return sorted(map(_in_order, value), key=str) if isinstance(value, list) else value
-
-
-def caught_up(lost, now, up):
-    """The lost records, with each copy that lagged behind its source as in `now`, if that agrees with the source.
-
-    A port's status is a copy of whether it is among those `up` on a switch. nova's floating IPs are neutron's.
-    """
-    found = dict(lost)
-    for key in lost.keys() & now.keys():
-        (kind, resource), row, sourced = key, lost[key], {}
-        if kind == "port" and (resource in up or row["device_owner"].startswith("compute:")):
-            sourced = {"status": "ACTIVE" if resource in up else "DOWN"}
-        elif kind == "server":
-            fixed = [each for each in row["addresses"] if each[_TYPE] == "fixed"]
-            floating = [
-                {_MAC: port["mac_address"], _TYPE: "floating", "addr": each["floating_ip_address"], "version": 4}
-                for each in lost.values()
-                if (port := each.get("port_details")) and port["device_id"] == resource
-            ]
-            sourced = {"addresses": _in_order(fixed + floating)}
-        found[key] = row | {field: value for field, value in sourced.items() if now[key][field] == value}
-    return found
-
-
-def admitted(listed, port):
-    """The addresses that a listing's port admits as members of a group."""
-    groups = {rule.split()[-1] for rule in listed["port", port]["security_groups"]}
-    members = (row for (kind, _), row in listed.items() if kind == "port" and groups.intersection(row["member_of"]))
-    return {each["ip_address"] for row in members for each in row["fixed_ips"] + row["allowed_address_pairs"]}
-
-
-def _other_names(kind, row, lost, dumped):
-    """For a lost or extra resource. If neither the dump nor a machine has its id, only its kind can be named."""
-    if row.get("device_owner") == "network:floatingip":  # A part of its floating IP.
-        floating = lost.get(("floatingip", row["device_id"]), {})
-        return [row["device_id"], *_other_names("floatingip", floating, lost, dumped)]
-    if (kind, row.get("id")) not in lost.keys() - dumped.keys():
-        return []
-    if kind == "port":
-        return [
-            f" {each['ip_address']} in network {row['network_id']}" for each in row["fixed_ips"] if not row["device_id"]
-        ]
-    if kind == "floatingip" and not row["port_id"]:
-        return ["Floating IPs that lead nowhere"]
-    return [_GROUPS] * (kind == "security-group")
-
-
-def _is_only_behind(lost, now, dumped):
-    """Whether a VM lacks only groups that it has joined since the dump, and has only those besides that it has left."""
-    lost, now, dumped = (Counter(row.get("security_groups", ())) for row in (lost, now, dumped))
-    return lost - now <= lost - dumped and now - lost <= dumped - lost
-
-
-def _without_former_ports(vm, lost, now, reports):
-    """The VM's fields, less what it gets from each port that has left it indeed, and that its lock names so."""
-    locks = "".join(line for report in reports for line in section(report, "VMs locked") if vm in line)
-    named = (("port", port) for port in re.findall(r"port (\S+) seems to have left it", locks))
-    former = [now[key] for key in named if key in now and lost.get(key, {}).get("device_id") != vm]
-    kept = [row for (kind, _), row in now.items() if kind == "port" and row["device_id"] == vm and row not in former]
-
-    def ranges(ports):
-        return {now["subnet", each["subnet_id"]]["cidr"] for port in ports for each in port["fixed_ips"]}
-
-    row, macs = now["server", vm], {port["mac_address"] for port in former}
-    groups = Counter(row["security_groups"]) - Counter(group for port in former for group in port["member_of"])
-    return {
-        "addresses": [each for each in row["addresses"] if each[_MAC] not in macs],
-        "security_groups": sorted(groups.elements()),
-        "uses_dhcp": {cidr: way for cidr, way in row["uses_dhcp"].items() if cidr not in ranges(former) - ranges(kept)},
-    }
-
-
-def differences(lost, now, dumped, reports):
-    """Each with its kind, the words by which a report may name it, and the fields of which the line must speak."""
-    for kind, resource in sorted(lost.keys() | now.keys()):
-        old, new, backed_up = lost.get((kind, resource)), now.get((kind, resource)), dumped.get((kind, resource), {})
-        row = old or new
-        about = f"{kind} {resource} ({row.get('name') or row.get('device_owner')})"
-        if not (old and new):
-            # Of a port that is on no host, only DHCP knows, and by its MAC.
-            names = {resource, row.get("mac_address", resource), *_other_names(kind, row, lost, dumped)}
-            fate = "lost" if old else "extra"
-            yield f"{about} is {fate}", kind, names, {fate}
-            continue
-        for field in sorted((old.keys() | new.keys()) - ({_DOOMED} if not new.get(_DOOMED) else set())):
-            if old.get(field) == new.get(field) or not _HARMLESS.isdisjoint((field, f"{kind}.{field}")):
+    def _differences(self):
+        for key in sorted(self.lost.keys() | self.now.keys()):
+            (kind, resource), old, new = key, self.lost.get(key), self.now.get(key)
+            about = f"{kind} {resource} ({(old or new).get('name') or (old or new).get('device_owner')})"
+            if resource in self.in_flight:
                 continue
-            names, fields = {resource}, {field}
-            if field in backed_up and new.get(field) == backed_up[field]:
-                fields.add("dumped")
-            if kind == "server" and _without_former_ports(resource, lost, now, reports).get(field, ...) == old.get(
-                field
-            ):
-                fields.add("former-port")
-            if field in _OWNER and (kind == "subnet" or row.get("device_owner", "").startswith("network:")):
-                names.add(row["network_id"])  # These take their owner from their network.
-            elif (kind, field) == ("server", "security_groups") and _is_only_behind(old, new, backed_up):
-                names.add(_GROUPS)  # Only their names. What they pass is compared on the VM's ports.
-            elif (kind, field) == ("network", "subnets") and new[field] == [
-                each for each in old[field] if ("subnet", each) in now
-            ]:
-                names |= set(old[field]) - set(new[field])  # Each is also lost by itself, and must be named so.
-                fields.add("lost-subnet")
-            elif field == "OS-EXT-STS:power_state" and new[field] == 0 and new[_HOST] != old[_HOST]:
-                fields.add("no-state")
-            elif (kind, field) == ("server", "host_status"):
-                names = {f"  {new[_HOST]}"}
-            elif field == "attachments" and new[field] == backed_up.get(field, []):
-                names |= {vm for vm, _ in old[field] + new[field]}
-            elif kind == "server" and old["locked"] and not backed_up.get("locked"):
-                names.add("Owners' locks")
-            yield f"{about}: {field} was {old.get(field)}, and is {new.get(field)}", kind, names, fields
+            if not new:
+                yield f"{about} is lost", self._is_loss_named(key, old)
+            elif not old:
+                yield f"{about} is extra", self._is_stated(key, "exists", True)
+            elif kind == "security-group":
+                yield from self._of_rules(about, resource, old["rules"], new["rules"])
+            for name in sorted((old.keys() | new.keys()) - _BOOKKEEPING - {"rules"}) if old and new else ():
+                if (was := old.get(name)) != (value := new.get(name)):
+                    is_named = self._is_stated(key, name, value) or self._follows(key, name, value)
+                    yield f"{about}: {name} was {was}, and is {value}", is_named
 
+    def _is_stated(self, key, name, value):
+        """Whether an entry has this very value, or says `dumped` of the value that a dump has."""
+        for entry in self.report.entries(*key, name):
+            stated = in_order(entry.get("value", ...))
+            if entry["standing"] == "dumped":
+                is_true = any(key in dump for dump in self.dumps) if name == "exists" else self._is_dumped(key, name)
+            elif entry["standing"] == "seen" and key[0] not in ("port", "security-group"):
+                is_true = False  # Only groups are seen in another form than they had.
+            elif isinstance(stated, dict):
+                is_true = value == self.lost[key][name] | stated
+            else:
+                is_true = value == stated or (stated is ... and name == "instance_name")
+            if is_true:
+                return True
+        column = _UNSHOWN.get((key[0], name))
+        return self.report.keeps_column(column) and (key not in self.dumps[0] or self._is_dumped(key, name))
 
-def unnamed(lost, now, dumped, *reports):
-    said, silent = warnings(*reports), []
-    for difference, kind, names, fields in differences(lost, now, dumped, reports):
-        lines = (line for line, of, covered in said if of == kind and fields & covered)
-        is_named = any(name in line for line in lines for name in names)
-        print("named:" if is_named else "UNNAMED:", difference)
-        silent += [difference] * (not is_named)
-    return silent
+    def _is_dumped(self, key, name):
+        value = self.now[key].get(name)
+        return any(value == dump[key].get(name) if key in dump else not value for dump in self.dumps)
+
+    def _follows(self, key, name, value):
+        """Whether it is a true copy of what is compared elsewhere. The lost copy may have lagged behind its source."""
+        (kind, resource), old, new = key, self.lost[key], self.now[key]
+        if (kind, name) == ("port", "status") and (resource in self.up or old["device_owner"].startswith("compute:")):
+            return value == ("ACTIVE" if resource in self.up else "DOWN")
+        if (kind, name) == ("port", "security_groups"):  # The hosts show what its groups pass, and not their ids.
+            has_the_same_rules = self._rules_of(self.lost, old) == self._rules_of(self.now, new)
+            return has_the_same_rules and self.report.states("security-group", "*", "exists", False)
+        if kind != "server":
+            return False
+        if name == "addresses":
+            return value == in_order(self._addresses_of(resource))
+        if name == "uses_dhcp":
+            subnets = (
+                self.now["subnet", ip["subnet_id"]] for port in self._ports(resource) for ip in port["fixed_ips"]
+            )
+            return value == {each["cidr"]: old[name].get(each["cidr"], each["enable_dhcp"]) for each in subnets}
+        if name == "power_state":  # nova reads it on the host that the record names.
+            return value == 0 and new["host"] != old["host"]
+        if name in ("locked", "locked_reason"):
+            if self.report.states(kind, resource, "locked", True):
+                return new["locked"]
+            return self.report.keeps_column("nova.instances.locked") and self._is_dumped(key, name)
+        return False
+
+    def _ports(self, vm):
+        return [port for port in of_kind(self.now, "port").values() if port["device_id"] == vm]
+
+    def _addresses_of(self, vm):
+        floating = of_kind(self.now, "floatingip").values()
+        return [
+            [port["mac_address"], ip]
+            for port in self._ports(vm)
+            for ip in (*fixed_ips(port), *(it["floating_ip_address"] for it in floating if it["port_id"] == port["id"]))
+        ]
+
+    @staticmethod
+    def _rules_of(listed, port):
+        return {rule for group in port["security_groups"] for rule in listed["security-group", group]["rules"]}
+
+    def _of_rules(self, about, group, old, new):
+        key = "security-group", group
+        dumped = self.dumps[0].get(key, {}).get("rules", {})
+        is_unconfirmed = any(each["standing"] == "dumped" for each in self.report.entries(*key, "rules"))
+        for rule in sorted(old.keys() - new.keys()):
+            named = old[rule] if rule in dumped else "*"
+            yield f"{about} has lost rule {rule}", self.report.states("security-group-rule", named, "exists", False)
+        for rule in sorted(new.keys() - old.keys()):
+            is_stated = self.report.states("security-group-rule", new[rule], "exists", True)
+            yield f"{about} has gained rule {rule}", is_stated or (is_unconfirmed and rule in dumped)
+
+    def _is_loss_named(self, key, row):
+        """If neither the dump nor a machine that answers has its id, only its kind can be named."""
+        kind = key[0]
+        if any(
+            each["standing"] != "seen" and each.get("value") is False for each in self.report.entries(*key, "exists")
+        ):
+            return kind != "port" or self._are_kept_out_of_use(row)
+        if key in self.dumps[0] or not self.report.states(kind, "*", "exists", False):
+            return False
+        unseen = set(self.dark).intersection(self.report.silent_hosts)
+        if kind == "port":
+            return (not row["device_id"] or row["host_id"] in unseen) and self._are_kept_out_of_use(row)
+        return {"server": row.get("host") in unseen, "floatingip": not row.get("port_id")}.get(kind, True)
+
+    def _are_kept_out_of_use(self, port):
+        """Whether no newer port can be given the addresses of this lost one."""
+        stand_ins = (each for each in of_kind(self.now, "port").values() if each["mac_address"] == port["mac_address"])
+        taken = {ip for each in stand_ins for ip in fixed_ips(each)}
+        return all(
+            each["ip_address"] in taken
+            or ("address", f"{each['subnet_id']}/{each['ip_address']}", "is_free") in self.report.own
+            or ("subnet", each["subnet_id"], "free_addresses") in self.report.own
+            for each in port["fixed_ips"]
+        )

@@ -1,94 +1,44 @@
-"""What a report's warnings say may be wrong. A line covers only the fields of which it speaks."""
+"""What a repair's report.json states."""
 
-import re
+import json
 
-LASTING = ("Not recovered", "Given a safe value", "Seemingly gone", "Ports whose host enforces")
-_STATE = "status OS-EXT-STS:vm_state locked locked_reason"
-# A heading, a pattern for its lines, and by kind the fields that may differ in a resource which the line names.
-# `lost` and `extra` are for the whole resource, and `dumped` is any field that has the dump's value.
-# `former-port` is a VM's field that differs only by the ports that the line names. `no-state` is the power state
-# that says `unknown`, which nova gives a VM whose record is on a host that lacks it.
-_COVERED = (
-    ("VMs locked", "", {"server": f"{_STATE} dumped"}),
-    ("VMs locked", "not restored: devices/watchdog", {"server": "flavor"}),
-    ("VMs locked", "would admit what security group", {"port": "security_groups", "security-group": "dumped"}),
-    ("VMs locked", "seems to have left it", {"server": "former-port"}),
-    ("VMs locked", "unconfirmed", {"server": "extra no-state"}),
-    ("VMs locked", "", {"volume": "attachments"}),
-    ("Hosts disabled", "", {"server": "host_status"}),
-    ("Seemingly gone", "", {"server": "extra", "volume": "extra dumped", "port": "extra"}),
-    ("Addresses withheld", "", {"port": "lost"}),
-    ("Spare ports", "", {"port": "device_id"}),
-    ("Stand-in ports", "", {"port": "lost extra"}),
-    ("Volumes put in maintenance", "", {"volume": "status attachments extra dumped", "snapshot": "status dumped"}),
-    ("Detached volumes", "", {"volume": "status os-vol-tenant-attr:tenant_id"}),
-    ("Detached volumes", "", {"snapshot": "status os-extended-snapshot-attributes:project_id"}),
-    ("Given a safe value", "has no source NAT", {"router": "external_gateway_info external_gateways"}),
-    ("Kept as in the dump", "", dict.fromkeys(("port", "network", "subnet", "floatingip", "snapshot"), "extra dumped")),
-    ("Kept as in the dump", "of the locked VM", {"server": "addresses"}),  # nova's copy of that port.
-    ("Kept as in the dump", "and no storage", {"volume": "extra"}),
-    ("Kept as in the dump", "the rules of", {"security-group": "dumped"}),
-    (
-        "Ports whose host",
-        "",
-        {"port": "security_groups", "server": "security_groups", "security-group": "extra dumped"},
-    ),
-    ("Given a safe value", "is single-attach", {"volume": "multiattach"}),
-    ("Given a safe value", "shelved again", {"server": "locked"}),
-    ("Not recovered", "keeps its former type", {"volume": "volume_type volume_type_id"}),
-    ("Not recovered", "has lost its name and type", {"volume": "volume_type volume_type_id"}),
-    ("Not recovered", "and type, and its owner", {"volume": "os-vol-tenant-attr:tenant_id"}),
-    ("Not recovered", "Snapshot .* has lost its owner", {"snapshot": "os-extended-snapshot-attributes:project_id"}),
-    (
-        "Not recovered",
-        "Network .* (has no owner|and its owner)",
-        dict.fromkeys(("network", "subnet", "port"), "project_id tenant_id"),
-    ),
-    ("Not recovered", "Network .* its tunnel's number", {"network": "provider:segmentation_id"}),
-    ("Not recovered", "Security group .* has no owner", {"security-group": "project_id tenant_id"}),
-    ("Not recovered", "Router .* has no owner", {"router": "project_id tenant_id"}),
-    ("Not recovered", "has lost its name and pools", {"subnet": "allocation_pools"}),
-    ("Not recovered", "Subnet .* is not added: no port uses it", {"subnet": "lost", "network": "lost-subnet"}),
-    ("Not recovered", "IPv6 mode", {"subnet": "ipv6_address_mode ipv6_ra_mode"}),
-    ("Not recovered", "It has no gateway", {"subnet": "gateway_ip"}),
-    ("Not recovered", "gets DNS server", {"subnet": "dns_nameservers"}),
-    ("Not recovered", "has a new MAC address", {"port": "mac_address"}),
-    ("Not recovered", "with the new port", {"port": "lost extra"}),
-    ("Not recovered", "is dissociated", {"floatingip": "port_id port_details fixed_ip_address router_id status"}),
-    ("Not recovered", "but no extra specs", {"server": "flavor"}),
-    ("Not recovered", "keeps image", {"server": "image"}),
-    ("Not recovered", "gets a new number", {"server": "OS-EXT-SRV-ATTR:instance_name"}),
-    (
-        "Not recovered",
-        "Port .* (leaves|kept out of|will pass more)",
-        {"port": "security_groups", "server": "security_groups"},
-    ),
-    ("Not recovered", "a rule that its host does not enforce", {"security-group": "dumped"}),
-    ("Not recovered", "It keeps the rules, in security group", {"security-group": "extra"}),
-    ("No agent reads", "Security groups as such", {"security-group": "lost", "server": "security_groups"}),
-    ("No agent reads", "Floating IPs that lead nowhere", {"floatingip": "lost", "port": "lost"}),
-    ("No agent reads", "Owners' locks", {"server": "locked locked_reason"}),
-)
+LASTING = ("lost", "made-safe", "seen")  # A later repair finds these in its dump, and cannot name them again.
 
 
-def _parts(report):
-    return re.split(r"\n(?=\S)", report)
+class Report:
+    def __init__(self, whole, earlier=None):
+        assert whole["format"] == 1
+        self.whole, self.silent_hosts = whole, whole["silent_hosts"]
+        self.own = {(each["kind"], each["id"], each["field"]): each for each in whole["resources"]}
+        self._earlier = earlier.own if earlier else {}
+        self._dumped_columns = {
+            f"{each['service']}.{each['table']}.{column}"
+            for each in whole["columns"]
+            for column in each["columns"]
+            if each["standing"] == "dumped"
+        }
 
+    @classmethod
+    def of(cls, repair, earlier=None):
+        return cls(json.loads((repair / "report.json").read_text()), earlier)
 
-def lasting(report):
-    """What no later repair takes back."""
-    return "\n".join(part for part in _parts(report) if part.startswith(LASTING))
+    def entries(self, kind, resource, field):
+        """Those that speak of this field, with an earlier report's that still hold."""
+        own = (self.own.get((kind, resource, name)) for name in (field, "*"))
+        earlier = self._earlier.get((kind, resource, field))
+        return [each for each in (*own, earlier and earlier["standing"] in LASTING and earlier) if each]
 
+    def states(self, kind, resource, field, value):
+        return any(each.get("value", ...) == value for each in self.entries(kind, resource, field))
 
-def warnings(*reports):
-    """Each line, with a kind of resource and the fields of that which it covers."""
-    return [
-        (line, kind, set(fields.split()))
-        for report in reports
-        for part in _parts(report)
-        for heading, pattern, covered in _COVERED
-        if part.startswith(heading)
-        for line in part.splitlines()[1:]
-        if re.search(pattern, line)
-        for kind, fields in covered.items()
-    ]
+    def keeps_column(self, column):
+        return column in self._dumped_columns
+
+    def values(self, kind, field):
+        """By resource, this repair's entry for that field."""
+        return {resource: each for (of, resource, name), each in self.own.items() if (of, name) == (kind, field)}
+
+    def locks(self):
+        """By VM, the reasons for its lock."""
+        held = ((vm, each) for vm, each in self.values("server", "locked").items() if each["standing"] == "withheld")
+        return {vm: each["why"].removeprefix(f"{vm} (").removesuffix(")").split("; ") for vm, each in held}
