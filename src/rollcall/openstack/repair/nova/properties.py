@@ -108,7 +108,7 @@ def differing(vm: Fact, ports: list[Fact], recorded: dict[str, str], of_flavor: 
     features = {word for fact in (vm, *ports) for word in fact["features"].split()}
     keys = [key for key in _EXTRA_SPECS if key not in of_flavor]
     gained = [key for key in (*keys, "image_os_type") if _SHOWN_AS[key] in features]
-    gained += [_GUEST_AGENT] * (vm["guest_agent"] == "true")  # SPICE has a channel too.
+    gained += [_GUEST_AGENT] * (vm["guest_agent"] == "true")  # Another channel need not be its.
     asked = [key for key in (*keys, _GUEST_AGENT) if key != _QUEUES and recorded.get(key, "").lower() in _ON]
     lost = [key for key in asked if _SHOWN_AS[key] not in features]
     return [key.removeprefix("image_") for key in (*(key for key in gained if key not in recorded), *lost)]
