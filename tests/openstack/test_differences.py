@@ -249,3 +249,11 @@ def test_a_volume_that_is_none_of_the_guests_disks_is_not_mapped(complete, repai
     complete.add("attachments", **own | {"volume": SPARE, "attribute_source": "", "features": "backing-store"})
     script, report = repair(complete)
     assert not statements(script, "`block_device_mapping`", SPARE) and SPARE in held(report)
+
+
+@pytest.mark.parametrize(("other", "is_added"), [("ceph2@ceph#ceph", True), ("ceph1@other#other", False)])
+def test_a_newer_volume_goes_to_any_host_of_a_backend_that_several_serve(complete, repair, other, is_added):
+    newer = complete.one("attachments", vm=complete.vm("diskless"))["volume"]
+    script, report = repair(complete, edited(*on_backend(SPARE, other)))
+    assert bool(statements(script, "INTO `cinder`.`volumes`", newer, "'ceph1@ceph#ceph'")) == is_added
+    assert ("is not added" in report) != is_added

@@ -224,12 +224,20 @@ class Volumes:
         return next(filter(None, (self.work.servers.get(each["vm"]) for each in holders if each.reported)), None)
 
     def _backend(self, fact: Fact) -> tuple[str, str]:
-        """The one that cinder has for its pool, or else the only one that its host has. Its type is lost."""
+        """The one that cinder has for its pool, or else the only one that its host has. Its type is lost.
+
+        Where several hosts serve one backend, as in a cluster, any will do. One that is enabled comes first.
+        """
         host = self.work.evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
         own = {f"{service}#{service.partition('@')[2]}" for service in self._services if storage_host(service) == host}
         backends = self._backends.of(fact) or own
         default = next((row.id for row in self.cinder.current(schema.VolumeType) if row.name == DEFAULT_TYPE), "")
-        return min(backends) if len(backends) == 1 else "", default
+        is_one = len({backend.partition("@")[2] for backend in backends}) == 1
+        return min(backends, key=lambda each: (not self._is_served(each), each)) if is_one else "", default
+
+    def _is_served(self, backend: str) -> bool:
+        service = self._services.get(backend.partition("#")[0])
+        return service is not None and service.disabled != "1"
 
     def _delete(self, row: schema.Volume) -> None:
         self.work.change(Topic.DELETED, f"volume {row.id}", seen("volume", row.id, exists=False))
