@@ -8,6 +8,8 @@ from tests.openstack.samples import dump_text, locked, section
 from tests.openstack.test_kinds_and_marks import with_columns, with_notes
 from tests.openstack.test_understood import statements
 
+NEWER = "5a5a5a5a-0000-4000-8000-000000000000"
+
 
 @pytest.mark.parametrize(
     "task", ["resize_prep", "resize_migrating", "resize_migrated", "resize_finish", "resize_reverting"]
@@ -31,3 +33,23 @@ def test_a_resize_that_awaited_its_owner_stands_and_is_named(complete, repair, w
     script, report = repair(complete, with_notes(with_columns(dump_text(), "instances", vm, **state), vm, notes))
     assert statements(script, vm, "`migration_context` = NULL") and vm not in locked(report)
     assert f"{vm}_resize" in "".join(section(report, "Not recovered"))
+
+
+@pytest.mark.parametrize("name", ["steady", "pioneer"], ids=["in the dump", "newer"])
+@pytest.mark.parametrize("power", ["running", "stopped"])
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_a_folder_that_a_host_has_set_aside_locks_its_vm_unless_that_runs(complete, repair, name, power, is_listed):
+    vm = complete.vm(name)
+    complete.change("vms", {"vm": vm}, power=power)
+    assert vm not in locked(repair(complete)[1])
+    complete.change("hosts", {"host": "hv1"}, resizing=vm if is_listed else "*")
+    report = repair(complete)[1]
+    assert (vm in locked(report)) == (power == "stopped")
+    assert (f"{vm}_resize" in report) == (is_listed or power == "stopped")
+
+
+def test_a_vm_whose_only_trace_is_that_folder_is_not_gone(complete, repair, tmp_path):
+    vm = complete.vm("doomed")
+    complete.change("hosts", {"host": "hv2"}, resizing=f"{vm} {NEWER}")
+    script, report = repair(complete, approve=f"vm {vm}")
+    assert "'deleted'" not in script and vm in locked(report) and f"hv2 has a folder {NEWER}_resize" in report

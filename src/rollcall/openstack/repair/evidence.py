@@ -13,7 +13,8 @@ import msgspec
 
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
-from rollcall.model.tables import MAX_FIELD_BYTES
+from rollcall.model.machine import RESIZING
+from rollcall.model.tables import MAX_FIELD_BYTES, gathered
 
 # The columns of ips.csv that are read.
 _OWN = ("subnet", "ip", "port", "mac")
@@ -155,6 +156,11 @@ class Evidence:
             for host, fact in self.hosts.items()
             if (fact["state"] == "unknown" or "vms" in fact["unsure"].split()) and fact["kind"] in ("hypervisor", "")
         )
+        # By VM, or `ANY_VM`, the hosts that have a folder which nova set aside for a resize.
+        self.resizing: dict[str, list[str]] = defaultdict(list)
+        for host, fact in sorted(self.hosts.items()):
+            for vm in () if fact.absent or not fact.as_reported(RESIZING) else gathered(fact, RESIZING):
+                self.resizing[vm].append(host)
         self.hosts_whole = self.manifest.get("hosts_whole") is True
         self.left_out: list[str] = []  # The dump's hypervisors that were to have no agent. `Hypervisors` finds them.
         self._is_unsure_of_attachments = any("attachments" in fact["unsure"] for fact in self.hosts.values())

@@ -7,6 +7,7 @@ from msgspec import UNSET
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
 from rollcall.model.errors import BadInput
+from rollcall.model.machine import ANY_VM
 from rollcall.openstack.repair import understood
 from rollcall.openstack.repair.entries import dumped, lost, made_safe, seen
 from rollcall.openstack.repair.evidence import Fact
@@ -88,20 +89,39 @@ class Servers:
                         self.own_buses[device.instance_uuid][device.device_name] = device.disk_bus
 
     def repair(self) -> None:
-        for uuid in sorted(self.rows.keys() | self.work.evidence.vms.keys()):
-            fact = self.work.evidence.vms.get(uuid, Fact())
+        evidence = self.work.evidence
+        for uuid in sorted(self.rows.keys() | evidence.vms.keys() | evidence.resizing.keys() - {ANY_VM}):
+            fact = evidence.vms.get(uuid, Fact())
             if fact.reported:
                 self._reported(fact)
             elif uuid in self.rows and not is_deleted(self.rows[uuid][1]):
                 self._unreported(*self.rows[uuid], fact)
             if uuid in self.rows and not is_deleted(self.rows[uuid][1]):
                 self._check_task(self.rows[uuid][1], fact)
+            self._check_folder(uuid, fact)
         self._clear_pending_work()
 
     def _check_task(self, row: schema.Instance, fact: Fact) -> None:
         """The repair drops the task, by which nova would have put the disk back. A guest that runs has its disk."""
-        if row.task_state in _COPYING_TASKS and not (fact.live and fact["power"] in ("running", "paused")):
+        if row.task_state in _COPYING_TASKS and not _has_a_guest(fact):
             self.work.doubt(row.uuid, Doubt.INEXACT, _CUT_SHORT.format(row.uuid))
+
+    def _check_folder(self, vm: str, fact: Fact) -> None:
+        """For a resize that began after the dump. The lock lasts until the folder is put back or removed."""
+        resizing = self.work.evidence.resizing
+        is_recorded = vm in self.work.servers or (vm in self.rows and not is_deleted(self.rows[vm][1]))
+        if hosts := resizing.get(vm):
+            where = f"{hosts[0]} has a folder {vm}_resize"
+            if _has_a_guest(fact):
+                self.work.note(Topic.LOST, f"VM {vm} runs, but {where}. That resize can be reverted no more.")
+            elif is_recorded:
+                why = f"its resize may have been cut short: {where}. Put that back, or remove it if its disk is whole"
+                self.work.doubt(vm, Doubt.UNKNOWN, why)
+            else:
+                self.work.note(Topic.LOST, f"nova lacks VM {vm}, but {where}, which may have its only disk.")
+        elif is_recorded and fact["host"] in resizing.get(ANY_VM, ()) and not _has_a_guest(fact):
+            why = f"{fact['host']} cannot list its folders, so a resize may have set this one's aside as {vm}_resize"
+            self.work.doubt(vm, Doubt.UNKNOWN, why)
 
     def _reported(self, fact: Fact) -> None:
         uuid, hypervisor = fact["vm"], self.hypervisors.of(fact["host"])
@@ -402,7 +422,7 @@ class Servers:
             self.locks.unproven[row.uuid] = _SHELVED_AGAIN.format(snapshot)
         is_in_sight = not row.host or self.hypervisors.is_in_sight(row.host)
         # The store proves absence without the hosts that were left out.
-        is_absent = fact.absent and not self.work.evidence.left_out
+        is_absent = fact.absent and not self.work.evidence.left_out and row.uuid not in self.work.evidence.resizing
         if fact["state"] == "unknown" or (not is_absent and is_in_sight and self.work.evidence.has_blind_spot):
             self.work.doubt(row.uuid, Doubt.UNKNOWN, fact["reason"] or "it may be on a host that has not reported")
             return
@@ -466,6 +486,10 @@ class Servers:
             if request.instance_uuid not in self.rows and request.instance_uuid not in self.work.servers:
                 self.work.writer(self.api).delete("instance_mappings", {"instance_uuid": request.instance_uuid})
                 self.placement.free(request.instance_uuid)
+
+
+def _has_a_guest(fact: Fact) -> bool:
+    return fact.live and fact["power"] in ("running", "paused")
 
 
 def _is_certain(fact: Fact) -> bool:
