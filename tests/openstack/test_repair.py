@@ -94,3 +94,9 @@ def test_an_export_that_lacks_a_table_is_refused(complete, repair):
     (complete.folder / "attachments.csv").unlink()
     with pytest.raises(BadInput, match="attachments"):
         repair(complete)
+
+
+def test_each_table_that_the_script_makes_has_a_primary_key(complete, repair):
+    """MySQL can be set to demand one, also of a temporary table."""
+    made = [line for line in repair(complete)[0].splitlines() if line.startswith("CREATE") and " LIKE " not in line]
+    assert made and all("PRIMARY KEY" in line for line in made)

@@ -11,6 +11,8 @@ from rollcall.openstack.repair.work import Work
 
 # The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
 LEAP = 100_000
+# A guard's column, which refuses NULL, and a key: MySQL's `sql_require_primary_key` covers temporary tables too.
+_GUARD = "INT NOT NULL, id INT AUTO_INCREMENT PRIMARY KEY"
 IS_VERIFIED = "SET @rollcall_verified = 1;\n"
 
 
@@ -30,8 +32,8 @@ def require_current_agents(evidence: Evidence) -> None:
 def require_verification(work: Work) -> None:
     guard = work.writer(work.databases.one("neutron")).table("rollcall_verified")
     work.script.about("Stop here unless `rollcall verify` has compared the result with what runs")
-    work.script.add(f"CREATE TEMPORARY TABLE {guard} (run_rollcall_verify_and_apply_verified_sql INT NOT NULL)")
-    work.script.add(f"INSERT INTO {guard} VALUES (@rollcall_verified)")
+    work.script.add(f"CREATE TEMPORARY TABLE {guard} (run_rollcall_verify_and_apply_verified_sql {_GUARD})")
+    work.script.add(f"INSERT INTO {guard} VALUES (@rollcall_verified, NULL)")
     work.script.add(f"DROP TEMPORARY TABLE {guard}")
 
 
@@ -43,10 +45,10 @@ def require_the_dumped_database(work: Work) -> None:
     names = sorted({database.name for service in schema.OF_SERVICE for database in work.databases.all(service)})
     mark = condition({"table_schema": names, "table_name": UNFINISHED})
     marks = f"information_schema.tables WHERE {mark}"
-    work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_restore_has_not_finished INT NOT NULL)")
-    work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF(COUNT(*), NULL, 1) FROM {marks}))")
+    work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_restore_has_not_finished {_GUARD})")
+    work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF(COUNT(*), NULL, 1) FROM {marks}), NULL)")
     work.script.add(f"DROP TEMPORARY TABLE {guard}")
-    work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_database_is_not_the_one_in_the_dump INT NOT NULL)")
+    work.script.add(f"CREATE TEMPORARY TABLE {guard} (the_database_is_not_the_one_in_the_dump {_GUARD})")
     tests = []
     for service, kind in (("nova", schema.Instance), ("neutron", schema.Standard), ("cinder", schema.Volume)):
         for database in work.databases.all(service):
@@ -59,7 +61,7 @@ def require_the_dumped_database(work: Work) -> None:
     tests.append((placement, schema.Provider.table, f"COALESCE(SUM(generation), 0) = {generations}"))
     for database, table, test in tests:
         source = work.writer(database).table(table)
-        work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF({test}, 1, NULL) FROM {source}))")
+        work.script.add(f"INSERT INTO {guard} VALUES ((SELECT IF({test}, 1, NULL) FROM {source}), NULL)")
     work.script.add(f"DROP TEMPORARY TABLE {guard}")
 
 
