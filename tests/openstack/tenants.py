@@ -25,6 +25,7 @@ class Tenants(Export):
         self.copy.write_bytes(gzip.decompress((folder / "northbound.db.gz").read_bytes()))
         _, self._schema, _, rows = self.copy.read_text().splitlines()
         self.ovn = json.loads(rows)
+        self.change("hosts", {"host": "controller"}, default_dns="192.0.2.53")  # The sample is older than this.
 
     def list_members(self):
         """No host lists them under OVN."""

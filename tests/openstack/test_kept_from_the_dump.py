@@ -42,7 +42,8 @@ def test_a_stopped_domain_stays_suspended_only_with_its_saved_memory(complete, r
 def test_a_vm_that_was_being_built_gets_what_nova_writes_at_its_launch(complete, repair):
     vm = complete.vm("steady")
     assert not statements(repair(complete)[0], vm)
-    script, report = repair(complete, edited(rf"(?m)^(\(.*)'2027[^']*'(,NULL,'steady'.*'{vm}')", r"\1NULL\2"))
+    text = edited(rf"(?m)^(\(.*)'2027[^']*'(,NULL,'steady'.*'{vm}')", r"\1NULL\2")
+    script, report = repair(complete, re.sub(rf"'\[.*ovs_interfaceid.*\]'(,'{vm}')", r"'[]'\1", text))
     assert statements(script, vm, "`launched_at` = '2027", "'/dev/vda'") and vm not in locked(report)
     assert statements(script, vm, "INTO `nova`.`block_device_mapping`", "'/dev/vda'")
     assert statements(script, vm, "`instance_info_caches`", port_of(complete, "steady"))

@@ -61,3 +61,19 @@ def test_and_gets_its_ports_address(complete, repair, lagged, is_in_doubt):
     text = samples.dump_text().replace(rf"\"{ip}\"", r"\"198.51.100.30\"", -1 if lagged else 0)
     updates = statements(repair(complete, text)[0], "`instance_info_caches` SET `network_info`", vm)
     assert [f'"{ip}"' in each for each in updates] == [True] * lagged
+
+
+@pytest.mark.parametrize("is_unseen", [False, True])
+@pytest.mark.parametrize(
+    ("old", "stale"),
+    [(r"\"mtu\": 1450", r"\"mtu\": 777"), (r"\"dns\": []", r"\"dns\": [{\"address\": \"192.0.2.7\"}]")],
+)
+def test_so_does_all_else_that_lagged_though_nothing_else_of_its_vm_has_changed(
+    complete, repair, old, stale, is_unseen
+):
+    vm = complete.vm("steady")
+    if is_unseen:
+        complete.change("vms", {"vm": vm}, state="unknown", reason="silent", source="backup")
+    assert old in samples.dump_text() and not statements(repair(complete)[0], "`instance_info_caches`", vm)
+    (update,) = statements(repair(complete, samples.dump_text().replace(old, stale))[0], "`instance_info_caches`", vm)
+    assert old.replace("\\", "") in update and stale.replace("\\", "") not in update

@@ -1,5 +1,9 @@
 """What nothing runs on is named, and is not said to be up."""
 
+import re
+
+import pytest
+
 from tests.openstack.samples import section
 from tests.openstack.tenants import IDS, Tenants, dump_text
 from tests.openstack.test_differences import ipv4
@@ -19,6 +23,18 @@ def test_a_port_from_ovn_is_active_only_if_it_is_up_there(tmp_path, repair):
     script, _ = repair(cloud, dump_text(), northbound=cloud.copy)
     for port, status in (("virtual", "'DOWN'"), ("tagged", "'ACTIVE'")):
         assert statements(script, "INTO `neutron`.`ports`", IDS[port], status)
+
+
+@pytest.mark.parametrize(("is_up", "power"), [(True, "running"), (False, "running"), (True, "stopped")])
+def test_so_is_one_that_the_dump_has(tmp_path, repair, is_up, power):
+    cloud = Tenants(tmp_path / "export")
+    port = cloud.one("ports", vm=cloud.vm("steady"))["port"]
+    cloud.change("vms", {"name": "steady"}, power=power)
+    cloud.in_ovn("Logical_Switch_Port", port)["up"] = is_up
+    cloud.save()
+    wanted, other = ("ACTIVE", "DOWN") if is_up and power == "running" else ("DOWN", "ACTIVE")
+    text = re.sub(rf"(?m)^(\(.*'{port}'.*,1,)'ACTIVE'(.*compute:)", rf"\1'{other}'\2", dump_text())
+    assert statements(repair(cloud, text, northbound=cloud.copy)[0], f"`ports` SET `status` = '{wanted}'", port)
 
 
 def test_the_groups_to_which_a_newer_rule_may_belong_are_named(complete, repair):
@@ -41,6 +57,7 @@ def test_a_newer_port_on_no_host_gets_a_stand_in_and_no_lasting_rule(complete, r
 
 def test_a_dns_server_from_ovn_is_named_also_if_the_dump_had_another(tmp_path, repair):
     cloud = Tenants(tmp_path / "export")
+    cloud.change("hosts", {"host": "controller"}, default_dns="")
     text = with_row(dump_text(), "dnsnameservers", f"'192.0.2.39','{IDS['blue4']}',0")
     assert f"Subnet {IDS['blue4']} gets DNS server" in repair(cloud, text, northbound=cloud.copy)[1]
 

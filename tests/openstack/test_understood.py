@@ -76,7 +76,8 @@ def test_an_unshelved_vm_keeps_its_image(complete, repair):
 
 def test_no_port_gets_another_vms_bridge(complete, repair):
     text = edited(rf"(\('{port_of(complete, 'holder')}','hv2','ovs'.*)br-int", r"\1tbr-0a1b2c3d-4")
-    assert repair(complete, text) == repair(complete)
+    (line,) = statements(repair(complete, text)[0], "tbr-")  # nova's copy of that very port.
+    assert "`instance_info_caches`" in line and complete.vm("holder") in line
 
 
 def test_a_trunk_that_has_moved_keeps_its_bridge(complete, repair):
@@ -105,7 +106,10 @@ def test_passed_through_cards_that_the_dump_has_stay_as_they_are(complete, repai
     vm, port = complete.vm("steady"), port_of(complete, "steady")
     complete.change("ports", {"port": port}, vif="hostdev", mac="", network="", features="unmatched", firewall="")
     complete.remove("ips", port=port)
-    script, report = repair(complete, edited(rf"(\('{port}','hv1',)'ovs','normal'", r"\1'hw_veb','direct'"))
+    text = edited(rf"(\('{port}','hv1',)'ovs','normal'", r"\1'hw_veb','direct'")
+    (copy,) = re.findall(rf"(?m)^.*ovs_interfaceid.*{port}.*$", text)
+    text = text.replace(copy, copy.replace('"ovs\\"', '"hw_veb\\"').replace('"normal', '"direct'))
+    script, report = repair(complete, text)
     assert not statements(script, port) and vm not in locked(report)
 
 

@@ -147,7 +147,6 @@ def test_the_script_stops_at_an_unfinished_restore_of_any_database(complete, rep
     assert all(f"'{name}'" in guard for name in ("nova", "nova_api", "placement", "neutron", "cinder"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/ovn-hides-defaults-and-deletions.md")
 def test_neutrons_default_dns_server_does_not_become_a_subnets_own(tmp_path):
     cloud = Tenants(tmp_path / "export")
     write_repair(cloud.folder, [tenants.DUMP], tmp_path / "out", northbound=cloud.copy)

@@ -26,6 +26,8 @@ REREADING = "rereading"  # Likewise: how many of its readings are still from bef
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
+# Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or the second word.
+DEFAULT_DNS, NO_DNS = "default_dns", "none"
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

@@ -14,7 +14,7 @@ fi
 
 unset http_proxy https_proxy HTTP_PROXY HTTPS_PROXY all_proxy ALL_PROXY
 export PATH=$PATH:/usr/sbin:/sbin
-for folder in "$ROLLCALL_LAB" /run /dev/shm /etc/ceph; do
+for folder in "$ROLLCALL_LAB" /run /dev/shm /etc/ceph /etc/neutron; do
     if [ -d "$folder" ]; then mount -t tmpfs -o mode=755 lab "$folder"; fi
 done
 mount -t sysfs lab /sys

@@ -68,6 +68,8 @@ class Cloud:
     def install(self):
         ZED.write_launchers()
         self.driver.start()
+        # Where an agent finds the settings of a server that is stopped.
+        Path("/etc/neutron/neutron.conf").symlink_to(self._config(self.controller, "neutron"))
         for node in self.hypervisors.values():
             self.driver.join(node)
         together(lambda: start_ceph(self.storage), self._start_bus, self._create_databases)

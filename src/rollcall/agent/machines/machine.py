@@ -9,11 +9,12 @@ from rollcall.agent.machines import processes, programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import image_cache, nova, qemu
 from rollcall.agent.machines.legacy import DAEMONS, Legacy
-from rollcall.agent.machines.network import extensions
+from rollcall.agent.machines.network import default_dns, extensions
 from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import (
+    DEFAULT_DNS,
     MACHINE,
     REPORT_FORMAT,
     REREADING,
@@ -238,6 +239,7 @@ class Machine:
             fields["omits"] = " ".join(sorted({*fields["omits"].split(), "stopped"}))
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
         fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
+        fields[DEFAULT_DNS] = fields.get(DEFAULT_DNS) or default_dns.servers([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
         fields[RESTARTING] = " ".join(restarting)

@@ -1,7 +1,7 @@
 """The wiring that neutron would write into OVN from its own database."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import repeat
 from typing import TypeVar
 
@@ -26,15 +26,20 @@ _OVNS_NAMES = {
 }
 
 
+def of_version(ips: Iterable[str], cidr: str) -> list[str]:
+    """Return the addresses that have the IP version of this range."""
+    return [ip for ip in ips if (":" in ip) == (":" in cidr)]
+
+
 class _Profile(msgspec.Struct, frozen=True):
     parent_name: str = ""
     tag: int = 0
 
 
 class Recorded(wiring.Wiring):
-    def __init__(self, neutron: Database, release: str) -> None:
+    def __init__(self, neutron: Database, release: str, default_dns: Sequence[str] = ()) -> None:
         super().__init__()
-        self._neutron, self.release = neutron, release
+        self._neutron, self.release, self._default_dns = neutron, release, default_dns
         self.subnets = {row.id: row for row in neutron.rows(schema.Subnet)}
         self._allocations = grouped(neutron.rows(schema.IpAllocation), lambda row: row.port_id)
         self.policies = self._policies()
@@ -74,10 +79,11 @@ class Recorded(wiring.Wiring):
         for subnet in self.subnets.values():
             if subnet.enable_dhcp == "1" and subnet.ipv6_address_mode != "slaac":
                 own_routes = {(range_of(each.destination), each.nexthop) for each in routes[subnet.id]}
+                named = [each.address for each in servers[subnet.id]] or of_version(self._default_dns, subnet.cidr)
                 self.dhcp[subnet.id] = wiring.Dhcp(
                     cidr=range_of(subnet.cidr),
                     gateway=subnet.gateway_ip,
-                    dns=tuple(each.address for each in servers[subnet.id] if each.address not in NO_SERVER.values()),
+                    dns=tuple(ip for ip in named if ip not in NO_SERVER.values()),
                     routes=owners_routes(own_routes, subnet.gateway_ip),
                     is_stateless=subnet.ipv6_address_mode == "dhcpv6-stateless",
                 )

@@ -163,7 +163,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
     """VMs come first: what becomes of a port or an attachment depends on its VM."""
     neutron = work.databases.one("neutron")
     size = sum(len(batch) for batches in neutron.batches.values() for batch in batches) if work.northbound else 0
-    with aside(partial(Recorded, neutron, release_of(work.databases)), size) as recorded:
+    with aside(ovn.recording(work), size) as recorded:
         revision = safeguards.advance_revisions(work)
         servers = Servers(work, hypervisors, locks)
         servers.repair()
@@ -181,7 +181,7 @@ def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Loc
 def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:
     segments.lift()
     if work.northbound:
-        recorded = recorded or Recorded(work.databases.one("neutron"), release_of(work.databases))
+        recorded = recorded or ovn.recording(work)()
         ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, recorded))
     else:
         ports = _follow_hosts(work, revision)

@@ -11,11 +11,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.aside import uncollected
-from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
 from rollcall.database.mysql.scratch import Scratch
 from rollcall.model.errors import BadInput, Refused
-from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.ovn.wiring import differences
 from rollcall.openstack.repair import sql
 from rollcall.openstack.repair.evidence import Evidence
@@ -158,7 +156,7 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
 def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Iterator[Difference]:
     yield from map(Difference, _unallocated(work))
     if work.northbound:
-        recorded = Recorded(work.databases.one("neutron"), release_of(work.databases))
+        recorded = ovn.recording(work)()
         yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
         plugged = {port for port, fact in work.evidence.ports.items() if fact.reported and not is_provisioned(port)}
         yield from map(Difference, differences(work.northbound, recorded, plugged))

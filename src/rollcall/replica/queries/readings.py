@@ -50,6 +50,7 @@ _MARKS = frozenset(
         "folders",
         "rereading",
         "resizing",
+        "default_dns",
         "restarting",
         "dhcp_ranges",
         "in_trash",

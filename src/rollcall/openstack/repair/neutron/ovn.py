@@ -5,13 +5,16 @@ applied only once `verify` has compared its result with that database. See journ
 """
 
 import shlex
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from functools import partial
 from pathlib import Path
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.machine import NEUTRON_SERVERS, SERVER_ROLE
+from rollcall.model.machine import DEFAULT_DNS, NEUTRON_SERVERS, NO_DNS, SERVER_ROLE
 from rollcall.openstack.ovn.copy import HOW_TO_COPY
+from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.ovn.running import Running
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.policy import Driver
@@ -51,6 +54,27 @@ def vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
     return running
 
 
+def _servers(work: Work) -> set[str]:
+    """A server that is stopped in good order removes its row, so a later dump may name none."""
+    listed = {host for host, fact in work.evidence.hosts.items() if SERVER_ROLE in fact["roles"].split()}
+    return listed.union(work.databases.one("neutron").column(schema.Server, "hostname"))
+
+
+def default_dns(work: Work) -> list[str] | None:
+    """Return the DNS servers of a subnet that has none, or None unless the settings that agents can read agree."""
+    servers = _servers(work)
+    facts = (
+        fact for host, fact in work.evidence.hosts.items() if fact.live and {host, fact["openstack_host"]} & servers
+    )
+    said = {fact.as_reported(DEFAULT_DNS) for fact in facts} - {""}
+    return said.pop().removeprefix(NO_DNS).split() if len(said) == 1 else None
+
+
+def recording(work: Work) -> Callable[[], Recorded]:
+    """Return a function, fit for another process, that works out what neutron would write into OVN."""
+    return partial(Recorded, work.databases.one("neutron"), release_of(work.databases), default_dns(work) or ())
+
+
 def require_held_servers(work: Work, isolated: Collection[str]) -> None:
     """An operator's word counts for a host that no agent sees, and never against an agent's."""
     if Driver.OVN not in work.drivers:
@@ -58,10 +82,7 @@ def require_held_servers(work: Work, isolated: Collection[str]) -> None:
             raise BadInput("--northbound is for a cloud that uses OVN, and by its dump this one does not")
         return
     hosts = work.evidence.hosts
-    # A server that is stopped in good order removes its row, so a later dump may name none.
-    servers = set(work.databases.one("neutron").column(schema.Server, "hostname"))
-    servers |= {host for host, fact in hosts.items() if SERVER_ROLE in fact["roles"].split()}
-    unseen = {host: why for host, why in work.evidence.unseen(sorted(servers)).items() if host not in isolated}
+    unseen = {host: why for host, why in work.evidence.unseen(sorted(_servers(work))).items() if host not in isolated}
     running = [
         f"{host} runs {daemon}"
         for host, fact in sorted(hosts.items())

@@ -52,9 +52,6 @@ class Ports:
         self.assignments = Assignments(work, addresses)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.added: dict[str, schema.Port] = {}
-        self.changed_vms: set[str] = set()
-        self.renumbered: set[str] = set()  # Ports whose addresses nova must copy anew, also if they are unseen.
-        self.floating: dict[tuple[str, str], list[str]] = {}  # By port and fixed address. `repair_caches` fills it.
         self._stand_ins: set[str] = set()
         self._unplugged: set[tuple[str, str]] = set()
 
@@ -109,10 +106,8 @@ class Ports:
     def _follow_network(self, reported: dict[str, Fact]) -> None:
         """For what the network's own servers tell of ports. DHCP has the addresses of unseen ones."""
         for port, leases in self._leases.items():
-            unseen = None if port in reported else self.rows.get(port)
-            if unseen and self.assignments.follow_unseen(unseen, leases, self._is_vacant):
-                self.changed_vms.add(unseen.device_id)
-                self.renumbered.add(port)
+            if port in self.rows and port not in reported:
+                self.assignments.follow_unseen(self.rows[port], leases, self._is_vacant)
 
     def is_still_of(self, port: str, vm: str) -> bool:
         return port in self.rows and self.rows[port].device_id == vm and (port, vm) not in self._unplugged
@@ -175,7 +170,6 @@ class Ports:
     def _unplug(self, row: schema.Port) -> None:
         """Tell nova that the VM which the dump names has the port no more."""
         self._unplugged.add((row.id, row.device_id))
-        self.changed_vms.add(row.device_id)
         if server := self.work.servers.get(row.device_id):
             where = {"uuid": row.id, "instance_uuid": row.device_id, "deleted": 0}
             self.work.writer(server.cell).update("virtual_interfaces", where, GONE)
@@ -214,19 +208,18 @@ class Ports:
             nova.update("virtual_interfaces", key, GONE)
             nova.insert("virtual_interfaces", {**NEW, **key, "uuid": port, "instance_uuid": vm})
         binding = self.bindings.bind(row, fact, server.host)
-        if self._follow_host(row, fact, server) or is_plugged_anew:
-            self.changed_vms.add(vm)
+        self._follow_host(row, fact, server)
         if port in self.rows and self.work.script.changes > changes:
             self.work.note(Topic.CORRECTED, about)
         self.plugged[vm].append(Plugged(fact, row, binding))
 
-    def _follow_host(self, row: schema.Port, fact: Fact, server: Server) -> bool:
-        """For the port's link, firewall and addresses. Returns whether the addresses have changed."""
+    def _follow_host(self, row: schema.Port, fact: Fact, server: Server) -> None:
+        """For the port's link, firewall and addresses."""
         if self.work.evidence.is_in_use(fact):
             self._keep_link(row, fact, server)
         if row.id in self.rows:
             self.security.keep(row.id, fact, server)
-        return self.assignments.repair(row, fact, is_new=row.id not in self.rows)
+        self.assignments.repair(row, fact, is_new=row.id not in self.rows)
 
     def _keep_link(self, row: schema.Port, fact: Fact, server: Server) -> None:
         """neutron's agent wires a port, or cuts it off, by `admin_state_up`."""
@@ -345,7 +338,7 @@ class Ports:
         usual = {"name": "", "admin_state_up": 1, "status": status, "ip_allocation": "immediate"}
         columns = msgspec.structs.asdict(row) | usual | {"project_id": project}
         insert_resource(self.sql, "ports", columns, self.networks.revision)
-        self.added[row.id] = row
+        self.added[row.id] = msgspec.structs.replace(row, status=status)
         self._by_mac[row.network_id, row.mac_address] = row.id
 
     def _secure(self, port: str, fact: Fact, server: Server) -> None:

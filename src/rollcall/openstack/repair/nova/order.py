@@ -29,7 +29,6 @@ def order_cards(work: Work, ports: Ports) -> None:
         server = work.servers[vm]
         if server.is_half_built or seen != [card for card in dumped if card in seen]:
             _reorder(work, vm, "cards", "virtual_interfaces", "uuid", [card.id for card in seen])
-            ports.changed_vms.add(vm)
 
 
 def order_volumes(work: Work) -> None:

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from rollcall.backup.openstack import schema
 from rollcall.openstack.ovn import wiring
-from rollcall.openstack.ovn.recorded import NO_SERVER, Recorded
+from rollcall.openstack.ovn.recorded import NO_SERVER, Recorded, of_version
 from rollcall.openstack.ovn.running import Running, range_of
 from rollcall.openstack.repair import entries
+from rollcall.openstack.repair.neutron import ovn
 from rollcall.openstack.repair.neutron.networks import Network, Networks, Subnet, delete_resource, insert_resource
 from rollcall.openstack.repair.sql import label
 from rollcall.openstack.repair.work import Topic, Work, derived_id
@@ -29,10 +30,7 @@ class OvnNetworks(Networks):
                 self._held[wired.network, range_of(address)][port] = address.partition("/")[0]
             if running.about[port].owner == wiring.METADATA:
                 self._owners[wired.network] = running.about[port].project
-        # Of the subnets that have no DNS servers in the dump, by IP version, how many are given some and how many none.
-        unset = (running.dhcp.get(subnet) for subnet in recorded.dhcp if not self.settings[subnet].dns)
-        self._given_dns = Counter((6 if ":" in each.cidr else 4, bool(each.dns)) for each in unset if each)
-        self._taken_for_no_default: set[int] = set()  # IP versions.
+        self._default_dns = ovn.default_dns(work)
 
     def repair(self) -> None:
         # Those of the dump come first, since a newer one may have a segment that they gave up.
@@ -43,9 +41,6 @@ class OvnNetworks(Networks):
             self._place_subnet(network, cidr, ids.get((network, cidr), ""))
         for subnet in [subnet for subnets in self.subnets.values() for subnet in subnets]:
             self._follow_dhcp(subnet)
-        for version in sorted(self._taken_for_no_default):
-            remedy = f"If it has, give DNS server {NO_SERVER[version]} to the subnets whose guests are to get none"
-            self.work.note(Topic.UNCONFIRMED, f"that neutron has no default DNS servers for IPv{version}. {remedy}")
         for adrift in sorted(self.running.adrift - self.recorded.subnets.keys()):
             self.lost.append(ipaddress.ip_network(cidr := self.running.dhcp[adrift].cidr))
             why = "no port uses it, and OVN does not name its network. Create it again"
@@ -174,17 +169,6 @@ class OvnNetworks(Networks):
         follows_macs = all(subnet.derives(ip, ports[port].mac or "") for port, ip in held.items())
         return "slaac" * (is_advertised or follows_macs)
 
-    def _must_refuse_dns(self, subnet: Subnet, *, has_changed: bool) -> bool:
-        """For one that is given no server. Else neutron would give it the default, which only other subnets hint at."""
-        if not has_changed and self.settings[subnet.id].dns:  # It refuses in the dump.
-            return False
-        some, none = (self._given_dns[subnet.range.version, is_given] for is_given in (True, False))
-        # A few may have got servers of their own since. That is no reason to change all the others.
-        if some and (has_changed or some >= none):
-            return True
-        self._taken_for_no_default.add(subnet.range.version)
-        return False
-
     def _follow_dhcp(self, subnet: Subnet) -> None:
         served, dumped = self.running.dhcp.get(subnet.id), self.recorded.dhcp.get(subnet.id)
         about, key = f"subnet {subnet.id} ({subnet.range})", {"subnet_id": subnet.id}
@@ -198,28 +182,32 @@ class OvnNetworks(Networks):
         if not served:
             return
         changes = served.unlike(dumped)
-        if served.dns == () and self._must_refuse_dns(subnet, has_changed="dns" in changes):
-            changes["dns"] = (NO_SERVER[subnet.range.version],)
+        if served.dns == () and self._default_dns is None and not self.settings[subnet.id].dns:
+            changes["dns"] = ()  # Its owner may have refused a default since.
         if not changes:
             return
         self._switch_on(subnet)
         self.work.change(Topic.CORRECTED, f"{about}, from ovn: its DNS servers and routes")
         if "dns" in changes:
-            self.sql.delete("dnsnameservers", key)
-            if servers := list(changes["dns"]):
-                why = (
-                    "which may be neutron's default and not its own" if served.dns else "so that DHCP still names none"
-                )
-                self.work.note(
-                    Topic.LOST,
-                    f"Subnet {subnet.id} gets DNS server {', '.join(servers)}, {why}.",
-                    entries.lost("subnet", subnet.id, dns_nameservers=servers),
-                )
-            self.settings[subnet.id].dns = servers
-            for order, address in enumerate(servers):
-                self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})
+            self._follow_dns(subnet, list(changes["dns"]))
         if "routes" in changes:
             self.sql.delete("subnetroutes", key)
             self.settings[subnet.id].routes = set(changes["routes"])
             for destination, hop in sorted(changes["routes"]):
                 self.sql.insert("subnetroutes", {**key, "destination": destination, "nexthop": hop})
+
+    def _follow_dns(self, subnet: Subnet, served: list[str]) -> None:
+        """OVN has the same row for a subnet that names the default servers, and for one that names none."""
+        default = None if self._default_dns is None else of_version(self._default_dns, str(subnet.range))
+        servers = [] if served == default else served or [NO_SERVER[subnet.range.version]]
+        guessed, gets = entries.lost("subnet", subnet.id, dns_nameservers=servers), f"Subnet {subnet.id} gets"
+        if not servers:
+            self.work.state("Its guests are given neutron's default, which it may also have named itself", guessed)
+        elif default is None:
+            why = "which may be neutron's default and not its own" if served else "so that DHCP still names none"
+            unread = "No agent can read neutron's settings"
+            self.work.note(Topic.LOST, f"{gets} DNS server {', '.join(servers)}, {why}. {unread}.", guessed)
+        self.settings[subnet.id].dns = servers
+        self.sql.delete("dnsnameservers", key := {"subnet_id": subnet.id})
+        for order, address in enumerate(servers):
+            self.sql.insert("dnsnameservers", {**key, "address": address, "order": order})

@@ -66,8 +66,9 @@ class OvnPorts(Ports):
         if port not in self.running.ports:
             super()._secure(port, fact, server)
 
-    def _follow_host(self, row: schema.Port, fact: Fact, server: Server) -> bool:
-        return row.id not in self.running.ports and super()._follow_host(row, fact, server)
+    def _follow_host(self, row: schema.Port, fact: Fact, server: Server) -> None:
+        if row.id not in self.running.ports:
+            super()._follow_host(row, fact, server)
 
     def _follow_network(self, reported: dict[str, Fact]) -> None:
         plugged = {each.row.id for ports in self.plugged.values() for each in ports}
@@ -120,8 +121,17 @@ class OvnPorts(Ports):
             self._place(row, wired, changes)
         if port not in self.rows and about.name:
             self.sql.update("ports", {"id": port}, {"name": label(about.name)})
-        self._follow_addresses(row, {address.partition("/")[0] for address in wired.addresses}, about.device)
+        self._follow_addresses(row, {address.partition("/")[0] for address in wired.addresses})
         self._follow_settings(port, wired, changes)
+        self._follow_status(self.rows.get(port) or self.added[port])
+
+    def _follow_status(self, row: schema.Port) -> None:
+        """neutron sets each port's status anew as it starts, but takes hours to reach the last of a large cloud."""
+        about = self.running.about[row.id]
+        # OVN can go on saying that a port is up when its guest has gone.
+        is_up = about.is_up and self.work.evidence.is_in_use(self.work.evidence.ports.get(row.id, Fact()))
+        if not about.owner.startswith("network:") and row.status != (status := "ACTIVE" if is_up else "DOWN"):
+            self.sql.update("ports", {"id": row.id}, {"status": status})
 
     def _place(self, row: schema.Port, wired: wiring.Port, changes: dict[str, Any]) -> None:
         if "mac" in changes and (row.network_id, changes["mac"]) not in self._by_mac:
@@ -133,12 +143,10 @@ class OvnPorts(Ports):
         else:
             self.bindings.write(row.id, replace(UNBOUND, host=wired.host or "", vnic_type=wired.vnic_type or "normal"))
 
-    def _follow_addresses(self, row: schema.Port, ips: set[str], vm: str) -> None:
+    def _follow_addresses(self, row: schema.Port, ips: set[str]) -> None:
         held = list(self.addresses.of_port.get(row.id, ()))
         if {ip for _, ip in held} == ips:
             return
-        self.changed_vms.add(vm)
-        self.renumbered.add(row.id)
         for subnet, ip in held:
             if ip not in ips:
                 self.addresses.free(row.id, subnet, ip)
