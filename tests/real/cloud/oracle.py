@@ -265,7 +265,8 @@ def after_second(cloud, operator, lost, second):
 def assert_nothing_opened(lost, after):
     running = {vm for guests in lost.guests.values() for vm in guests}
     idle, moving = after.report.locks().keys() - running, lost_in_flight(lost, after.now).addresses
-    assert not (found := list(access.opened(after.lost, after.now, idle, after.dark, moving))), "\n".join(found)
+    found = list(access.opened(after.lost, after.now, lost.wiring, lost.ports, idle, after.dark, moving))
+    assert not found, "\n".join(found)
 
 
 def test_every_column_that_was_used_has_a_treatment(lost):
@@ -295,7 +296,7 @@ def test_what_still_differs_has_been_stated(after_second):
 def test_it_opens_nothing_and_closes_nothing_that_runs(lost, after_second):
     assert_nothing_opened(lost, after_second)
     moving = lost_in_flight(lost, after_second.now)
-    found = list(access.closed(lost.records, after_second.now, lost.ports.keys() - moving.ids, moving.addresses))
+    found = list(access.closed(lost.records, after_second.now, lost.wiring, lost.ports, moving.addresses))
     assert not found, "\n".join(found)
 
 

@@ -84,17 +84,23 @@ def nobodys(lost, now):
     return {ip for row in gone for ip in fixed_ips(row)} - taken
 
 
-def opened(lost, now, idle=(), dark=(), moving=()):
-    """What is open to someone whom the lost records shut out.
+def flows(lines, port):
+    return [found[1] for found in map(of_flow, lines) if found and found[0] == port]
 
+
+def opened(lost, now, wiring, running, idle=(), dark=(), moving=()):
+    """What is open to someone whom the lost records shut out, and whom the port's flows in `wiring` did too.
+
+    For a port that is not `running`, that is what it admits: whoever it sends to has rules of their own.
     `idle` are VMs that neither run nor can be started by their owners. `dark` are hosts that neutron cannot reach.
     `moving` are the addresses of a call that the loss cut short.
     """
     unused, ports = nobodys(lost, now).union(moving), of_kind(now, "port")
     for port, row in sorted(ports.items()):
         if ("port", port) in lost and row["device_id"] not in idle and row["host_id"] not in dark:
-            before = passed(lost, port, also=unused)
-            yield from (f"port {port} passes {each}" for each in passed(now, port) if not each.is_within(before))
+            before = [*passed(lost, port, also=unused), *flows(wiring, port)]
+            after = (each for each in passed(now, port) if port in running or each.direction == "ingress")
+            yield from (f"port {port} passes {each}" for each in after if not each.is_within(before))
     # A VM can be booted into any group. One with an unseen member keeps its rules, or that would lose traffic.
     unseen = {group for row in ports.values() if row["host_id"] in dark for group in row["security_groups"]}
     for group, row in sorted(of_kind(now, "security-group").items()):
@@ -108,16 +114,19 @@ def opened(lost, now, idle=(), dark=(), moving=()):
             yield f"{' '.join(key)} is {now[key]['status']} to project {now[key]['project_id']}"
 
 
-def closed(lost, now, running, moving=()):
-    """What running ports pass no more, of what the lost records let them exchange with ranges and with each other."""
+def closed(lost, now, wiring, running, moving=()):
+    """What running ports pass no more, of what the lost records let them exchange with ranges and with each other.
+
+    Under Open vSwitch it must have been in the port's flows too, which may have forgotten a member before the loss.
+    """
     resting = (row for port, row in of_kind(lost, "port").items() if port not in running)
     others = {ipaddress.ip_network(ip) for row in resting for ip in addresses(row)} | {
         *map(ipaddress.ip_network, moving)
     }
     for port in sorted(running):
-        after = passed(now, port)
+        after, enforced = passed(now, port), flows(wiring, port)
         shut = (each for each in passed(lost, port) if each.remote not in others and not each.is_within(after))
-        yield from (f"port {port} no longer passes {each}" for each in shut)
+        yield from (f"port {port} no longer passes {each}" for each in shut if not enforced or each.is_within(enforced))
 
 
 def rewiring(before, now, lost, unused):
@@ -125,9 +134,6 @@ def rewiring(before, now, lost, unused):
 
     Hosts' lists of members may have been wrong before the loss, so a flow may change to what the lost records say.
     """
-
-    def flows(lines, port):
-        return [found[1] for found in map(of_flow, lines) if found and found[0] == port]
 
     def is_right(line):
         if not (found := of_flow(line)):
