@@ -14,9 +14,10 @@ from rollcall.openstack.repair import policy
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.gone import Gone
 from rollcall.openstack.repair.safeguards import IS_VERIFIED
-from rollcall.openstack.repair.steps import TABLES, write_repair
+from rollcall.openstack.repair.steps import write_repair
 from rollcall.openstack.repair.work import Work
 from rollcall.openstack.verify import domains, steps
+from rollcall.openstack.verify.columns import TABLES
 from tests.openstack import samples, tenants
 from tests.openstack.samples import Export, locked, section
 from tests.openstack.test_as_it_runs import rest_on
@@ -27,6 +28,7 @@ from tests.openstack.test_policy import GUEST, NETWORK
 from tests.openstack.test_values_that_act import give_disks
 from tests.real.machines.test_verify import differences, verify
 
+STEADY = next(row["vm"] for row in samples.read_table(samples.DATA / "complete", "vms") if row["name"] == "steady")
 # By table and column, a wrong value.
 FLAWS = {
     "instances": {
@@ -37,8 +39,16 @@ FLAWS = {
         "task_state": "deleting",
         "config_drive": "",
         "launched_at": "",
+        "instance_type_id": "1",
+        "os_type": "windows",
     },
-    "instance_extra": {"deleted": "7", "flavor": "{}", "numa_topology": "{}"},
+    "instance_extra": {
+        "deleted": "7",
+        "flavor": "{}",
+        "numa_topology": "{}",
+        "pci_requests": '[{"alias_name": "a"}]',
+        "resources": '[{"identifier": "a"}]',
+    },
     "instance_system_metadata": {"key": "other", "value": "bios", "deleted": "7"},
     "instance_info_caches": {"network_info": "[]", "deleted": "7"},
     "block_device_mapping": {
@@ -46,13 +56,22 @@ FLAWS = {
         "deleted": "7",
         "device_name": "/dev/vdz",
         "disk_bus": "ide",
+        "device_type": "cdrom",
         "volume_size": "7",
         "attachment_id": "other",
         "connection_info": '{"data": {"hosts": ["old"], "ports": ["6789"]}}',
     },
     "instance_mappings": {"instance_uuid": "other", "cell_id": "", "queued_for_delete": "1"},
-    "compute_nodes": {"hypervisor_hostname": "other"},
-    "allocations": {"consumer_id": "other", "resource_provider_id": "77"},
+    "virtual_interfaces": {**dict.fromkeys(("uuid", "address", "instance_uuid"), "other"), "deleted": "7"},
+    "migrations": {"status": "running"},
+    "build_requests": {"instance_uuid": STEADY},
+    "request_specs": {"spec": '{"nova_object.data": {"flavor": {"nova_object.data": {"vcpus": 7, "memory_mb": 64}}}}'},
+    "services": {"host": "other", "deleted": "7"},
+    "compute_nodes": {"host": "other", "hypervisor_hostname": "other", "deleted": "7"},
+    "host_mappings": {"host": "other", "cell_id": "77"},
+    "allocations": {"consumer_id": "other", "resource_provider_id": "77", "resource_class_id": "7", "used": "7"},
+    "consumers": {"uuid": "other"},
+    "resource_providers": {"uuid": "other", "name": "other"},
     "volumes": {
         "deleted": "1",
         "status": "available",
@@ -61,13 +80,25 @@ FLAWS = {
         "multiattach": "1",
         "host": "other@lvm#lvm",
         "size": "0",
+        "encryption_key_id": "other",
     },
     "volume_attachment": {
         **dict.fromkeys(("volume_id", "instance_uuid", "attached_host"), "other"),
         "deleted": "1",
         "attach_mode": "ro",
         "attach_status": "detached",
+        "connector": '{"host": "other"}',
+        "connection_info": '{"name": "volumes/other"}',
     },
+    "volume_admin_metadata": {**dict.fromkeys(("volume_id", "key", "value"), "other"), "deleted": "1"},
+    "snapshots": {"id": "other", "volume_id": "other", "volume_size": "0"},
+    "workers": {"deleted": "0", "resource_type": "Volume"},
+}
+SHOWN = {
+    (table, column): service
+    for service, table, own, how in policy.entries()
+    for column in own
+    if isinstance(how, policy.Shown) and service != "neutron"
 }
 SNAPSHOT = "5a5a5a5a-0000-4000-8000-000000000000"
 KINDS = {kind.table: kind for kind in TABLES}
@@ -100,8 +131,20 @@ def repaired(shared_server, tmp_path_factory):
     export = Export("complete", (folder := tmp_path_factory.mktemp("flaws")) / "export")
     rest_on(export, "pioneer", export.one("vms", name="pioneer")["image"], firmware="uefi", ephemeral_gb="2")
     give_disks(export, "pioneer", eph0="ephemeral_1_40d1d2c", config="")
+    volume = export.one("attachments", vm=export.vm("diskless"))["volume"]
+    export.change("attachments", {"volume": volume}, readonly="true")
+    export.change("volumes", {"volume": volume}, snapshots=f"{SNAPSHOT},1073741824")
+    card = export.one("ports", vm=export.vm("pioneer"))
+    export.add("ports", **card | {"port": SNAPSHOT, "mac": "fa:16:3e:00:00:07", "index": "1"})
+    export.add("ips", **export.one("ips", port=card["port"]) | {"port": SNAPSHOT, "ip": "203.0.113.14"})
     shared_server.execute([samples.dump_text()], "the dump")
     apply_repair(shared_server, export, folder / "out")
+    inert = f"""INSERT INTO nova_api.build_requests (instance_uuid, project_id) VALUES ('other', 'other');
+        INSERT INTO nova.migrations (instance_uuid, status, migration_type, deleted)
+            VALUES ('{STEADY}', 'error', 'resize', 0);
+        INSERT INTO cinder.workers (resource_type, resource_id, status, deleted, race_preventer)
+            VALUES ('Volume', 'done', 'deleting', 1, 0), ('SENTINEL', 'other', 'OK', 0, 0)"""
+    shared_server.execute([inert], "rows for flaws to be put in")
     return Evidence(export.folder), Databases([shared_server.dump()], TABLES)
 
 
@@ -116,16 +159,12 @@ def objections(evidence, databases):
     return [*steps._lock_what_differs(work)[1], *domains.beyond_a_lock(work)]
 
 
-@pytest.mark.parametrize(("table", "column"), [(table, column) for table in FLAWS for column in FLAWS[table]])
-def test_a_wrong_value_in_a_shown_column_of_nova_or_cinder_is_found(repaired, table, column):
+@pytest.mark.parametrize(("table", "column"), [each for each in SHOWN if each != ("volumes", "project_id")])
+def test_a_wrong_value_in_any_shown_column_of_nova_placement_or_cinder_is_found(repaired, table, column):
+    """The next test has the one that is left out."""
     evidence, databases = repaired[0], copy.deepcopy(repaired[1])
     assert not objections(evidence, databases)
-    (service,) = (
-        it
-        for it, name, own, how in policy.entries()
-        if name == table and column in own and isinstance(how, policy.Shown)
-    )
-    corrupt(databases, service, table, **{column.lstrip("_"): FLAWS[table][column]})
+    corrupt(databases, SHOWN[table, column], table, **{column.lstrip("_"): FLAWS[table][column]})
     assert objections(evidence, databases)
 
 
@@ -152,12 +191,23 @@ def test_so_is_a_wrong_owner_or_type(tmp_path):
     assert not [words for words in flaws if words not in (out / "differences.txt").read_text()]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/verifying-both-ways.md")
 def test_so_is_a_wrong_allocation(tmp_path):
     export, out, mend = Export("complete", tmp_path / "export"), tmp_path / "out", tmp_path / "mend.sql"
     write_repair(export.folder, [samples.DUMP], out)
     mend.write_text("UPDATE placement.allocations SET used = used + 1")
     differences(export.folder, [samples.DUMP], out, mend=mend)
+
+
+def test_what_an_unfinished_resize_and_a_former_mode_left_in_the_dump_is_mended(server, tmp_path):
+    export = Export("complete", tmp_path / "export")
+    volume = export.one("attachments", vm=export.vm("holder"))["volume"]
+    scene = f"""UPDATE placement.allocations SET used = 2 WHERE consumer_id = '{STEADY}' AND resource_class_id = 0;
+        UPDATE nova_api.request_specs SET spec = REPLACE(spec, '"vcpus": 1', '"vcpus": 2');
+        INSERT INTO cinder.volume_admin_metadata (volume_id, `key`, value, deleted)
+            VALUES ('{volume}', 'readonly', 'True', 0)"""
+    server.execute([scene], "the scene")
+    apply_repair(server, export, tmp_path / "out")
+    assert not objections(Evidence(export.folder), Databases([server.dump()], TABLES))
 
 
 def test_a_volume_that_may_have_been_transferred_is_held_or_given_to_its_vms_project(tmp_path):

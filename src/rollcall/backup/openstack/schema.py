@@ -222,6 +222,7 @@ class Allocation(Record, frozen=True):
     consumer_id: str
     resource_provider_id: str
     resource_class_id: str
+    used: str = ""
 
 
 # neutron.

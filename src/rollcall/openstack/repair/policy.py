@@ -59,6 +59,9 @@ BOOKKEEPING = ("id", "standard_attr_id", "created_at", "updated_at", "deleted_at
 FIXED = Harmless("What nobody can change once its row exists")
 RENEWED = Harmless("What a service writes anew when it starts, or works out from other columns")
 UNUSED = Harmless("History, and leftovers that nothing reads")
+INERT = Harmless("What acts only on a deleted VM or in a migration, neither of which is left for a VM that runs")
+ADVANCED = Harmless("Counters that the repair moves past any value that they may have reached")
+FAILOVER = Harmless("Which side of a replicated volume backend is in use. Fail it over again", is_missed=True)
 LABEL = Harmless("Names, descriptions, tags and metadata", is_missed=True)
 FOR_LATER = Harmless("What only later requests use: flavors, types, quotas, pools, zones, groups", is_missed=True)
 FOR_BOOT = Harmless("Key pairs and user data", is_missed=True)
@@ -140,7 +143,8 @@ def _whole(treatment: Treatment, tables: str) -> _Tables:
 
 _NOVA: _Tables = {
     "instances": {
-        VMS: "uuid deleted deleted_at cleaned host node vm_state power_state task_state launched_at",
+        VMS: "uuid deleted host node vm_state power_state task_state launched_at",
+        INERT: "deleted_at cleaned",
         HARDWARE: "vcpus memory_mb root_gb ephemeral_gb instance_type_id image_ref config_drive os_type",
         FIXED: "project_id user_id launch_index reservation_id root_device_name default_ephemeral_device "
         "default_swap_device ephemeral_key_uuid shutdown_terminate disable_terminate",
@@ -152,7 +156,8 @@ _NOVA: _Tables = {
         UNUSED: "internal_id cell_name kernel_id ramdisk_id vm_mode architecture",
     },
     "instance_extra": {
-        HARDWARE: "deleted flavor numa_topology pci_requests resources migration_context",
+        HARDWARE: "deleted flavor numa_topology pci_requests resources",
+        INERT: "migration_context",
         FIXED: "instance_uuid",
         RENEWED: "vcpu_model device_metadata",
         FOR_BOOT: "keypairs",
@@ -215,8 +220,8 @@ _NOVA_API: _Tables = {
 }
 _PLACEMENT: _Tables = {
     "allocations": {VMS: "consumer_id resource_provider_id resource_class_id used"},
-    "consumers": {VMS: "uuid generation", FIXED: "project_id user_id consumer_type_id"},
-    "resource_providers": {HOSTS: "uuid name generation", FIXED: "root_provider_id parent_provider_id"},
+    "consumers": {VMS: "uuid", ADVANCED: "generation", FIXED: "project_id user_id consumer_type_id"},
+    "resource_providers": {HOSTS: "uuid name", ADVANCED: "generation", FIXED: "root_provider_id parent_provider_id"},
     "projects": {FIXED: "external_id"},
     "users": {FIXED: "external_id"},
     **_whole(RENEWED, "inventories resource_classes resource_provider_traits traits"),
@@ -342,9 +347,9 @@ _CINDER: _Tables = {
         UNUSED: "ec2_id user_id scheduled_at launched_at terminated_at previous_status",
     },
     "volume_attachment": {
-        ATTACHMENTS: "deleted volume_id instance_uuid attached_host mountpoint attach_mode attach_status "
+        ATTACHMENTS: "deleted volume_id instance_uuid attached_host attach_mode attach_status "
         "connection_info connector",
-        UNUSED: "attach_time detach_time",
+        UNUSED: "mountpoint attach_time detach_time",
     },
     "volume_admin_metadata": {ATTACHMENTS: "volume_id key value deleted"},
     "snapshots": {
@@ -365,11 +370,11 @@ _CINDER: _Tables = {
         RENEWED: "deleted report_count modified_at availability_zone cluster_name rpc_current_version "
         "object_current_version",
         FOR_LATER: "disabled disabled_reason frozen",
-        VOLUMES: "replication_status active_backend_id",
+        FAILOVER: "replication_status active_backend_id",
     },
     "volume_types": {FOR_LATER: "deleted name qos_specs_id is_public", LABEL: "description"},
     "quota_usages": {RENEWED: "deleted project_id resource in_use reserved until_refresh race_preventer"},
-    "workers": {VOLUMES: "deleted resource_type resource_id status service_id race_preventer"},
+    "workers": {VOLUMES: "deleted resource_type", FIXED: "resource_id status service_id race_preventer"},
     **_whole(FOR_LATER, "volume_glance_metadata"),  # A VM has its own copy.
     **_whole(FOR_LATER, "group_types group_type_specs quota_classes reservations"),
 }

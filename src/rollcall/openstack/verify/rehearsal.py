@@ -10,7 +10,7 @@ from typing import TypeVar
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.workers import Worker
 from rollcall.database.mysql.scratch import Scratch, scratch_server
-from rollcall.openstack.repair.steps import TABLES
+from rollcall.openstack.verify.columns import TABLES
 from rollcall.openstack.verify.owners import Owners, read_owners
 
 T = TypeVar("T")

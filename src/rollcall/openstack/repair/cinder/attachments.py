@@ -5,6 +5,7 @@ import re
 from collections import defaultdict
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Database
 from rollcall.model.ids import UUID
 from rollcall.openstack.repair import understood
 from rollcall.openstack.repair.cinder import connections, volume_kinds
@@ -22,6 +23,7 @@ class Attachments:
         self.work, self.volumes, self._misplaced = work, volumes, misplaced
         cinder = work.databases.one("cinder")
         self.sql = work.writer(cinder)
+        self._read_only = read_only(cinder)
         self._used_ids = {row.id for row in cinder.rows(schema.Attachment)}
         self._records: dict[tuple[str, str], list[schema.Attachment]] = defaultdict(list)
         for record in cinder.current(schema.Attachment):
@@ -190,7 +192,7 @@ class Attachments:
             state = {"attach_status": "attached", "attach_mode": mode, "attach_time": NOW}
             info = {**data, "driver_volume_type": fact["protocol"], "attachment_id": attachment}
             self.sql.insert("volume_attachment", {**row, **state, "connection_info": info})
-            if mode == "ro" or device:  # cinder goes by these when the VM moves.
+            if mode == "ro" or device or volume in self._read_only:  # cinder goes by these when the VM moves.
                 for key, value in (("readonly", str(mode == "ro")), ("attached_mode", mode)):
                     note = {"volume_id": volume, "key": key, "deleted": 0}
                     self.sql.delete("volume_admin_metadata", note)
@@ -219,6 +221,11 @@ class Attachments:
         self.work.state("No machine shows it", lost("volume", volume, delete_on_termination=False))
         row |= {**kind, **drive, **rest, "volume_size": int(size) if size else None}
         nova.insert("block_device_mapping", row)
+
+
+def read_only(cinder: Database) -> set[str]:
+    """Return the volumes that cinder would attach read-only."""
+    return {row.volume_id for row in cinder.current(schema.VolumeNote) if (row.key, row.value) == ("readonly", "True")}
 
 
 def is_root(attachment: Fact, vm: Fact) -> bool:

@@ -179,6 +179,23 @@ def request_image(api: Writer, vm: Fact) -> None:
     api.merge_json("request_specs", key, "spec", (*_REQUESTED_IMAGE, "id"), json.dumps(vm["image"]))
 
 
+def request_own_sizes(api: Writer, cell: Writer) -> None:
+    """A resize that did not end leaves the new flavor in its VM's request, by which a later move is scheduled."""
+    data = '"nova_object.data"'
+    requested, own = f"'$.{data}.flavor", "'$.cur"
+    differs = " OR ".join(
+        f"JSON_EXTRACT(spec, {requested}.{data}.{size}') + 0 <> JSON_EXTRACT(flavor, {own}.{data}.{size}') + 0"
+        for size in ("vcpus", "memory_mb")
+    )
+    tables = api.table("request_specs"), cell.table("instance_extra")
+    api.script.about("Each request to the scheduler has the sizes of its VM's flavor")
+    api.script.add(
+        f"UPDATE {' JOIN '.join(tables)} USING (instance_uuid) "
+        f"SET spec = JSON_SET(spec, {requested}', JSON_EXTRACT(flavor, {own}')) WHERE deleted = 0 AND ({differs})",
+        *tables,
+    )
+
+
 def map_instance(api: Writer, server: Server, flavor: Flavor, cell_id: int, ports: list[Fact]) -> None:
     key = {"instance_uuid": server.fact["vm"]}
     api.delete("instance_mappings", key)

@@ -4,6 +4,7 @@ nova builds a domain from them, and erases from its cache each base whose size n
 """
 
 import re
+from collections.abc import Iterable
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import is_deleted
@@ -25,7 +26,7 @@ def in_domain(vm: Fact) -> dict[str, Disk]:
     return {file[0]: disk for file, disk in found}
 
 
-def in_record(devices: list[schema.BlockDevice]) -> dict[str, schema.BlockDevice]:
+def in_record(devices: Iterable[schema.BlockDevice]) -> dict[str, schema.BlockDevice]:
     """By the file that nova opens for each."""
     blank = sorted(filter(_is_blank, devices), key=lambda row: int(row.id))
     ephemeral = (row for row in blank if row.guest_format != "swap")

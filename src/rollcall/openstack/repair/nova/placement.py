@@ -1,8 +1,10 @@
 """What each VM takes of its host, in placement."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from rollcall.backup.openstack import schema
+from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.sql import NOW, Raw
 from rollcall.openstack.repair.work import Server, Work
 
@@ -18,8 +20,22 @@ class Placement:
         self._hosts = {self._ids.get(node.uuid) for node in nodes}
         self._providers: dict[str, set[str]] = defaultdict(set)
         self._owners: set[tuple[str, str]] = set()  # The projects and users that the script has made sure of.
+        self._used: dict[tuple[str, int], str] = {}  # Of hypervisors, by consumer and class.
         for allocation in database.rows(schema.Allocation):
             self._providers[allocation.consumer_id].add(allocation.resource_provider_id)
+            if allocation.resource_provider_id in self._hosts:
+                self._used[allocation.consumer_id, int(allocation.resource_class_id)] = allocation.used
+
+    def has(self, vm: str) -> bool:
+        return bool(self._hosts_of(vm))
+
+    def misfits(self, vm: Fact, extra_specs: Iterable[str]) -> dict[str, str]:
+        """Return, by class, what the VM takes of its host where placement counts otherwise, as during a resize."""
+        if not (self.has(vm["vm"]) and vm["flavor"]) or any(spec.startswith("resources") for spec in extra_specs):
+            return {}
+        is_pinned = "cputune/vcpupin" in vm["features"]  # Such cores are of another class.
+        taken = {"MEMORY_MB": vm["ram_mb"]} | ({} if is_pinned else {"VCPU": vm["vcpus"]})
+        return {kind: it for kind, it in taken.items() if self._used.get((vm["vm"], STANDARD_CLASSES[kind])) != it}
 
     def _hosts_of(self, consumer: str) -> list[str]:
         """Leaves out providers that are not hypervisors, such as shared storage and bandwidth."""

@@ -45,12 +45,12 @@ class OwnFlavor(msgspec.Struct, frozen=True):
     extra_specs: dict[str, object] | None = None
 
 
-class _Versioned(msgspec.Struct, frozen=True, rename={"data": "nova_object.data"}):
+class VersionedFlavor(msgspec.Struct, frozen=True, rename={"data": "nova_object.data"}):
     data: OwnFlavor
 
 
 class _Copies(msgspec.Struct, frozen=True):
-    cur: _Versioned
+    cur: VersionedFlavor
 
 
 def own_flavor(row: schema.InstanceExtra) -> OwnFlavor | None:

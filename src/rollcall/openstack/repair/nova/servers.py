@@ -17,7 +17,7 @@ from rollcall.openstack.repair.nova.hosts import Hypervisor, Hypervisors
 from rollcall.openstack.repair.nova.instances import GONE
 from rollcall.openstack.repair.nova.locks import HARMLESS_TASKS, Locks
 from rollcall.openstack.repair.nova.placement import Placement
-from rollcall.openstack.repair.nova.resizes import Derived, flavor_name, has_other_specs
+from rollcall.openstack.repair.nova.resizes import Derived, flavor_name, has_other_specs, own_flavor
 from rollcall.openstack.repair.sql import NOW, Columns
 from rollcall.openstack.repair.work import Doubt, Server, Topic, Work
 
@@ -62,6 +62,7 @@ class Servers:
         self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
         self.derived: dict[str, Derived] = {}
         self.deleted_flavors: dict[str, str] = {}  # Their names, by VM.
+        self.extra_specs: dict[str, list[str]] = {}  # The names of those in each VM's own copy of its flavor.
         self.left_to_flavor: dict[str, list[str]] = {}  # Image properties, by VM.
         for cell in self.cell_ids:
             for extra in cell.rows(schema.InstanceExtra):
@@ -70,6 +71,8 @@ class Servers:
                         self.derived[vm] = derived
                     if overruled := properties.left_to_flavor(extra.flavor):
                         self.left_to_flavor[vm] = overruled
+                    if (own := own_flavor(extra)) and own.extra_specs:
+                        self.extra_specs[vm] = list(own.extra_specs)
                     if has_other_specs(extra, work.evidence.vms[vm]):
                         self.respecified.add(vm)
                     if self.flavors.lacks(self.rows[vm][1]):
@@ -100,6 +103,8 @@ class Servers:
                 self._check_task(self.rows[uuid][1], fact)
             self._check_folder(uuid, fact)
         self._clear_pending_work()
+        for cell in self.cell_ids:
+            instances.request_own_sizes(self.work.writer(self.api), self.work.writer(cell))
 
     def _check_task(self, row: schema.Instance, fact: Fact) -> None:
         """The repair drops the task, by which nova would have put the disk back. A guest that runs has its disk."""
@@ -257,8 +262,7 @@ class Servers:
         self._place(server, hypervisor, flavor, resized=True)
 
     def _place(self, server: Server, hypervisor: Hypervisor, flavor: Flavor, *, resized: bool) -> None:
-        resources = flavor.resources(from_volume=not instances.has_local_root(server.fact))
-        self.placement.put(server, hypervisor.provider, resources, resized=resized)
+        self.placement.put(server, hypervisor.provider, _resources(server.fact, flavor), resized=resized)
         if resized and not flavor.id:
             self.work.note(
                 Topic.LOST,
@@ -332,7 +336,8 @@ class Servers:
             changes["os_type"] = hardware["image_os_type"] or None
         if instances.config_drive(fact) and not row.config_drive:  # A new image may have demanded one.
             changes["config_drive"] = "True"
-        is_placed = self.placement.is_on(row.uuid, hypervisor.provider)
+        is_miscounted = bool(self.placement.misfits(fact, self.extra_specs.get(row.uuid, ())))
+        is_placed = self.placement.is_on(row.uuid, hypervisor.provider) and not is_miscounted
         needs_mapping = server.is_new or row.uuid not in self.mapped
         if not changes and not hardware and is_placed and not needs_mapping:
             return
@@ -363,7 +368,9 @@ class Servers:
             instances.request_image(self.work.writer(self.api), fact)
         if needs_mapping:
             instances.map_instance(self.work.writer(self.api), server, flavor, self.cell_ids[server.cell], ports)
-        if resized or not is_placed:
+        if is_miscounted and not resized:
+            self.placement.put(server, hypervisor.provider, _resources(fact, flavor), resized=True)
+        elif resized or not is_placed:
             self._place(server, hypervisor, flavor, resized=resized)
 
     def _check_properties(self, fact: Fact, ports: list[Fact], new_flavor: Flavor | None) -> None:
@@ -486,6 +493,10 @@ class Servers:
             if request.instance_uuid not in self.rows and request.instance_uuid not in self.work.servers:
                 self.work.writer(self.api).delete("instance_mappings", {"instance_uuid": request.instance_uuid})
                 self.placement.free(request.instance_uuid)
+
+
+def _resources(fact: Fact, flavor: Flavor) -> dict[str, int]:
+    return flavor.resources(from_volume=not instances.has_local_root(fact))
 
 
 def _has_a_guest(fact: Fact) -> bool:
