@@ -200,7 +200,7 @@ def used(cloud, tenants, lost, second):
                 tenants.migrate(label, host)
 
     for kind, resource in listing(cloud):
-        if kind not in ("server", "service", "volume", "snapshot"):
+        if kind not in ("server", "service", "volume", "attachment", "snapshot"):
             tenants.edit(kind.replace("-", "_"), resource, description="edited")
     together(*(lambda label=label: use(label) for label in tenants.vms))
     # Since 2025.1, neutron's agent forgets a member that has left its host, also with the true database.
@@ -321,7 +321,7 @@ def test_an_interrupted_call_has_ended_as_far_as_it_came(cloud, lost, second, af
         assert not server or is_locked
     if volume := lost.interrupted.volume:
         is_attached = any(volume in part for part in lost.domains[vm])
-        assert (volume in server["volumes"]) == is_attached
+        assert is_locked or (("attachment", f"{volume}/{vm}") in after_second.now) == is_attached
         assert after_second.now["volume", volume]["status"] in ("maintenance", "in-use" if is_attached else "available")
 
 

@@ -34,14 +34,13 @@ def listing(cloud):
             row["uses_dhcp"] = ways[resource]
             cards = (each for network in row["addresses"].values() for each in network)  # Those are keyed by names.
             row["addresses"] = [[each["OS-EXT-IPS-MAC:mac_addr"], each["addr"]] for each in cards]
-            row["volumes"] = [volume["id"] for volume in row["volumes_attached"]]
             for volume in row.pop("volumes_attached"):
-                found["volume", volume["id"]]["delete_on_termination"] = volume["delete_on_termination"]
+                _attachment(found, volume["id"], resource)["delete_on_termination"] = volume["delete_on_termination"]
             taken = cloud.api.request("GET", "placement", f"/allocations/{resource}")[1]["allocations"]
             row["allocations"] = {providers.get(of, of): each["resources"] for of, each in taken.items()}
         elif kind == "volume":
-            row["attachments"] = [[each[name] for name in ("server_id", "host_name")] for each in row["attachments"]]
-            row.setdefault("delete_on_termination", False)
+            for each in row.pop("attachments"):
+                _attachment(found, resource, each["server_id"])["host"].append(each["host_name"])
         elif kind == "network":
             row |= {flag: bool(row.get(flag)) for flag in ("qinq", "vlan_transparent")}  # Unset is off.
         elif kind == "subnet":
@@ -58,6 +57,11 @@ def listing(cloud):
     for service in cloud.api.get("compute", "/os-services?binary=nova-compute"):
         found["service", service["host"]] = {name: service[name] for name in ("status", "forced_down")}
     return {key: in_order(row) for key, row in found.items()}
+
+
+def _attachment(found, volume, vm):
+    """It has a host for each of cinder's records, and a flag if nova has one."""
+    return found.setdefault(("attachment", f"{volume}/{vm}"), {"host": []})
 
 
 def _renamed(row):

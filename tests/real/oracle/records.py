@@ -48,7 +48,7 @@ class Comparison:
         for key in sorted(self.lost.keys() | self.now.keys()):
             (kind, resource), old, new = key, self.lost.get(key), self.now.get(key)
             about = f"{kind} {resource} ({(old or new).get('name') or (old or new).get('device_owner')})"
-            if resource in self.in_flight:
+            if self.in_flight.intersection(resource.split("/")):
                 continue
             if not new:
                 yield f"{about} is lost", self._is_loss_named(key, old)
@@ -143,6 +143,9 @@ class Comparison:
         if key in self.dumps[0] or not self.report.states(kind, "*", "exists", False):
             return False
         unseen = set(self.dark).intersection(self.report.silent_hosts)
+        if kind == "attachment":
+            volume = self.now.get(("volume", key[1].partition("/")[0]), {})
+            return unseen.issuperset(row["host"]) and volume.get("status") == "maintenance"
         if kind == "port":
             return (not row["device_id"] or row["host_id"] in unseen) and self._are_kept_out_of_use(row)
         return {"server": row.get("host") in unseen, "floatingip": not row.get("port_id")}.get(kind, True)

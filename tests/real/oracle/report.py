@@ -41,4 +41,4 @@ class Report:
     def locks(self):
         """By VM, the reasons for its lock."""
         held = ((vm, each) for vm, each in self.values("server", "locked").items() if each["standing"] == "withheld")
-        return {vm: each["why"].removeprefix(f"{vm} (").removesuffix(")").split("; ") for vm, each in held}
+        return {vm: each["why"].partition(f"{vm} (")[2].removesuffix(")").split("; ") for vm, each in held}

@@ -47,7 +47,7 @@ class Safe:
     value: int | Raw | None
     key: tuple[str, ...]  # The columns that find the row again.
     effect: str  # A template, for the row's columns.
-    named: tuple[str, str]  # For report.json: the kind of resource, and the column with its id.
+    named: tuple[str, str]  # For report.json: the kind of resource, and a template for its id.
     short_key: tuple[str, ...] = ()  # Enough in the dump itself, and faster for the server to plan by.
 
 
@@ -90,7 +90,7 @@ KEEP_VOLUME = Safe(
     0,
     ("instance_uuid", "volume_id", "device_name", "disk_bus", "deleted"),
     "volume {volume_id} is kept when VM {instance_uuid} is deleted (delete_on_termination)",
-    ("volume", "volume_id"),
+    ("attachment", "{volume_id}/{instance_uuid}"),
     ("volume_id", "deleted", "delete_on_termination"),
 )
 NOT_FORCED_DOWN = Safe(
@@ -98,21 +98,21 @@ NOT_FORCED_DOWN = Safe(
     0,
     ("host", "binary", "deleted"),
     "{binary} on {host} is not forced down, so no VM is evacuated while that host still answers",
-    ("service", "host"),
+    ("service", "{host}"),
 )
 NO_TRANSFER = Safe(
     schema.Transfer,
     1,
     ("id",),
     "volume {volume_id} cannot be accepted, taken back or deleted: its transfer may have been cancelled or accepted",
-    ("transfer", "id"),
+    ("transfer", "{id}"),
 )
 UNGROUPED = Safe(
     schema.Volume,
     None,
     ("id", "project_id"),
     "volume {id} is not in group {group_id}, which it may have left, so it is not deleted with that",
-    ("volume", "id"),
+    ("volume", "{id}"),
 )
 NO_CONSISTENCY_GROUP = replace(UNGROUPED, effect=UNGROUPED.effect.replace("group_id", "consistencygroup_id"))
 _NOBODY = Raw("CONCAT('withheld-', id)")  # An object can be shared with a project only once.
@@ -122,7 +122,7 @@ UNSHARED = [
         _NOBODY,
         ("id",),
         what + " {object_id} is not shared with project {target_project}, since no VM shows that it still is",
-        ("share", "id"),
+        ("share", "{id}"),
     )
     for what, kind in (
         ("network", schema.NetworkShare),
@@ -391,6 +391,7 @@ UNREPAIRED = {
 # By kind, the resources that no machine shows, so that newer ones are lost without a name.
 UNSHOWN = {
     "server": "VMs that are shelved, or on a host that has not reported",
+    "attachment": "Volumes' attachments to such VMs",
     "floatingip": "Floating IPs that lead nowhere",
 }
 UNSHOWN_WITHOUT_OVN = {
@@ -402,10 +403,10 @@ UNSHOWN_WITHOUT_OVN = {
 FIELDS = {
     kind: fields.split()
     for kind, fields in {
-        "server": "host vm_state power_state locked flavor image instance_name ports volumes",
+        "server": "host vm_state power_state locked flavor image instance_name",
         "service": "status forced_down",
-        "volume": "status project_id volume_type multiattach attachments delete_on_termination group_id "
-        "consistencygroup_id attached_by_project",
+        "volume": "status project_id volume_type multiattach group_id consistencygroup_id attached_by_project",
+        "attachment": "host delete_on_termination",
         "snapshot": "status project_id",
         "transfer": "deleted",
         "share": "target_project",

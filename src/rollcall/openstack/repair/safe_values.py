@@ -27,7 +27,7 @@ def give_safe_values(work: Work) -> None:
             for row in filter(is_unsafe[safe], database.rows(safe.kind)):
                 dumped = msgspec.structs.asdict(row)
                 key, effect = {name: dumped[name] for name in safe.key if dumped[name]}, safe.effect.format_map(dumped)
-                kind, resource = safe.named[0], dumped[safe.named[1]]
+                kind, resource = safe.named[0], safe.named[1].format_map(dumped)
                 value = bool(safe.value) if isinstance(safe.value, int) else None
                 work.change(Topic.SAFE, effect, made_safe(kind, resource, **dict.fromkeys(columns, value)))
                 own = {name: dumped[name] for name in safe.short_key} or key

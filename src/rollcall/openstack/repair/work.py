@@ -51,6 +51,10 @@ class Topic(Enum):
     ADDED = "Added"
     CORRECTED = "Corrected"
 
+    def headed(self, text: str) -> str:
+        """Return a line of the report with the first words of its heading, so that it can stand alone."""
+        return f"{self.value.split(',')[0].split(' (')[0]}: {text}"
+
 
 class Doubt(Enum):
     """Why a VM is locked."""
@@ -118,7 +122,7 @@ class Work:
     def note(self, topic: Topic, text: str, *entries: list[Entry]) -> None:
         """Add a line to report.txt, and to report.json the entries that it explains."""
         self.findings[topic].append(text)
-        self.state(text, *entries)
+        self.state(topic.headed(text), *entries)
 
     def state(self, why: str, *entries: list[Entry]) -> None:
         """Add entries to report.json alone. Each replaces any earlier one for its field."""
@@ -133,7 +137,7 @@ class Work:
     def change(self, topic: Topic, text: str, *entries: list[Entry]) -> None:
         """Note a change, and head its statements with the same words."""
         self.note(topic, text, *entries)
-        self.script.about(f"{topic.value.split(',')[0].split(' (')[0]}: {text}")
+        self.script.about(topic.headed(text))
 
     def is_settled(self, vm: str, table: str) -> bool:
         """Whether we see all the ports, or attachments, that the VM has."""

@@ -9,7 +9,7 @@ from rollcall.backup.openstack.dump.databases import Database
 from rollcall.model.ids import UUID
 from rollcall.openstack.repair import understood
 from rollcall.openstack.repair.cinder import connections, volume_kinds
-from rollcall.openstack.repair.entries import dumped, lost
+from rollcall.openstack.repair.entries import dumped, lost, seen
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.nova.instances import GONE, NEW, disks, root_disk
 from rollcall.openstack.repair.sql import NOW, Columns
@@ -44,6 +44,8 @@ class Attachments:
             if key in facts and vm in self.work.servers:
                 if self._can_be_written(facts[key]):
                     self._attach(facts[key], self.work.servers[vm])
+                else:
+                    self._state_as_dumped(volume, vm)
                 self.attached.add(volume)
             elif key not in facts and self._has_ended(volume, vm):
                 self._detach(volume, vm)
@@ -57,11 +59,13 @@ class Attachments:
         """As cinder works it out from the records that stay. It deletes only an `available` one."""
         return "in-use" if volume in self.attached else "reserved" if volume in self.reserved else "available"
 
+    def _state_as_dumped(self, volume: str, vm: str) -> None:
+        key, is_dumped = f"{volume}/{vm}", self._records.get((volume, vm)) or (volume, vm) in self._devices
+        entry = dumped("attachment", key) if is_dumped else lost("attachment", key, exists=False)
+        self.work.state("No domain confirms it, or its VM is locked", entry)
+
     def _keep(self, volume: str, vm: str, *, is_seen: bool) -> None:
-        of_vm = dumped("server", vm, "volumes") if vm in self._vms else []
-        self.work.state(
-            f"No domain confirms volume {volume} on VM {vm}", dumped("volume", volume, "attachments"), of_vm
-        )
+        self._state_as_dumped(volume, vm)
         if any(record.attach_status == "attached" for record in self._records.get((volume, vm), ())):
             self.attached.add(volume)
         elif self._records.get((volume, vm)) and (volume, vm) in self._devices:
@@ -79,8 +83,8 @@ class Attachments:
 
     def _is_anothers(self, volume: str) -> bool:
         """A record that stays beside such an attachment makes its VM a second writer when that starts."""
-        seen = self.work.evidence.attachments_by_volume.get(volume, ())
-        return any(each.live and each["shareable"] != "true" for each in seen)
+        holders = self.work.evidence.attachments_by_volume.get(volume, ())
+        return any(each.live and each["shareable"] != "true" for each in holders)
 
     def _has_ended(self, volume: str, vm: str) -> bool:
         if vm in self.work.deleted:
@@ -142,7 +146,9 @@ class Attachments:
         if device and volume not in self.volumes:
             return
         about = f"volume {volume} on VM {vm} at {server.host}"
-        self.work.change(Topic.CORRECTED if device else Topic.ADDED, about)
+        self.work.change(
+            Topic.CORRECTED if device else Topic.ADDED, about, seen("attachment", f"{volume}/{vm}", host=server.host)
+        )
         self.changed.add(volume)
         strange = understood.of_attachment(fact, has_key=self._is_encrypted(volume))
         if strange and not (is_whole and fact["protocol"] == "rbd"):  # Ceph is reached alike from every host.
@@ -218,7 +224,7 @@ class Attachments:
         kind = {"source_type": "volume", "destination_type": "volume", "device_type": "disk", "disk_bus": fact["bus"]}
         # `delete_on_termination` is lost. Keeping a volume too long is the mistake that can be mended.
         rest = {"boot_index": 0 if is_root(fact, server.fact) else None, "delete_on_termination": 0, "no_device": 0}
-        self.work.state("No machine shows it", lost("volume", volume, delete_on_termination=False))
+        self.work.state("No machine shows it", lost("attachment", f"{volume}/{vm}", delete_on_termination=False))
         row |= {**kind, **drive, **rest, "volume_size": int(size) if size else None}
         nova.insert("block_device_mapping", row)
 

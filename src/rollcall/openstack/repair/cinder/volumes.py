@@ -67,13 +67,9 @@ class Volumes:
             is_attached, is_held = row.id in attachments.attached, row.id in attachments.held
             is_missing = self._fact(row).absent and not is_attached
             if self._fact(row).absent and is_attached:
-                self.work.note(
-                    Topic.UNCONFIRMED,
-                    f"volume {row.id}, which a VM's record has, and no storage",
-                    dumped("volume", row.id),
-                )
-            if is_missing:
-                self.work.state("No storage has it", dumped("volume", row.id))
+                self.work.note(Topic.UNCONFIRMED, f"volume {row.id}, which a VM's record has, and no storage")
+            if not self._fact(row).live:
+                self.work.state("No storage shows it", dumped("volume", row.id))
             if is_missing and (not row.host or row.host in unread):
                 # An agent that was never pointed at this backend would also report none of its volumes.
                 self.work.note(Topic.LOST, f"Volume {row.id} is kept: no agent is known to read {row.host}.")
@@ -262,7 +258,7 @@ class Volumes:
             about = self._with_snapshots(row.id)
             if is_held and self._may_be_anothers(row, status) and not fact.absent:
                 self.work.note(Topic.LOST, f"No machine shows the owner of volume {about}. It may be another by now.")
-            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, about, *self._as_held(row, is_held))
+            self.work.change(Topic.HELD_VOLUMES if is_held else Topic.DETACHED, about, *self._as_held(row))
             wanted["status"] = "maintenance"
             self._hold(row.id, status)
             if not is_held:
@@ -275,7 +271,7 @@ class Volumes:
             if row.id in self._snapshots:
                 about = f"No machine shows the owner of volume {self._with_snapshots(row.id)}"
                 self.work.note(
-                    Topic.LOST, f"{about}. Check that, and then reset the state of each.", *self._as_held(row, False)
+                    Topic.LOST, f"{about}. Check that, and then reset the state of each.", *self._as_held(row)
                 )
         elif row.id in self._withheld:
             if status != "maintenance":
@@ -286,12 +282,10 @@ class Volumes:
         if changes := {name: value for name, value in wanted.items() if getattr(row, name) != value}:
             self.sql.update("volumes", {"id": row.id}, {**changes, "updated_at": NOW})
 
-    def _as_held(self, row: schema.Volume, may_be_attached: bool) -> Iterator[list[Entry]]:
+    def _as_held(self, row: schema.Volume) -> Iterator[list[Entry]]:
         """Yield what report.json says of a volume in maintenance, and of its snapshots."""
         is_owner_unseen = row.project_id and (not self._owner(row.id) or self._newer_project(row))
         yield withheld("volume", row.id, status="maintenance")
-        if may_be_attached:
-            yield dumped("volume", row.id, "attachments")
         if is_owner_unseen:
             yield dumped("volume", row.id, "project_id")
         for snapshot in self._snapshots.get(row.id, ()):
