@@ -21,7 +21,18 @@ if "PYTEST_XDIST_WORKER" in os.environ:
     with contextlib.suppress(PermissionError):  # It leads one already.
         os.setsid()
 
-SIMULATED = [Path(__file__).parent / name for name in ("backup", "estate", "ledger", "openstack", "scenarios", "sim")]
+SIMULATED = [
+    Path(__file__).parent / name
+    for name in (
+        "backup",
+        "estate",
+        "ledger",
+        "openstack",
+        "scenarios",
+        "sim",
+        "work",
+    )
+]
 SIMULATED += [Path(__file__).parent / "log" / f"test_{name}.py" for name in ("model", "simulation", "spares")]
 
 
