@@ -94,3 +94,11 @@ def test_the_parts_add_up_to_the_whole(tmp_path, small, parts):
 def test_bad_arguments_are_named(tmp_path, preset, scale, script, cause):
     with pytest.raises(ValueError, match=cause):
         generate.write(tmp_path, preset, 1, scale, script)
+
+
+@pytest.mark.parametrize("script", ["default", "load"])
+@pytest.mark.parametrize(("none", "other"), [("read", "provision"), ("provision", "read")])
+def test_a_rate_of_nought_means_none(tmp_path, script, none, other):
+    generate.write(tmp_path, "small", 2, 0.2, f"{script}:seconds=3,{none}s=0")
+    streamed = [event for event in map(json.loads, lines(tmp_path / "events.jsonl")) if event.get("id", " ")[0] == "q"]
+    assert streamed and all(other in event and none not in event for event in streamed)

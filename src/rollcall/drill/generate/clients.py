@@ -39,7 +39,7 @@ class Clients:
         self, kind: str, make: Callable[[], Request], rate: float, start: float, end: float, vias: int = 0
     ) -> None:
         """Requests at an even rate. With `vias`, half of them name the replica to ask first."""
-        for at in np.arange(start, end, 1 / rate).tolist():
+        for at in np.arange(start, end, 1 / rate).tolist() if rate else ():
             via = {"via": self.random.randrange(vias)} if vias and self.random.random() < 0.5 else {}
             self._count += 1
             request = make()

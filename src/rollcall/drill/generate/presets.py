@@ -43,14 +43,21 @@ class Size:
 
 @dataclass(frozen=True)
 class Options:
-    """The `key=value` pairs after a script's name. A rate or length of 0 means the script's own."""
+    """The `key=value` pairs after a script's name. A rate of None, or a length of 0, means the script's own."""
 
     replicas: int = 3
     seconds: int = 0
-    provisions: int = 0
-    reads: int = 0
+    provisions: int | None = None
+    reads: int | None = None
     kill: int = 0
     kill_ms: int = 0
+
+    def rates(self, *, provisions: int, reads: int) -> tuple[int, int]:
+        """Returns the provisions and the reads a second, given the script's own."""
+        return (
+            provisions if self.provisions is None else self.provisions,
+            reads if self.reads is None else self.reads,
+        )
 
     @staticmethod
     def parse(text: str) -> "Options":

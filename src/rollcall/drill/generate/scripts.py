@@ -45,8 +45,9 @@ def _night(stage: Stage, planted: Planted, options: Options, seconds: float) -> 
     stage.emit(STORM_PEAK_S, fault="zombie", hosts=sorted(stage.random.sample(lit, 2 + len(lit) // 100)), seconds=2)
     stage.emit(max(seconds - 3, SCAN_S), fault="zombie", seconds=2)
     _seal(stage, _calm_from(stage) - 2)
-    clients.stream("provision", clients.provision, options.provisions or 10, 0.05, seconds)
-    clients.stream("read", clients.read, options.reads or 50, 0.02, seconds)
+    provisions, reads = options.rates(provisions=10, reads=50)
+    clients.stream("provision", clients.provision, provisions, 0.05, seconds)
+    clients.stream("read", clients.read, reads, 0.02, seconds)
     return clients
 
 
@@ -76,8 +77,9 @@ def load(stage: Stage, planted: Planted, options: Options) -> None:
     start = _calm_from(stage)
     end = start + (options.seconds or 10)
     _seal(stage, start - 2)
-    clients.stream("provision", clients.provision_hot, options.provisions or 100, start, end)
-    clients.stream("read", clients.read, options.reads or 2000, start, end)
+    provisions, reads = options.rates(provisions=100, reads=2000)
+    clients.stream("provision", clients.provision_hot, provisions, start, end)
+    clients.stream("read", clients.read, reads, start, end)
     if options.kill:
         _kill_leader(stage, (start + end) / 2)
 
@@ -89,7 +91,8 @@ def recovery(stage: Stage, planted: Planted, options: Options) -> None:
     stage.emit(at, operator=["attest", "--rack", rack])
     # The attested rack is not really off, so "any address" could be one of its own. These ask for unused ones.
     clients.stream("provision", clients.provision_unregistered, 4, at + 2, at + 3)
-    clients.stream("read", clients.read, options.reads or 50, at - 1, at + 35)
+    _, reads = options.rates(provisions=0, reads=50)
+    clients.stream("read", clients.read, reads, at - 1, at + 35)
     stage.emit(at + 4, fault="heal", rack=rack)
     stage.emit(at + 4, operator=["readmit", "--rack", rack])
     at += 15  # A healed rack has ten seconds to be heard.
@@ -161,8 +164,9 @@ def members(stage: Stage, planted: Planted, options: Options) -> None:
 
 def _contend(clients: Clients, options: Options, start: float, end: float) -> None:
     vias = options.replicas
-    clients.stream("provision", clients.provision_contended, options.provisions or 15, start + 0.05, end, vias)
-    clients.stream("read", clients.read, options.reads or 150, start + 0.02, end, vias)
+    provisions, reads = options.rates(provisions=15, reads=150)
+    clients.stream("provision", clients.provision_contended, provisions, start + 0.05, end, vias)
+    clients.stream("read", clients.read, reads, start + 0.02, end, vias)
     clients.stream("read", clients.read_scope, 20, start + 0.03, end, vias)
 
 
