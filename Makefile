@@ -8,7 +8,7 @@ ONLY ?=
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill test lint test-real test-releases
+.PHONY: drill test lint test-real test-releases test-benchmarks
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
@@ -27,6 +27,10 @@ test-real: .venv/installed-dev
 
 test-releases: .venv/installed-dev
 	bash -c 'tests/real/run.sh --clouds "$$(echo {zed,2025.1,2026.2}-{ovs,ovn}-cells)" tests/real/cloud/test_any_release.py'
+
+test-benchmarks: .venv/installed-dev
+	tests/real/install.sh
+	ROLLCALL_ALL_BENCHMARKS=1 $(BIN)/pytest -v --durations 0 tests/benchmarks
 
 .venv/installed: pyproject.toml hatch_build.py $(shell find src -name '*.c')
 	$(PYTHON) -m venv .venv

@@ -1,10 +1,10 @@
-"""What a provision costs the stores: `python -m benchmarks.provision_cost [SEED]`.
+"""What a provision costs the stores: `python -m benchmarks.provision_cost`.
 
 A leader and a follower run in this process. All that was proposed in one turn commits in the next, and agents answer
 at once. So it counts entries, commits in a row, and the stores' processor time, none of which needs an idle machine.
 """
 
-import sys
+import argparse
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -20,7 +20,7 @@ from rollcall.replica.control.node import Node
 from rollcall.replica.facts import entries
 from tests.ledger.desk import Desk, host_row, new_id, rows, vm
 
-RACKS, HOSTS_PER_RACK, REQUESTS, TURN_S = 10, 20, 1000, 0.003
+RACKS, HOSTS_PER_RACK, TURN_S = 10, 20, 0.003
 # How many requests are under way, over how many subnets, and how many other VMs are reported in each turn.
 LOADS = {"one at a time": (1, 10, 0), "uneven": (48, 10, 0), "one subnet": (48, 1, 0), "and a storm": (48, 1, 50)}
 
@@ -91,13 +91,13 @@ class Cluster:
         yield gateway.Said(number, agent.Report(*numbers, added=packed, outcomes=outcomes, intent=intent))
 
 
-def measure(random: Random, at_once: int, subnets: int, storm: int) -> str:
+def measure(random: Random, requests: int, at_once: int, subnets: int, storm: int) -> str:
     cluster, waiting, took = Cluster(random), dict[str, int](), list[int]()
     first, created = cluster.state.index, cluster.state.requests.created
     given = Counter[tuple[str, str]]()
     subnet_of: dict[str, str] = {}
-    while len(took) < REQUESTS:
-        while len(waiting) < at_once and (number := len(waiting) + len(took)) < REQUESTS:
+    while len(took) < requests:
+        while len(waiting) < at_once and (number := len(waiting) + len(took)) < requests:
             (n,) = random.choices(range(subnets), [1 / (1 + n) ** 2 for n in range(subnets)])
             id = f"{cluster.state.gaps.era}-{number}"
             request = Provision(request=id, vm=new_id(str(number)), vcpus=1, ram_mb=1, subnet=f"r{n}")
@@ -110,11 +110,19 @@ def measure(random: Random, at_once: int, subnets: int, storm: int) -> str:
             given[subnet_of[name], created[name].ip] += 1
         if cluster.state.requests.refused or len(given) < len(took):
             raise SystemExit(f"An address was given twice, or a request was refused: {cluster.state.requests.refused}")
-    leader, follower = (round(1e6 * each / REQUESTS) for each in cluster.cpu_s)
-    logged = (cluster.state.index - first) / REQUESTS
+    leader, follower = (round(1e6 * each / requests) for each in cluster.cpu_s)
+    logged = (cluster.state.index - first) / requests
     return f"leader {leader} µs, follower {follower} µs, {logged:.2f} entries, {median(took):.0f} commits ({max(took)})"
 
 
-if __name__ == "__main__":
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--requests", type=int, default=1000, help="under each load")
+    options = parser.parse_args()
     for name, load in LOADS.items():
-        print(f"{name}: {measure(Random(''.join(sys.argv[1:])), *load)}", flush=True)
+        print(f"{name}: {measure(Random(options.seed), options.requests, *load)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()

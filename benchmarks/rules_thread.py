@@ -17,7 +17,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from rollcall.model import requests, views
+from rollcall.model import blocks, requests, views
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Generation, sign
@@ -190,7 +190,11 @@ def main() -> None:
     shares, bench = [hosts[number::GATEWAYS] for number in range(GATEWAYS)], Bench()
     gc.freeze()
     gc.set_threshold(2_000, 5, 10_000)
-    with patch.object(reports, "change_rows", _take), patch.object(prefetch, "expect", lambda *_: None):
+    with (
+        patch.object(reports, "change_rows", _take),
+        patch.object(prefetch, "expect", lambda *_: None),
+        patch.object(blocks, "stated_size", len),  # A summary stands in for each block.
+    ):
         storm(bench, shares, summaries, subnets)
         afterwards(bench, shares)
     print(f"{'':32}{'ms':>8}{'µs a host':>12}{'longest step, ms':>18}")
