@@ -19,7 +19,7 @@ from rollcall.replica.decide import history
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.decide.rulings import together
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import check, entries
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.formats import snapshot
@@ -32,6 +32,7 @@ from tests.sim.truth import merged
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 ERA = era_name(b"nonce-1")  # A desk's first.
+CHECKED_UP_TO = 20  # Hosts and jobs. A check looks at each, so it would slow the tests of large fleets.
 
 
 def rows(**tables):
@@ -92,6 +93,8 @@ class Desk:
     def _append(self, kind, data):
         self.log.append(log.Entry(self.state.index + 1, 1, kind, data))
         follow(self.world, self.log[-1])
+        if len(self.state.fleet.sources) + len(self.state.requests.jobs) < CHECKED_UP_TO:
+            assert not check.broken(self.state)
 
     def commit(self, entry):
         """With all that the leader then rules at once. Further slices of long work wait for `carry_on` or `run`."""

@@ -54,6 +54,9 @@ CATCHES = {
     "a cancel needs a roll call": ("bookings", 15),
     "a reservation keeps what its VM still lacks": ("bookings", 58),
     "a write-off waits for what left": ("losses", 8),
+    "a word is suspended at a cold start": ("returns", 0),
+    "a host that is back waits for a witness": ("returns", 1),
+    "a copy from before the rebuild asks a majority": ("returns", 8),
 }
 
 # The same for each known issue that seeds reach.

@@ -19,6 +19,7 @@ from tests.sim.interruptions import Interruptions
 from tests.sim.members import Reshuffles
 from tests.sim.profiles import PROFILES
 from tests.sim.restores import Episodes, copy_of_store, roll_back
+from tests.sim.returns import Returns
 from tests.sim.scheduler import Bookings
 from tests.sim.simulation import Simulation
 from tests.sim.stalls import Delays, Hiccups, Stalls
@@ -84,7 +85,7 @@ class Chaos:
             for limit in self.limits:
                 stack.enter_context(patch.object(*limit))
             stories = {"stalls": Stalls, "delays": Delays, "hiccups": Hiccups, "bookings": Bookings}
-            stories |= {"interruptions": Interruptions}
+            stories |= {"interruptions": Interruptions, "returns": Returns}
             story = {"restores": Episodes, "members": Reshuffles, "standby": Nights, **stories}.get(self.profile.story)
             (story(self) if story else self).play()
             self._recover()

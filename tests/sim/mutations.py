@@ -16,7 +16,7 @@ from rollcall.replica.decide import history as ledger_history
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import eras, operator
+from rollcall.replica.facts import eras, majority, operator, suspension
 from rollcall.replica.facts.fleet import ranges, sessions
 from rollcall.replica.facts.moves import holds as held
 from rollcall.replica.facts.moves import waits
@@ -220,6 +220,14 @@ RESTORES = {
 }
 
 
+# The rules for an operator's word, or a rebuild, that a restore may have lost.
+WORDS = {
+    "a word is suspended at a cold start": [(suspension, "begin", _never), (suspension, "_suspend", lambda _: set())],
+    "a host that is back waits for a witness": [(novelty, "unwitnessed", lambda *_: 0)],
+    "a copy from before the rebuild asks a majority": [(majority, "count", lambda _: majority.Count())],
+}
+
+
 # The rules for what may be between two hosts.
 HOLDS = {
     "what leaves is held": [(holds, "_may_live_on", _never)],
@@ -268,7 +276,7 @@ BOOKINGS = {
         (Job, "addresses", property(lambda job, whole=Job.addresses: whole.fget(job)[:1]))
     ],
 }
-ALL = BOOKINGS | DATES | MUTATIONS | RULES | FIXES | HOLDS | RESTORES
+ALL = BOOKINGS | DATES | MUTATIONS | RULES | FIXES | HOLDS | RESTORES | WORDS
 
 
 @contextmanager

@@ -80,7 +80,7 @@ class Profile:
     kinds: dict[str, float] = field(default_factory=KINDS.copy)
     only: tuple[str, ...] = ()  # The faults to draw from, if not all.
     gap_s: float = 0  # How much longer a cold migration may take.
-    story: str = "faults"  # Or restores, members, standby, or one of those in `stalls`.
+    story: str = "faults"  # Or restores, returns, members, standby, or one of those in `stalls`.
     episodes: int = 0  # Of restores.
 
 
@@ -118,6 +118,7 @@ PROFILES = {
     "members": Profile(10, 14, 3, 12, 8, 2, (3,), (3, 3, 5), 3, thorough=True, only=BESIDE_MEMBERS, story="members"),
     "standby": Profile(4, 6, 3, 10, 6, 2, (3, 4), (3,), 5, thorough=True, story="standby"),
     "interruptions": Profile(0, 0, 2, 0, 0, 0, (3,), (3,), 2, thorough=False, kinds={}, story="interruptions"),
+    "returns": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 0, thorough=False, kinds={}, story="returns"),
     "stalls": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="stalls"),
     "delays": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="delays"),
     "hiccups": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="hiccups"),

@@ -11,11 +11,12 @@ from rollcall.model.protocol import gateway, log
 from rollcall.model.tables import COLUMNS
 from rollcall.model.views import ReplicaView
 from rollcall.replica.control.node import Node
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import check, entries
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Phase
 from rollcall.replica.queries import diff, explain, lists, plans, provisions, queue, readings, reservations, status
 from rollcall.replica.queries.scopes import Scopes
+from tests.sim.owed import Violation
 
 _CHANGE_NO_VERDICT = (gateway.Probe, entries.Ask, entries.CallRound)
 _REPLICA = ReplicaView(replica=0, role="leader", term=0, leader=0, serving=True)
@@ -147,7 +148,10 @@ class Witness:
 
     def follow(self, committed):
         """Returns whether any verdict may have changed."""
-        self._node.on_log(log.Committed(committed))
+        for entry in committed:
+            self._node.on_log(log.Committed([entry]))
+            if broken := check.broken(self._node.world.state):
+                raise Violation("state", f"after entry {entry.index}: {broken}")
         self._node.to_log.clear()
         contents = {entry.index: entries.decode(entry.data)[1] for entry in committed if entry.kind == "data"}
         lists = {entry.index for entry in committed if entry.kind == "member"}

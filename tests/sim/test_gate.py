@@ -4,7 +4,7 @@ import pytest
 
 from tests.sim.catches import CATCHES, SCRIPTED
 from tests.sim.gate import breach_without
-from tests.sim.mutations import ALL, RESTORES
+from tests.sim.mutations import ALL, RESTORES, WORDS
 
 TRIES = 150  # A change to the product shifts the timing of every seed, so later ones are tried too.
 
@@ -16,4 +16,4 @@ def test_a_seed_breaks_a_promise_without(rule):
 
 
 def test_each_mutation_is_listed_once():
-    assert sorted([*CATCHES, *SCRIPTED]) == sorted(ALL) and RESTORES.keys() <= CATCHES.keys()
+    assert sorted([*CATCHES, *SCRIPTED]) == sorted(ALL) and (RESTORES | WORDS).keys() <= CATCHES.keys()
