@@ -20,8 +20,8 @@ SHARE = "--scale 0.005 --seed 1"
 DRILL = "--scale 0.2 --seed 1 --script default:seconds=3"
 # Each benchmark's commands. The last is its own, and any before it make its input.
 QUICK = {
-    "agents": [f"agents {DRILL}"],
-    "awkward": [f"awkward {SHARE} --sizes 1 --only status"],
+    "agents": ["agents --scale 0.005 --seed 1"],
+    "awkward": [f"awkward {SHARE} --shapes template --sizes 1 --only status"],
     "bulk": [f"bulk {SHARE} --repeats 1 --only diff queue report csv sqlite"],
     "conflicts": [f"conflicts {SHARE} --repeats 1"],
     "drill_cpu": [f"drill_cpu {DRILL}"],
