@@ -38,5 +38,5 @@ test-benchmarks: .venv/installed-dev
 	touch $@
 
 .venv/installed-dev: .venv/installed
-	$(BIN)/pip install --quiet --editable '.[dev,postgres]'
+	$(BIN)/pip install --quiet --editable '.[dev,postgres,mysql]'
 	touch $@

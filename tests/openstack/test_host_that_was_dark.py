@@ -2,7 +2,7 @@
 
 import pytest
 
-from rollcall.openstack.repair.safeguards import LEAP
+from rollcall.model.ids import LEAP
 from rollcall.openstack.repair.work import derived_id
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_differences import ipv4

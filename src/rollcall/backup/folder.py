@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rollcall.backup.header import decode, malformed
-from rollcall.database.files import EPOCH, is_database_file, refuse_physical, table_of
+from rollcall.database.files import EPOCH, NEEDS_A_MAP, is_database_file, refuse_physical, table_of
 from rollcall.database.unpacking import may_hold_a_dump
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, LIVE_ONLY
@@ -32,17 +32,20 @@ class Contents:
     dumps: list[Path] = field(default_factory=list)
     epochs: list[int] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
+    takes_any_dump: bool = False  # Then every file that is given, and is no table, is one.
 
     def add(self, path: Path) -> None:
         try:
-            if path.is_dir():
+            if self.takes_any_dump and (path.is_file() or (path / "toc.dat").exists()):
+                self.dumps += [path] * (not self._add_file(path))
+            elif path.is_dir():
                 self._add_folder(path)
             elif not path.exists():
                 raise BadInput(f"{path} does not exist")
             elif is_dump(path):
                 self.dumps.append(path)
             elif not self._add_file(path):
-                raise BadInput(f"{path} is not a folder, a SQL dump or one of {_EXPECTED}")
+                raise BadInput(f"{path} is not a folder, a SQL dump or one of {_EXPECTED}", next_step=NEEDS_A_MAP)
         except OSError as error:
             raise BadInput(f"cannot read {error.filename or path}: {error.strerror}") from error
 

@@ -28,6 +28,9 @@ from rollcall.model.tables import COLUMNS, Row
 
 T = TypeVar("T")
 
+# Writes dumps as tables in a folder, and returns notes on them.
+Converter = Callable[[list[Path], Path], list[str]]
+
 SMALL_BYTES = 8 << 20  # Reading this much takes less time than an order does.
 
 
@@ -38,7 +41,7 @@ class Backup:
     blocks: list[bytes]
     rows: dict[str, int]
     notes: list[str]
-    is_a_dump: bool = False  # Of OpenStack.
+    is_a_dump: bool = False  # So its repair can be tried.
 
 
 class Head(NamedTuple):
@@ -66,6 +69,7 @@ def read_backup(
     *,
     unchecked: bool = False,
     exact_ids: bool = False,
+    converter: Converter | None = None,
 ) -> Backup:
     """Each path is a folder of tables, one table, or a SQL dump of OpenStack's databases.
 
@@ -73,18 +77,22 @@ def read_backup(
     After that, `on_block` gets the blocks in order, as they are made. A later one may yet show that a file is unsound.
 
     `unchecked` takes an export's tables with no manifest, and dumps that lack rows.
-    `exact_ids` keeps spaces around ids.
+    `exact_ids` keeps spaces around ids. With a `converter`, a dump may be of any database.
     """
-    contents = Contents()
+    contents = Contents(takes_any_dump=bool(converter))
     for path in paths:
         contents.add(path)
     with ExitStack() as stack, _threads() as pool:
         converted = None
-        if contents.dumps:
+        if contents.dumps or converter:
             from rollcall.backup.openstack import convert  # Most backups have no dump, and start-up is on the clock.
 
             converted = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="rollcall-backup-")))
-            contents.notes += convert(contents.dumps, converted, unchecked=unchecked).notes
+            contents.notes += (
+                converter(contents.dumps, converted)
+                if converter
+                else convert(contents.dumps, converted, unchecked=unchecked).notes
+            )
             contents.add(converted)
         sheets, notes, epoch = _open(contents.tables, pool, exact_ids), contents.notes, max(contents.epochs, default=0)
         if paths and not sheets and not contents.epochs:

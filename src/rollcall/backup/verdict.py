@@ -6,18 +6,12 @@ from pathlib import Path
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from rollcall.database.applied import Stamp
 from rollcall.model import signed
 from rollcall.model.errors import BadInput, Refused
 
 VERDICT = "verdict.json"
 _MAX_BYTES = 1 << 30
-
-
-class Stamp(msgspec.Struct, frozen=True):
-    """What a verified script leaves in a database."""
-
-    database: str
-    name: str
 
 
 class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):

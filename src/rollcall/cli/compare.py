@@ -19,6 +19,7 @@ from rollcall.cli.common import (
     print_table,
     say,
 )
+from rollcall.cli.maps import MapOption, converter
 from rollcall.cli.resources import Limit
 from rollcall.model.errors import Refused, Unavailable
 from rollcall.model.views import Difference
@@ -41,10 +42,10 @@ def copy_of_the_ledger(client: "Client") -> "World":
     return world
 
 
-def read(paths: list[Path], unchecked: bool, exact_ids: bool) -> "Backup":
+def read(paths: list[Path], unchecked: bool, exact_ids: bool, map: Path | None = None) -> "Backup":
     from rollcall.backup import read_backup
 
-    backup = read_backup(paths, unchecked=unchecked, exact_ids=exact_ids)
+    backup = read_backup(paths, unchecked=unchecked, exact_ids=exact_ids, converter=converter(map))
     for note in backup.notes:
         say(note, stderr=True)
     return backup
@@ -63,6 +64,7 @@ def show(found: Sequence[Difference], limit: int) -> None:
 
 def compare(
     backup: Annotated[list[Path], typer.Argument(metavar="BACKUP...", help="As for `rebuild --backup`.")],
+    map: MapOption = None,
     limit: Limit = 50,
     out: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Write every finding here, as `handback --accept` takes them.")
@@ -75,7 +77,7 @@ def compare(
     """Compare a backup of your reloaded database with what runs. Changes nothing. Exits 1 unless all is shown equal."""
     from rollcall.replica.queries import comparison
 
-    client, parts = connect(config), read(backup, unchecked, exact_ids).blocks
+    client, parts = connect(config), read(backup, unchecked, exact_ids, map).blocks
     found = comparison.compare(copy_of_the_ledger(client), parts)
     if out:
         differences.write(found.differences, out)

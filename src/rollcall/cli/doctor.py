@@ -23,6 +23,7 @@ from rollcall.cli.common import (
     print_json,
     print_table,
 )
+from rollcall.cli.maps import MapOption, converter
 from rollcall.cli.overview import counts, some
 from rollcall.cli.rebuild import BackupOption
 from rollcall.client import Client
@@ -134,10 +135,12 @@ def _store(client: Client) -> Iterator[Finding]:
         yield _judge("notice", "store", notice, warning=True, failed=status.phase == "rolled-back")
 
 
-def _backup(client: Client, paths: list[Path], unchecked: bool, exact_ids: bool) -> Iterator[Finding]:
+def _backup(
+    client: Client, paths: list[Path], unchecked: bool, exact_ids: bool, map_file: Path | None
+) -> Iterator[Finding]:
     from rollcall.backup import read_backup
 
-    backup = read_backup(paths, unchecked=unchecked, exact_ids=exact_ids)
+    backup = read_backup(paths, unchecked=unchecked, exact_ids=exact_ids, converter=converter(map_file))
     yield _judge("backup", backup.id[:12], f"epoch {backup.epoch}; {counts(backup.rows)}")
     for note in backup.notes:
         yield _judge("backup", backup.id[:12], note, warning=True)
@@ -178,6 +181,7 @@ def _run(name: str, subject: str, check: Callable[[], Iterator[Finding]]) -> lis
 
 def doctor(
     backup: BackupOption = None,
+    map_file: MapOption = None,
     unchecked: UncheckedOption = False,
     exact_ids: ExactIdsOption = False,
     config: ConfigOption = None,
@@ -192,7 +196,7 @@ def doctor(
     with ThreadPoolExecutor(len(checks)) as pool:
         others = pool.map(lambda check: _run(*check), checks)
         # It can take minutes, and a signal interrupts only this thread.
-        read = partial(_backup, client, backup or [], unchecked, exact_ids)
+        read = partial(_backup, client, backup or [], unchecked, exact_ids, map_file)
         of_backup = _run("backup", str(backup[0]), read) if backup else []
         findings = [finding for found in (*others, of_backup) for finding in found]
     if json:

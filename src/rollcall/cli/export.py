@@ -1,5 +1,6 @@
 """`rollcall export`."""
 
+import shlex
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -13,6 +14,7 @@ import msgspec
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
+from rollcall.cli.maps import MapOption
 from rollcall.common.config import ClientConfig, load
 from rollcall.model.errors import BadInput
 from rollcall.model.northbound import SLOW
@@ -55,8 +57,9 @@ def export(
     schema: Annotated[str, typer.Option(metavar="NAME", help="postgres: the schema for the tables.")] = "rollcall",
     dumps: Annotated[
         list[Path] | None,
-        typer.Option("--dump", metavar="FILE", exists=True, help="openstack: a dump to repair. Repeat for each."),
+        typer.Option("--dump", metavar="FILE", exists=True, help="A dump to repair. For openstack, repeat for each."),
     ] = None,
+    map: MapOption = None,
     northbound: NorthboundOption = None,
     delete: Annotated[
         Path | None,
@@ -78,7 +81,7 @@ def export(
         bool, typer.Option("--lock-all", help="openstack: lock every VM in its owner's name. Newer locks are lost.")
     ] = False,
     verify: Annotated[
-        bool, typer.Option("--verify", help="openstack: verify it too, on a server that loads the dumps meanwhile.")
+        bool, typer.Option("--verify", help="openstack: verify it too. With --map, a repair always is.")
     ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
@@ -87,6 +90,10 @@ def export(
     from rollcall.export.archive import Archive, unpack
     from rollcall.export.threads import read_ahead
 
+    if map:
+        if not (dumps and out) or form is not Format.CSV or url or delete or isolated or lock_all or northbound:
+            raise BadInput("--map goes with --dump and --out, and with no --format or option of one")
+        return _repair_through_a_map(config, map, dumps, out, as_json)
     _check(form, out, url, dumps or [])
     repairs = {"--delete": delete, "--isolated": isolated, "--lock-all": lock_all, "--northbound": northbound}
     for option, value in (repairs | {"--verify": verify}).items():
@@ -173,7 +180,7 @@ def _check(form: Format, out: Path | None, url: str, dumps: list[Path]) -> None:
     if not url and not out:
         raise BadInput("say where to write with --out PATH" + ", or with --url URL" * (form is Format.POSTGRES))
     if bool(dumps) != (form is Format.OPENSTACK):
-        raise BadInput("--format openstack needs --dump FILE for each dump to repair, and no other format takes one")
+        raise BadInput("--format openstack needs --dump FILE for each dump to repair, and any other dump needs --map")
 
 
 def _repair(
@@ -214,6 +221,30 @@ def _repair(
         say(f"Read {out / REPORT}, then apply {out / VERIFIED}.")
     else:
         say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
+
+
+def _repair_through_a_map(config: Path | None, map: Path, dumps: list[Path], out: Path, as_json: bool) -> None:
+    """Closes provisioning, and writes a verified repair of the dump."""
+    from rollcall.client.handback import closed_for_a_repair
+    from rollcall.client.rebuild import operator_key
+    from rollcall.maps.mapfile import read_map
+    from rollcall.maps.reading import only_dump
+    from rollcall.maps.verified import REPORT, VERIFIED, write_verified
+
+    parsed, dump, client = read_map(map), only_dump(dumps), connect(config)
+    key = operator_key(client.config)
+    with closed_for_a_repair(client), exporting(client, None) as take_export:
+        verdict, counts = write_verified(parsed, dump, take_export, out, key)
+    if as_json:
+        done = {"format": "map", "out": str(out), "index": verdict.index, "generation": verdict.generation}
+        return print_json(done | {"repair": counts, "verdict": verdict})
+    say(f"Verified and signed, for generation {verdict.generation} at log index {verdict.index}.")
+    for heading, count in counts.items():
+        say(f"  {heading}: {count:,}")
+    say("Provisioning is closed, since the repair would lack any further VM.")
+    database = shlex.quote((verdict.stamp and verdict.stamp.database) or "DATABASE")
+    applying = parsed.engine.applying.format(script=shlex.quote(str(out / VERIFIED)), database=database)
+    say(f"Read {out / REPORT}. Keep your application stopped, restore the dump, and run: {applying}")
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

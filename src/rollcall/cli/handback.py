@@ -45,9 +45,12 @@ def handback(
     ] = None,
     repair: Annotated[
         Path | None,
-        typer.Option(metavar="FOLDER", help="OpenStack's, in place of --backup. What `verify` found open stays held."),
+        typer.Option(metavar="FOLDER", help="In place of --backup. What `verify` found open stays held."),
     ] = None,
     defaults_file: DefaultsFileOption = None,
+    database: Annotated[
+        str, typer.Option(metavar="WHERE", help="The one repaired through a map: its name, URL or SQLite file.")
+    ] = "",
     accept: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Sign for these lines of the findings that `compare` writes.")
     ] = None,
@@ -82,10 +85,9 @@ def handback(
     has_work = _has_work(client, progress, releases, again)
     verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and verdict.stamp and has_work:
-        from rollcall.database.mysql.client import operators_server
-        from rollcall.openstack.verify.applied import require_applied
+        from rollcall.database.applied import require_applied
 
-        require_applied(operators_server(defaults_file), verdict.stamp)
+        require_applied(verdict.stamp, database, defaults_file)
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work:

@@ -31,6 +31,7 @@ COMMANDS = {
     "Rebuild": {
         "doctor": "doctor.doctor",
         "backup": "backup.app",
+        "map": "maps.app",
         "rebuild": "rebuild.rebuild",
         "call": "rebuild.call",
         "provision": "provision.provision",
@@ -87,6 +88,7 @@ _WITH_SCRATCH_FILES = (
     "doctor",
     "export",
     "handback",
+    "map",
     "readiness",
     "rebuild",
     "report",

@@ -8,6 +8,7 @@ import typer
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, color_of, connect, print_json, say
 from rollcall.cli.export import NorthboundOption
+from rollcall.cli.maps import EarlierOption, JudgeOption, MapOption, try_map
 from rollcall.model.errors import BadInput
 from rollcall.model.standby import Bounds, Readiness
 
@@ -30,8 +31,11 @@ def readiness(
     ] = _USUAL.provisions,
     dumps: Annotated[
         list[Path] | None,
-        typer.Option("--dump", metavar="FILE", exists=True, help="openstack: first try its repair. Repeatable."),
+        typer.Option("--dump", metavar="FILE", exists=True, help="First try its repair. For OpenStack, repeatable."),
     ] = None,
+    map: MapOption = None,
+    earlier: EarlierOption = None,
+    judge: JudgeOption = None,
     northbound: NorthboundOption = None,
     isolated: Annotated[list[str] | None, typer.Option(metavar="HOST", help="openstack: as for `export`.")] = None,
     mend: Annotated[Path | None, _file("openstack: as for `verify`.")] = None,
@@ -46,8 +50,12 @@ def readiness(
     """What if the database were lost now? Exits with 1 if a check fails. It changes nothing in the cloud."""
     if not dumps and (northbound or isolated or mend or accept or out):
         raise BadInput("--northbound, --isolated, --mend, --accept and --out go with --dump")
+    if (map and (not dumps or northbound or isolated or mend or accept or out)) or (not map and (earlier or judge)):
+        raise BadInput("--map goes with --dump and none of OpenStack's options, and --earlier and --judge with --map")
     client = connect(config)
-    if dumps:
+    if map and dumps:
+        client.decide(try_map(client, map, dumps, earlier, judge))
+    elif dumps:
         from rollcall.export.archive import Archive
         from rollcall.openstack.trial import try_repair
 

@@ -20,10 +20,11 @@ from rollcall.cli.common import (
     print_json,
     say,
 )
+from rollcall.cli.maps import MapOption, converter
 from rollcall.cli.overview import counts, print_status, with_scopes
 from rollcall.client import rebuild as procedure
 from rollcall.common.display import plain
-from rollcall.model.errors import Refused
+from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import RollCall
 from rollcall.model.views import Status
 
@@ -34,7 +35,8 @@ LINE_EVERY_S = 2
 
 Timeout = Annotated[float | None, typer.Option(min=0, help="Stop waiting after this many seconds.")]
 BackupOption = Annotated[
-    list[Path] | None, typer.Option("--backup", metavar="PATH", help="The backup's folder or file. Repeatable.")
+    list[Path] | None,
+    typer.Option("--backup", "--dump", metavar="PATH", help="The backup's folder or file. Repeatable."),
 ]
 
 
@@ -94,6 +96,7 @@ def tell_read(backup: "Backup") -> None:
 
 def rebuild(
     backup: BackupOption = None,
+    map: MapOption = None,
     roster: Annotated[
         Path | None,
         typer.Option(metavar="FILE", help="A hosts.csv that lists every host. With --observe it is not confirmed."),
@@ -115,9 +118,11 @@ def rebuild(
 
     A standby has its backup already.
     """
+    if map and not backup:
+        raise BadInput("--map goes with --dump")
     began, client = time.monotonic(), connect(config)
     hosts = procedure.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
-    terms = procedure.Terms(hosts, observe, replace, trust, unchecked, exact_ids)
+    terms = procedure.Terms(hosts, observe, replace, trust, unchecked, exact_ids, converter(map))
     procedure.read_and_order(client, backup or [], terms, tell_read)
     with _bars() if sys.stderr.isatty() else _lines() as show:
         status = procedure.wait_settled(client, timeout_s=timeout, on_status=show)

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from rollcall.cli.common import ConfigOption, ExactIdsOption, JsonOption, UncheckedOption, connect, print_json, say
+from rollcall.cli.maps import MapOption, converter
 from rollcall.cli.rebuild import tell_read
 from rollcall.client import rebuild
 from rollcall.client.standby import stand_by, written_at
@@ -22,7 +23,10 @@ def _unix_time(text: str) -> float:
 
 
 def standby(
-    backup: Annotated[list[Path], typer.Option(metavar="PATH", help="The backup's folder or file. Repeatable.")],
+    backup: Annotated[
+        list[Path], typer.Option("--backup", "--dump", metavar="PATH", help="The backup's folder or file. Repeatable.")
+    ],
+    map: MapOption = None,
     taken_at: Annotated[
         str, typer.Option(metavar="TIME", help="When it was taken, in ISO 8601. By default its oldest file's date.")
     ] = "",
@@ -39,9 +43,9 @@ def standby(
     """Follow the live cloud without fencing it, and keep this backup in place of the last. Run it after each backup."""
     from rollcall.backup import read_backup
 
-    client, date = connect(config), _unix_time(taken_at) if taken_at else written_at(backup)
+    client, date = connect(config), _unix_time(taken_at) if taken_at else written_at(backup, takes_any_dump=bool(map))
     hosts = rebuild.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
-    tell_read(read := read_backup(backup, unchecked=unchecked, exact_ids=exact_ids))
+    tell_read(read := read_backup(backup, unchecked=unchecked, exact_ids=exact_ids, converter=converter(map)))
     stand_by(client, read, date, rebuild.Terms(hosts, replace=replace, trust=trust))
     status = rebuild.check_backup(client.status())
     if json:

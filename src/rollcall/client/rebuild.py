@@ -26,6 +26,7 @@ from rollcall.model.views import Status
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup, Head
+    from rollcall.backup.read import Converter
 
 UPLOADS_AT_ONCE = 30  # A provision may wait behind them all.
 ORDER_TRIES = 5
@@ -87,6 +88,7 @@ class Terms:
     trust: bool = False  # Take one that seems to be of another cloud.
     unchecked: bool = False  # Take an export's tables that no manifest counts.
     exact_ids: bool = False  # Spaces around an id are a part of it.
+    converter: "Converter | None" = None  # For a dump that is not OpenStack's.
 
 
 USUAL = Terms()
@@ -107,7 +109,12 @@ def read_and_order(
     with contextlib.closing(_Early(client, terms)) as early:
         try:
             backup = read_backup(
-                list(paths), early.order, early.offer, unchecked=terms.unchecked, exact_ids=terms.exact_ids
+                list(paths),
+                early.order,
+                early.offer,
+                unchecked=terms.unchecked,
+                exact_ids=terms.exact_ids,
+                converter=terms.converter,
             )
         except BadInput as error:
             error.next_step = f"{error.next_step} {_AWAITS_BACKUP if early.begun else ''}".strip()

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from rollcall.client import Client, rebuild
 from rollcall.client.upload import Upload
-from rollcall.common.display import clock
+from rollcall.common.display import clock, one_line
 from rollcall.model.blocks import decode, unpack
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.requests import MAX_EVIDENCE, MAX_TEXT, NoteTrial
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup
@@ -19,11 +20,11 @@ if TYPE_CHECKING:
 CLOCKS_APART_S = 300
 
 
-def written_at(paths: Sequence[Path]) -> float:
+def written_at(paths: Sequence[Path], *, takes_any_dump: bool = False) -> float:
     """Of the oldest of a backup's tables and dumps."""
     from rollcall.backup.folder import Contents
 
-    contents = Contents()
+    contents = Contents(takes_any_dump=takes_any_dump)
     for path in paths:
         contents.add(path)
     if not (files := [*contents.dumps, *(path for _, path in contents.tables)]):
@@ -55,3 +56,9 @@ def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.T
         )
     if status.backup != backup.id:
         raise Refused("Another backup has taken this one's place.", code="other-backup")
+
+
+def trial_note(verified: bool, summary: str, evidence: list[str]) -> NoteTrial:
+    """Returns how a trial of the repair has ended, as the store takes it."""
+    summary, *evidence = (one_line(line)[:MAX_TEXT] for line in (summary, *evidence[:MAX_EVIDENCE]))
+    return NoteTrial(verified=verified, summary=summary, evidence=evidence)

@@ -8,6 +8,7 @@ from rollcall.model.tables import COLUMNS
 
 SUFFIXES = (".csv", ".tsv", ".txt")
 EPOCH = "epoch.txt"
+NEEDS_A_MAP = "A dump of any database but OpenStack's needs --map: see docs/own-database.md."
 
 
 def is_database_file(path: Path) -> bool:

@@ -13,6 +13,7 @@ from pathlib import Path
 from rollcall.common.display import one_line
 from rollcall.model.errors import RollcallError
 
+OWNER = "rollcall"  # The account that restores a dump.
 _START_S = 600
 _ROOM = "Set TMPDIR to a short path that every user can reach, with room for the restored databases."
 

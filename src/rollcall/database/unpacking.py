@@ -7,7 +7,7 @@ import lzma
 import tarfile
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +39,24 @@ def texts(path: Path) -> Iterator[tuple[Path, io.TextIOWrapper]]:
         for name, dump in _members(path, stream) if _is_tar(stream.peek()) else [(path, stream)]:
             # Binary columns are not UTF-8. They pass as surrogates, which no wanted value may hold.
             yield name, io.TextIOWrapper(dump, "utf-8-sig", "surrogateescape")
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[io.BufferedReader]:
+    """Yields a file's content, decompressed. Damage that shows while it is read is refused as bad input."""
+    try:
+        with path.open("rb") as file:
+            yield decompressed(file)
+    except EOFError:
+        raise cut_off(path, "its compression does") from None
+    except DAMAGE as error:
+        raise BadInput(f"cannot read {path}: {error}") from error
+
+
+def cut_off(path: Path, end: str) -> BadInput:
+    """Returns the refusal of a dump that ends before this `end`."""
+    next_step = "Copy it again, or use an older dump that is whole."
+    return BadInput(f"{path} is cut off: it ends before {end}", code="cut-off", next_step=next_step)
 
 
 def may_hold_a_dump(path: Path) -> bool:

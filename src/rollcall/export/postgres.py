@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from rollcall.backup.text import text, text_bytes
+from rollcall.database.postgres.session import ESCAPES
 from rollcall.export import earlier_script, schema
 from rollcall.export.archive import Archive
 from rollcall.export.files import lines
@@ -24,7 +25,6 @@ from rollcall.model.errors import BadInput, Refused, RollcallError, Unavailable
 _TYPES = {"ip": "inet", "cidr": "cidr", ATTRIBUTES: "jsonb"}
 # An index's row holds at most 2,704 bytes, and an id may be longer.
 _KEY = "(CASE WHEN octet_length({id}) < 1000 THEN {id} ELSE left({id}, 200) || md5({id}) END)"
-_ESCAPES = {"\\": "\\\\", "\t": "\\t", "\n": "\\n", "\r": "\\r"}  # The backslash comes first.
 # For this transaction only. A large index is then sorted in memory by several workers, and ANALYZE takes the small
 # sample that is enough to plan the rechecks.
 _SETTINGS = {
@@ -116,7 +116,7 @@ def _copy(table: str, batch: pa.RecordBatch) -> Step:
     for values in columns.values():
         field = values.cast(pa.string())
         present = text_bytes(field).tobytes()
-        for character, escaped in _ESCAPES.items():
+        for character, escaped in ESCAPES.items():
             if character.encode() in present:
                 field = pc.replace_substring(field, character, escaped)
         fields.append(field.fill_null("\\N"))

@@ -7,6 +7,8 @@ import uuid
 from collections.abc import Iterable
 
 UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+# The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
+LEAP = 100_000
 _DERIVED = re.compile(f"(?=.{{14}}8){UUID}")  # Of version 8. See `request_ids`.
 
 

@@ -116,7 +116,7 @@ class Rebuild(Request, frozen=True, kw_only=True):
     read_as: Text = ""  # Its passing name, if it had one. Parts sent under that name count.
     standby: bool = False  # With no generation: keep this backup, in place of the last, for a later rebuild.
     taken_at: Annotated[float, Meta(ge=0, lt=2**35)] = 0  # For a standby: the backup's date, in Unix time.
-    is_a_dump: bool = False  # For a standby: it is of OpenStack, so its repair wants a trial.
+    is_a_dump: bool = False  # For a standby: it is a dump, whose repair wants a trial.
     after: After = 0
     vm_sample: list[str] = []  # For a standby: some of the backup's VMs, evenly spread. They tell a twin cloud's.
 
@@ -266,7 +266,7 @@ class TakeBack(OnDrift, frozen=True, kw_only=True):
 
 
 class NoteTrial(Act, frozen=True, kw_only=True):
-    """How a standby's trial of OpenStack's repair has ended."""
+    """How a standby's trial of the repair has ended."""
 
     verified: bool
     summary: Id

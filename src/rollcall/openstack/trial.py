@@ -4,9 +4,9 @@ import tempfile
 from collections.abc import Collection
 from pathlib import Path
 
-from rollcall.common.display import one_line
+from rollcall.client.standby import trial_note
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.requests import MAX_EVIDENCE, MAX_TEXT, NoteTrial
+from rollcall.model.requests import NoteTrial
 from rollcall.openstack.repair.steps import REPORT, write_files, write_repair
 from rollcall.openstack.verify.steps import DIFFERENCES, verify
 
@@ -27,11 +27,11 @@ def try_repair(
         try:
             write_repair(forecast, dumps, repair, isolated=isolated, northbound=northbound)
             locked = verify(forecast, dumps, repair, None, northbound, mend, accept).locked
-            note = _note(True, "the repair verifies", [f"It would lock {vm}" for vm in locked])
+            note = trial_note(True, "the repair verifies", [f"It would lock {vm}" for vm in locked])
         except (BadInput, Refused) as error:
             if error.code == "northbound-outdated":  # The cloud has changed since the copy, which says nothing.
                 raise
-            note = _note(False, error.message.replace(f"{scratch}/", ""), error.evidence)
+            note = trial_note(False, error.message.replace(f"{scratch}/", ""), error.evidence)
         if out:
             write_files(out, {name: _lines(repair / name) for name in (REPORT, DIFFERENCES)})
     return note
@@ -39,8 +39,3 @@ def try_repair(
 
 def _lines(path: Path) -> list[str]:
     return path.read_text("utf-8").splitlines() if path.exists() else []
-
-
-def _note(verified: bool, summary: str, evidence: list[str]) -> NoteTrial:
-    summary, *evidence = (one_line(line)[:MAX_TEXT] for line in (summary, *evidence[:MAX_EVIDENCE]))
-    return NoteTrial(verified=verified, summary=summary, evidence=evidence)

@@ -14,7 +14,8 @@ from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
-from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, texts
+from rollcall.database.files import NEEDS_A_MAP
+from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, cut_off, texts
 from rollcall.model.errors import BadInput
 
 CHUNK = 1 << 20
@@ -170,11 +171,7 @@ def _read(
 
 
 def _cut_off(path: Path) -> BadInput:
-    return BadInput(
-        f"{path} is cut off: it ends before mysqldump's closing lines",
-        code="cut-off",
-        next_step="Copy it again, or use an older dump that is whole.",
-    )
+    return cut_off(path, "mysqldump's closing lines")
 
 
 class _Reader:
@@ -338,7 +335,8 @@ class _Reader:
     def _not_a_dump(self) -> BadInput:
         return BadInput(
             f"{self.path} does not begin as mysqldump's output does",
-            next_step=f"Give a dump in UTF-8: {FORMS}. Make it without --compact, which hides whether it is whole.",
+            next_step=f"Give a dump in UTF-8: {FORMS}. Make it without --compact, which hides whether it is whole. "
+            f"{NEEDS_A_MAP}",
         )
 
 

@@ -1,6 +1,5 @@
 """An export of the rebuilt database, indexed for the repair."""
 
-import csv
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from functools import lru_cache
@@ -11,10 +10,11 @@ from sys import intern
 
 import msgspec
 
+from rollcall.export.rows import csv_rows
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
 from rollcall.model.machine import RESIZING
-from rollcall.model.tables import MAX_FIELD_BYTES, gathered
+from rollcall.model.tables import gathered
 
 # The columns of ips.csv that are read.
 _OWN = ("subnet", "ip", "port", "mac")
@@ -194,30 +194,12 @@ class Evidence:
 
 
 def _read(folder: Path, table: str) -> Iterator[Fact]:
-    header = next(rows := _rows(folder, table))
+    header = next(rows := csv_rows(folder, table))
     return (Fact(compress(zip(header, row, strict=True), row)) for row in rows)
 
 
-def _rows(folder: Path, table: str) -> Iterator[list[str]]:
-    """The header comes first."""
-    csv.field_size_limit(max(csv.field_size_limit(), MAX_FIELD_BYTES))
-    try:
-        with (folder / f"{table}.csv").open(encoding="utf-8", newline="") as file:
-            rows = csv.reader(file)
-            header = next(rows, [])
-            if "state" not in header:
-                raise BadInput(f"{folder / table}.csv has no state column, so it is not an export")
-            yield list(map(intern, header))
-            for row in rows:
-                if len(row) != len(header):
-                    raise ValueError(f"line {rows.line_num} does not have {len(header)} values")
-                yield row
-    except (OSError, ValueError, csv.Error) as error:
-        raise BadInput(f"cannot read {folder / table}.csv: {error}") from error
-
-
 def _addresses(folder: Path, unshown: list[dict[str, str]]) -> list[Address]:
-    header = next(rows := _rows(folder, "ips"))
+    header = next(rows := csv_rows(folder, "ips"))
     own, standing = (
         itemgetter(*(header.index(column) if column in header else -1 for column in columns))
         for columns in (_OWN, _STANDING)

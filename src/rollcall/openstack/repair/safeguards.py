@@ -3,14 +3,13 @@
 from rollcall.backup.openstack import schema
 from rollcall.database.mysql.restoring import UNFINISHED
 from rollcall.model.errors import Refused
+from rollcall.model.ids import LEAP
 from rollcall.model.machine import REPORT_FORMAT
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.nova.instances import instance_id
 from rollcall.openstack.repair.sql import Raw, condition, literal, one_line
 from rollcall.openstack.repair.work import Work
 
-# The lost database went on counting after the dump. Domains and daemons on the machines still hold those numbers.
-LEAP = 100_000
 # A guard's column, which refuses NULL, and a key: MySQL's `sql_require_primary_key` covers temporary tables too.
 _GUARD = "INT NOT NULL, id INT AUTO_INCREMENT PRIMARY KEY"
 IS_VERIFIED = "SET @rollcall_verified = 1;\n"

@@ -13,12 +13,12 @@ from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.protocols import PROTOCOLS
+from rollcall.model.ids import LEAP
 from rollcall.model.members import listed_members
 from rollcall.model.tables import gathered
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.networks import Networks, Range, delete_resource, insert_resource
-from rollcall.openstack.repair.safeguards import LEAP
 from rollcall.openstack.repair.understood import PLAIN_VIFS
 from rollcall.openstack.repair.work import MARK as STAND_IN
 from rollcall.openstack.repair.work import Doubt, Server, Topic, Work, derived_id, is_derived

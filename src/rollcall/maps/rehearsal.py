@@ -1,0 +1,74 @@
+"""Tries a map with every check, before it is needed. Nothing is kept that could be applied."""
+
+from dataclasses import dataclass, field
+from itertools import chain
+from pathlib import Path
+
+from rollcall.maps.checks import agreement, judge, two_dumps
+from rollcall.maps.cloud import Evidence, Reading, read_export
+from rollcall.maps.identity import under_the_dumps_ids
+from rollcall.maps.imagined import as_it_reads
+from rollcall.maps.mapfile import ID, Map
+from rollcall.maps.planting import planted
+from rollcall.maps.reading import restored
+from rollcall.maps.repair import Site, check_idle, repair, require_steps
+
+
+@dataclass(slots=True)
+class Passed:
+    """What a rehearsal has shown, and what it could not."""
+
+    rows: dict[str, int]
+    shown: list[str] = field(default_factory=list)
+    unproven: list[str] = field(default_factory=list)
+
+
+def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, program: Path | None) -> Passed:
+    """Returns only if the map passes. With no forecast, the machines are taken to run just what the dump says."""
+    with restored(map, dump) as scratch:
+        site = Site.of(map, dump, scratch)
+        passed = Passed(_sizes(site.dump))
+        if not (forecast or map.all("repair")):
+            passed.unproven.append("The map has no `repair` section, so it can only read a backup.")
+            return passed
+        require_steps(map)
+        agreement.check_reads(map, site.dump)
+        if forecast:
+            evidence = under_the_dumps_ids(read_export(forecast), site.dump)
+            agreement.check(map, evidence, site.dump, is_fresh=True)
+            passed.shown.append("The dump's reading agrees with the machines.")
+        else:
+            evidence = _imagined(site.dump)
+            passed.unproven.append("Only `rollcall readiness` compares the reading with the machines.")
+        check_idle(site)
+        borne_out = two_dumps.check(site, earlier) if earlier else 0
+        evidence, lacking = planted(evidence, site.dump, map.never)
+        done = repair(site, evidence)
+        intents = judge.check(map, program, scratch, evidence, done) if program else 0
+    passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
+    passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
+    passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]
+    if borne_out:
+        passed.shown.append(f"The application's own writing bears out {borne_out:,} repaired rows.")
+    else:
+        passed.unproven.append("Columns that the map never reads are unproven, with no --earlier dump that differs.")
+    if intents:
+        passed.shown.append(f"None of the application's {intents:,} intents would do harm.")
+    else:
+        passed.unproven.append("Locks and withholding are unproven, with no --judge that names what it would do.")
+    return passed
+
+
+def _sizes(reading: Reading) -> dict[str, int]:
+    sizes = {table: len(rows) for table, rows in reading.rows.items()}
+    sizes |= {table: len(getattr(reading, table)) for table in ("ips", "attachments", "withheld", "pool")}
+    return {table: sizes[table] for table in reading.columns}
+
+
+def _imagined(dump: Reading) -> Evidence:
+    """Machines seldom know a database's numbers."""
+    evidence = as_it_reads(dump)
+    made_up = " ".join(column for table, column in ID.items() if all(id.isdigit() for id in dump.rows[table]))
+    for row in chain(evidence.attachments.values(), *(rows.values() for rows in evidence.rows.values())):
+        row["made_up"] = made_up
+    return evidence

@@ -1,0 +1,89 @@
+"""Plans a repair, applies it to a scratch server, and checks what comes of it."""
+
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from rollcall.database.session import Scratch, Session
+from rollcall.maps import staging
+from rollcall.maps.checks import read_back, side_effects
+from rollcall.maps.checks.side_effects import Snapshot
+from rollcall.maps.cloud import Evidence, Reading
+from rollcall.maps.identity import Ids
+from rollcall.maps.mapfile import ID, MARK, Map
+from rollcall.maps.numbering import Numbering, number
+from rollcall.maps.plan import Plan, plan
+from rollcall.maps.reading import prepared, read, restored
+from rollcall.maps.script import Script, write_script
+
+
+@dataclass(frozen=True, slots=True)
+class Site:
+    """A dump on its scratch server, with what the map read there before any repair."""
+
+    map: Map
+    path: Path
+    scratch: Scratch
+    dump: Reading
+
+    @classmethod
+    def of(cls, map: Map, path: Path, scratch: Scratch) -> "Site":
+        with prepared(map, scratch) as session:
+            return cls(map, path, scratch, read(map, session))
+
+    def script(self, plan: Plan, numbering: Numbering, session: Session) -> Script:
+        staged = staging.staging(self.map, plan, numbering, self.dump, session)
+        return write_script(self.map, staged, numbering, self.dump, session, self.scratch.database or self.map.database)
+
+
+@dataclass(frozen=True, slots=True)
+class Repair:
+    plan: Plan
+    script: Script
+    ids: Ids  # Those that the new rows have got.
+    repaired: Reading
+    locked_by_the_map: list[str]
+
+    def locks(self, table: str) -> dict[str, str]:
+        """Returns why each VM or volume is locked, by the id that it has in the repaired database."""
+        own = dict.fromkeys(self.locked_by_the_map if table == "vms" else (), "the map has locked it")
+        return {self.ids[ID[table]].get(id, id): why for id, why in (self.plan.locks[table] | own).items()}
+
+
+def require_steps(map: Map) -> None:
+    if not map.all("repair"):
+        raise map.wrong("as a whole", f"it has no section `{MARK} repair`, so it can only read a backup")
+
+
+def repair(site: Site, evidence: Evidence) -> Repair:
+    """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
+    map, dump = site.map, site.dump
+    changes = plan(evidence, dump)
+    with prepared(map, site.scratch) as session:
+        staging.mark_taken_names(map, changes, dump, session)
+        numbering = number(map, changes, dump, session)
+        script = site.script(changes, numbering, session)
+        before = Snapshot.of(session, map.writes, map.deletes)
+    script.run(site.scratch)
+    with prepared(map, site.scratch) as session:
+        repaired = read(map, session)
+        ids = read_back.ids_given(changes, numbering, dump, repaired)
+        read_back.check(map, changes, ids, dump, repaired)
+        read_back.check_counters(map, numbering, session)
+        read_back.check_queries(map, session)
+        after = Snapshot.of(session, map.writes, map.deletes)
+    side_effects.check(map, script, before, after, partial(restored, map, site.path))
+    return Repair(changes, script, ids, repaired, read_back.locked_by_the_map(changes, ids, repaired))
+
+
+def check_idle(site: Site) -> None:
+    """Fails unless a repair with nothing staged leaves every table as it is."""
+    map = site.map
+    with prepared(map, site.scratch) as session:
+        script, before = site.script(Plan(), Numbering(), session), Snapshot.of(session, (), ())
+    script.run(site.scratch)
+    with site.scratch.connect() as session:
+        changed = before.changed_in(Snapshot.of(session, (), ()))
+    if changed:
+        step, rows = side_effects.blame(script, changed[0], partial(restored, map, site.path))
+        raise map.wrong(step, f"it changes {changed[0]} even when nothing is staged", rows)

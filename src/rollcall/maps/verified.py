@@ -1,0 +1,86 @@
+"""Writes the folder that an operator applies: the verified script, its report and the signed verdict."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from rollcall.backup.verdict import VERDICT, Verdict
+from rollcall.common.display import one_line
+from rollcall.export.staging import staged_file
+from rollcall.maps import ranges
+from rollcall.maps.checks import agreement
+from rollcall.maps.cloud import read_export
+from rollcall.maps.identity import under_the_dumps_ids
+from rollcall.maps.mapfile import Map
+from rollcall.maps.reading import restored
+from rollcall.maps.repair import Repair, Site, repair, require_steps
+from rollcall.maps.script import TITLE
+
+VERIFIED, REPORT = "verified.sql", "report.txt"
+_REPORT_TITLE = "Rollcall's report on a repair through a map"
+_DONE = {"add": "added", "update": "updated", "remove": "removed"}
+
+
+def write_verified(
+    map: Map, dump: Path, take_export: Callable[[], Path], out: Path, key: Ed25519PrivateKey
+) -> tuple[Verdict, dict[str, int]]:
+    """Returns the verdict, and how much was changed. Nothing is written unless every check has passed."""
+    require_steps(map)
+    with restored(map, dump) as scratch:
+        site = Site.of(map, dump, scratch)
+        agreement.check_reads(map, site.dump)
+        evidence = under_the_dumps_ids(read_export(take_export()), site.dump)
+        agreement.check(map, evidence, site.dump, is_fresh=False)
+        done = repair(site, evidence)
+    script = "".join(done.script.text()).encode()
+    locked = [f"{vm}: {why}" for vm, why in done.locks("vms").items()]
+    verdict = Verdict(
+        evidence.generation, hashlib.sha256(script).hexdigest(), locked, [], {}, evidence.index, done.script.stamp
+    )
+    report = "".join(f"{one_line(line)}\n" for line in (_REPORT_TITLE, *report_lines(done)))
+    # Inner files take their places first. So no verdict is ever newer than the script beside it.
+    with (
+        staged_file(out / VERDICT, b"{") as verdict_file,
+        staged_file(out / REPORT, _REPORT_TITLE.encode()) as report_file,
+        staged_file(out / VERIFIED, TITLE.encode()) as script_file,
+    ):
+        verdict_file.write_text(f"{verdict.signed_with(key)}\n")
+        report_file.write_text(report, "utf-8")
+        script_file.write_bytes(script)
+    return verdict, counts(done)
+
+
+def counts(done: Repair) -> dict[str, int]:
+    """Returns how many rows of each kind were changed, and how."""
+    plan = done.plan
+    tables = {table: list(rows.values()) for table, rows in plan.rows.items()}
+    tables |= {"ips": plan.ips, "attachments": list(plan.attachments.values())}
+    found = Counter(f"{table} {_DONE[row['action']]}" for table, rows in tables.items() for row in rows)
+    found.update({f"{table} locked": len(done.locks(table)) for table in plan.locks})
+    found.update({"subnets withheld": len(plan.withheld), "left out": len(plan.left_out)})
+    return dict(+found)
+
+
+def report_lines(done: Repair) -> Iterator[str]:
+    plan = done.plan
+    yield from ("", *(f"{what}: {count:,}" for what, count in counts(done).items()))
+    lists = {
+        "Left out. The database lacks these, although they may run": plan.left_out,
+        "Locked VMs": [f"{id}: {why}" for id, why in done.locks("vms").items()],
+        "Locked volumes": [f"{id}: {why}" for id, why in done.locks("volumes").items()],
+        "Withheld, because these addresses are not proven free": [
+            f"subnet {done.ids['subnet'].get(id, id)}: {sum(last - first + 1 for first, last in spans):,}, "
+            f"from {ranges.address(spans[0][0])} to {ranges.address(spans[-1][1])}"
+            for id, spans in plan.withheld.items()
+        ],
+        "New VMs, each with the id that its machine has": [
+            f"{done.ids['vm'][row['vm']]}: {row['vm']}, {row['name']}"
+            + ". Another VM has that name" * bool(row["name_taken"])
+            for row in plan.added("vms")
+        ],
+    }
+    for heading, lines in lists.items():
+        yield from ("", heading, *(f"  {line}" for line in lines)) if lines else ()

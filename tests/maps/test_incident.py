@@ -1,0 +1,89 @@
+"""From a lost database to the application's next VM, through the commands, with a real store and a dark host."""
+
+import json
+
+import pytest
+
+from examples.panel.panel import Panel
+from tests.maps import hosting, servers
+from tests.outsider.cloud import Cloud, until
+from tests.outsider.estate import random_id
+
+SERVERS = (
+    "SELECT uuid, label, hostname, state, cores FROM servers s JOIN nodes n ON n.id = node_id"
+    " JOIN server_specs ON server_id = s.id WHERE deleted_at IS NULL"
+)
+ADDRESSES = "SELECT address, uuid FROM addresses JOIN nics c ON c.id = nic_id JOIN servers s ON s.id = server_id"
+VOLUMES = "SELECT path, uuid FROM volumes JOIN servers s ON s.id = server_id"
+
+
+def uuid(number):
+    return random_id(f"server {number}")
+
+
+def facts(app):
+    return [{key: tuple(rest) for key, *rest in app.run(query)} for query in (SERVERS, ADDRESSES, VOLUMES)]
+
+
+@pytest.mark.parametrize("engine", servers.ENGINES)
+def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_path):
+    with (
+        servers.installed(engine),
+        servers.server(engine, tmp_path / "lost") as lost,
+        servers.server(engine, tmp_path / "new") as new,
+        Cloud(tmp_path) as cloud,
+    ):
+        hosting.first_day(app := Panel(lost.url))
+        earlier = lost.dump(tmp_path / "earlier.sql")
+        hosting.second_day(app)
+        given = "--map", hosting.map_for(engine, tmp_path), "--dump", lost.dump(dump := tmp_path / "nightly.sql")
+        cloud.start(*cloud.replicas)
+        cloud.add_agents(hosting.machines(app), racks=hosting.HOSTS)
+        cloud.ready()
+        until(lambda: cloud.hosts_are("connected"))
+        assert "25 vms" in cloud.cli("doctor", *given)
+        cloud.cli("standby", *given, "--roster", "roster/hosts.csv")
+        until(lambda: cloud.hosts_are("covered"))
+        ready = cloud.cli(
+            "readiness", *given, "--earlier", earlier, "--judge", hosting.judge_in(tmp_path), "--json", codes=(0, 1)
+        )
+        (trial,) = (check for check in json.loads(ready)["checks"] if check["name"] == "repair")
+        assert (trial["result"], trial["evidence"]) == ("ok", []), trial
+        compared = json.loads(cloud.cli("compare", dump, *given[:2], "--json", codes=(1,)))
+        assert compared["totals"] == {"volume": {"unknown": 13}}, "only a storage node could list those"
+
+        cloud.silence("hv3")
+        hosting.days_that_are_lost(app)
+        for host, (_, tables) in hosting.machines(app).items():
+            with cloud.editing(host) as old:
+                old.update(tables)
+        cloud.cli("rebuild", *given, "--roster", "roster/hosts.csv")
+        cloud.cli("subnet", "add", "fresh", "--cidr", "10.3.0.0/28", "--gateway", "10.3.0.2", "--network", "back")
+        cloud.cli("export", *given, "--verify", "--out", "repair")
+
+        script, back = tmp_path / "repair/verified.sql", ("handback", "--repair", "repair", "--watch", 0, *new.options)
+        assert lost.apply(script).returncode, "a database that is not the dump's must stop it"
+        new.must(dump)
+        cloud.cli(*back, codes=(3,))
+        new.must(script)
+        assert new.apply(script).returncode, "it must not be applied twice"
+        cloud.cli(*back)
+
+        (true, true_addresses, true_volumes), (found, addresses, volumes) = (
+            facts(app),
+            facts(repaired := Panel(new.url)),
+        )
+        on_hv3 = {key for key, (_, host, *_) in true.items() if host == "hv3"}
+        assert {key for key, (_, _, state, _) in found.items() if state == "held"} == (
+            on_hv3 - {uuid(29)} | {uuid(13), uuid(14), uuid(27)}
+        )
+        sure = true.keys() - on_hv3 - {uuid(27)}  # That has the MAC of 13, which may have moved to hv3.
+        assert found[uuid(28)][0] == uuid(28), "the dump's server 14 has its name"
+        assert all(found[key] == true[key] for key in sure - {uuid(28)}) and found[uuid(27)][0] == hosting.AWKWARD
+        for ours, theirs in ((addresses, true_addresses), (volumes, true_volumes)):
+            assert all(ours[key] == owner for key, owner in theirs.items() if owner[0] in sure)
+        offered = {intent["ip"] for intent in repaired.intents() if "ip" in intent}
+        assert offered and offered.isdisjoint(true_addresses) and all(ip.startswith("10.3.") for ip in offered)
+        assert "10.3.0.2" not in offered, "it is the gateway"
+        newest = hosting.create(repaired, 31, "hv1", "back")
+        assert newest > 100_000 and repaired.add_volume(newest, 1) > 100_000
