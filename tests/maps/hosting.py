@@ -92,4 +92,6 @@ def machines(app):
         for (path,) in app.run("SELECT path FROM volumes WHERE server_id = ?", id):
             disk = {"made_up": "vm volume", "source": path, "protocol": "block"}
             tables["attachments"].append(row("attachments", f"{uuid}-{Path(path).name}", uuid, host, **disk))
-    return {host: ("hypervisor", tables) for host, tables in found.items()}
+    stored = app.run("SELECT path, size_gb FROM volumes")
+    volumes = [row("volumes", Path(path).name, "san", size, "", "false", source=path) for path, size in stored]
+    return {host: ("hypervisor", tables) for host, tables in found.items()} | {"san": ("storage", {"volumes": volumes})}

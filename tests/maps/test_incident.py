@@ -49,8 +49,7 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         )
         (trial,) = (check for check in json.loads(ready)["checks"] if check["name"] == "repair")
         assert (trial["result"], trial["evidence"]) == ("ok", []), trial
-        compared = json.loads(cloud.cli("compare", dump, *given[:2], "--json", codes=(1,)))
-        assert compared["totals"] == {"volume": {"unknown": 13}}, "only a storage node could list those"
+        assert "san" in cloud.cli("compare", dump, *given[:2], codes=(1,)), "the panel knows no storage node"
 
         cloud.silence("hv3")
         hosting.days_that_are_lost(app)

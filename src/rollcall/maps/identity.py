@@ -74,7 +74,7 @@ def under_the_dumps_ids(evidence: Evidence, dump: Reading) -> Evidence:
 
 
 def _with_disks(evidence: Evidence, dump: Reading) -> Evidence:
-    """Gives a row of volumes to each disk that only its VM shows, if the database would record it.
+    """Gives a row of volumes to each disk that no storage node lists, if the database would record it.
 
     It would if it has others in the same folder, or most of its VMs' disks. Any other disk is left out."""
     volumes, attachments = dict(evidence.rows["volumes"]), dict(evidence.attachments)
@@ -82,8 +82,11 @@ def _with_disks(evidence: Evidence, dump: Reading) -> Evidence:
     folders = {path.rpartition("/")[0] for path in paths}
     known = [path_of(row) in paths for row in attachments.values() if path_of(row) and row["vm"] in dump.rows["vms"]]
     has_most = sum(known) * 2 > len(known)
+    stored = {path_of(row): id for id, row in volumes.items() if path_of(row) and row["source"].startswith("agent")}
     for key, row in evidence.attachments.items():
-        if row["volume"] in volumes:
+        if row["volume"] not in volumes and (id := stored.get(path_of(row))):
+            attachments[id, row["vm"]] = attachments.pop(key).but(volume=id)
+        elif row["volume"] in volumes:
             volumes[row["volume"]] = volumes[row["volume"]].but(path=path_of(volumes[row["volume"]]) or path_of(row))
         elif not row.is_made_up("volume") or has_most or path_of(row).rpartition("/")[0] in folders:
             kept = {column: row[column] for column in ("volume", "made_up", "state", "source")}

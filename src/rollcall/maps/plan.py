@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from rollcall.maps import ranges
 from rollcall.maps.cloud import NAMED, Evidence, Holder, Pair, Reading, Row, grouped
 from rollcall.maps.identity import path_of, uuid_of
+from rollcall.model.commands import command
 from rollcall.model.made_up import digits
 
 # The columns in which a machine's word outranks the dump's.
@@ -100,7 +101,7 @@ class _Planner:
             is_new = id not in self._dump.rows["vms"]
             if is_new and id in lookalikes:
                 old = lookalikes[id]
-                self.plan.left_out.append(f"VM {id} may be the dump's {old}. Decide with `rollcall match {id} {old}`")
+                self.plan.left_out.append(f"VM {id} may be the dump's {old}. If so, run {command('match', id, old)}")
             elif fact["state"] == "live" or (is_new and fact["state"] != "absent"):
                 self._follow("vms", id, fact, uuid=uuid_of(fact), name=fact["name"] or fact["domain"] or id)
         for id in self._dump.rows["vms"] | self.plan.rows["vms"]:
