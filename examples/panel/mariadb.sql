@@ -9,7 +9,8 @@
 SELECT name AS project FROM customers;
 
 -- rollcall: read hosts
-SELECT hostname AS host, 'hypervisor' AS kind, rack FROM nodes;
+SELECT hostname AS host, 'hypervisor' AS kind, rack FROM nodes
+UNION ALL SELECT 'san', 'storage', 'r1';  -- The panel has no row for its storage node.
 
 -- rollcall: read subnets, ids from subnets.id
 SELECT id AS subnet, bridge AS network, cidr, pooled FROM subnets;
@@ -34,7 +35,7 @@ SELECT subnet_id AS subnet, address AS ip FROM addresses WHERE state = 'free';
 SELECT id AS subnet FROM subnets WHERE closed;
 
 -- rollcall: read volumes, ids from counters.last_id
-SELECT id AS volume, path, size_gb, held AS locked FROM volumes;
+SELECT id AS volume, 'san' AS host, path, size_gb, held AS locked FROM volumes;
 
 -- rollcall: read attachments
 SELECT id AS volume, server_id AS vm FROM volumes WHERE server_id IS NOT NULL;

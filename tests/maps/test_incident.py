@@ -49,7 +49,7 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         )
         (trial,) = (check for check in json.loads(ready)["checks"] if check["name"] == "repair")
         assert (trial["result"], trial["evidence"]) == ("ok", []), trial
-        assert "san" in cloud.cli("compare", dump, *given[:2], codes=(1,)), "the panel knows no storage node"
+        assert "matches what runs" in cloud.cli("compare", dump, *given[:2])
 
         cloud.silence("hv3")
         hosting.days_that_are_lost(app)
