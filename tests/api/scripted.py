@@ -60,7 +60,8 @@ def status(**changes):
         "scopes": {},
         "era": ERA,
     }
-    return views.Status(**dict.fromkeys(views.Status.__struct_fields__[:-1], 0) | fields | changes)
+    required = (field.name for field in msgspec.structs.fields(views.Status) if field.required)
+    return views.Status(**dict.fromkeys(required, 0) | fields | changes)
 
 
 async def hang(*_):
