@@ -31,6 +31,8 @@ def volumes(world: World) -> Check:
 
     def has_no_agent(row: VolumeRow) -> bool:
         """One that is missing from storage that an agent lists may just have been deleted, unless it is in use."""
+        if world.claims.current("volumes", row[:1]):  # Under the name that its storage has for it.
+            return False
         is_used = world.claims.current("attachments", row[:1]) or by_path.user_of_image(world, "volumes", row[:1])
         return bool(row.host not in read or is_used or by_path.host_not_listing(world, [row]))
 
