@@ -52,7 +52,7 @@ def test_empty_hosts_that_take_no_commands_are_not_called_full(desk, state, code
 
 def test_an_agent_of_another_version_is_not_offered_for_retirement(desk):
     link = Link(agent.FromAgentLink, 100, print, version=AGENTS)
-    link.open, link.close = True, lambda why: desk.send(gateway.Turned("b", why))
+    link.open, link.close = True, lambda why: desk.send(gateway.Turned("b", why, "b1"))
     desk.cut("b")
     link.data_received(HEADER.pack(4, 1) + b"?")
     (item,) = queue.queue(desk.world)
@@ -61,6 +61,8 @@ def test_an_agent_of_another_version_is_not_offered_for_retirement(desk):
     for act in (requests.Retire, requests.Attest):
         assert desk.decide(act(hosts=["b"])).code == "not-silent"
     desk.now += versions.LASTS_S
+    desk.decide(requests.Revoke(serials=["b1"]))  # Or a stolen host could keep itself from being retired.
+    link.data_received(b"")
     desk.roll_call()
     assert [item.cause for item in queue.queue(desk.world)] == ["silent"] and not told(desk).notices
 

@@ -128,7 +128,7 @@ class GatewayCore:
         """`error` says why, if the driver closed it for a malformed or oversized frame."""
         if known := self.peers.get(peer):
             if error:
-                self.uplink.outbox.add(store.Turned(known.host, error[:500]))
+                self.uplink.outbox.add(store.Turned(known.host, error[:500], known.serial))
             self.troubles["closed" if known.visit else "closed_unused"] += 1
             self._remove(known)
 

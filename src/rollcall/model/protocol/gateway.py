@@ -70,6 +70,7 @@ class Turned(Message, frozen=True):
 
     peer: str
     reason: str
+    serial: str = ""  # Of an agent's certificate, if its link was closed.
 
 
 Item = Opened | Closed | Quiet | Said | Answered | Turned

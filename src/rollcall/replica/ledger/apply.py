@@ -129,7 +129,9 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
         sessions.answer(facts, answering, item.round)
     elif isinstance(item, gateway.Turned):
         _audit_turned(facts, item)
-        if facts.since(Switch.OTHER_VERSIONS_NOTED):
+        if facts.since(Switch.OTHER_VERSIONS_NOTED) and not is_agent_revoked(
+            item.peer, item.serial, state.epoch.revoked
+        ):
             versions.note(state, item.peer, item.reason)
     elif connection := connections.get(item.connection):
         source = state.fleet.sources.get(connection.source)

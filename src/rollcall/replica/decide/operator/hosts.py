@@ -26,7 +26,7 @@ def _chosen(world: World, what: requests.OnHosts) -> list[str]:
         return hosts
     if running := [host for host in hosts if versions.of_turned_away(world.state, host)]:
         message = f"These hosts run, with agents of another version: {name_some(running)}."
-        next_step = f"Run a new bundle on each. One that you switch off counts as silent after {versions.LASTS_S} s."
+        next_step = f"Run a new bundle on each. One that you switch off or revoke is silent after {versions.LASTS_S} s."
         raise Refused(message, code="not-silent", next_step=next_step)
     away = _away(world, what.racks).intersection(hosts).difference(what.hosts)
     hosts = [host for host in hosts if host not in away]
