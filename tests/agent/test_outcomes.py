@@ -5,8 +5,10 @@ from msgspec.structs import replace
 
 from rollcall.agent.core import memory
 from rollcall.agent.core.effects import Act, Look, Save, Send
+from rollcall.agent.core.pending import for_report
 from rollcall.model.actions import subject
-from rollcall.model.machine import AGAIN, NO_TRACE, UNCERTAIN, UNSTARTED, ActionFailed
+from rollcall.model.machine import AGAIN, NO_TRACE, UNCERTAIN, UNSTARTED, ActionFailed, Queued
+from rollcall.model.pending import of_create
 from rollcall.model.protocol.agent import Declined, Order, Ping, Position, Report
 from rollcall.model.request_ids import MADE_WITH
 from rollcall.model.signed import Approval, sign
@@ -240,3 +242,24 @@ def test_an_agent_with_no_memory_creates_nothing_for_a_store_that_was_replaced_t
     world.store.order(MAKE)
     world.run()
     assert not agent.machine.acts
+
+
+class Queueing(Scripted):
+    """It takes each order into its queue, and says so."""
+
+    def scan(self):
+        return replace(super().scan(), queued=[Queued(*each) for each in self.acts])
+
+
+def test_a_create_that_broke_off_is_not_traceless_while_the_machine_has_it_queued():
+    world, agent = started(Queueing([], BROKE))
+    world.store.order(MAKE)
+    world.run()
+    (outcome,) = (each for report in agent.sent(Report) for each in report.outcomes)
+    assert fate(outcome) == "uncertain" and len(agent.core.pending.uncertain) == len(of_create(NEW))
+
+
+def test_an_agent_with_no_record_tells_its_first_store_what_the_machine_has_queued():
+    (machine := Queueing([])).acts.append(("create", NEW))
+    baseline = started(machine)[1].sent(Report)[0]
+    assert baseline.lists_its_queue and baseline.pending == for_report(of_create(NEW))

@@ -3,8 +3,7 @@
 import pytest
 
 from rollcall.agent.core.effects import Save
-from rollcall.agent.memory import NOTES_FILE, PENDING_FILE, NoteFiles, PendingFiles
-from rollcall.model.pending import Pending
+from rollcall.agent.memory import NOTES_FILE, NoteFiles
 from rollcall.model.protocol.agent import Call, Position, Report
 from tests.agent.test_guards import started
 
@@ -39,15 +38,11 @@ def test_a_host_that_answered_unsynced_is_not_fit_again_until_it_has_synced(cure
     assert agent.disk.position.index >= round and not world.store.logged(Report)[-1].unfit
 
 
-@pytest.mark.parametrize(
-    ("files", "name", "value"),
-    [(NoteFiles, NOTES_FILE, (("r", "a note"),)), (PendingFiles, PENDING_FILE, (Pending("stop", "vms", ("web",)),))],
-)
-def test_a_second_copy_that_failed_is_written_at_the_next_save(tmp_path, files, name, value):
+def test_a_second_copy_that_failed_is_written_at_the_next_save(tmp_path):
     (state := tmp_path / "state").mkdir()
-    (full := (tmp_path / name).with_suffix(".new")).symlink_to("/dev/full")
-    (kept := files(state, tmp_path)).write(value)
+    (full := (tmp_path / NOTES_FILE).with_suffix(".new")).symlink_to("/dev/full")
+    (kept := NoteFiles(state, tmp_path)).write(notes := (("r", "a note"),))
     full.unlink()
-    kept.write(value)
-    (state / name).unlink()
-    assert tuple(files(state, tmp_path).read()) == value
+    kept.write(notes)
+    (state / NOTES_FILE).unlink()
+    assert NoteFiles(state, tmp_path).read() == notes

@@ -218,3 +218,23 @@ def test_a_mark_that_is_false_is_no_mark(machine, mark, no):
         return machine(printing(document)).scan().whole
 
     assert tables(**{mark: no}) == tables()
+
+
+def test_a_script_prints_its_queue_as_act_got_it(machine, tmp_path):
+    (queue := tmp_path / "queue").touch()
+    source = shell(f'echo "{{\\"queued\\": [$(cat {queue})]}}"', act=["tee", str(queue)])
+    found = machine(source)
+    assert found.scan().queued == []
+    found.act("create", rows := create_order("h1", "web", "10.0.0.5"))
+    assert found.scan().queued == [("create", rows)]
+
+
+@pytest.mark.parametrize(("more", "queued"), [({}, []), ({"act": ["true"]}, None)])
+def test_a_machine_knows_its_queue_only_if_each_source_that_acts_does(machine, more, queued):
+    assert machine(printing({"queued": []}) | {"act": ["true"]}, printing({}) | more).scan().queued == queued
+
+
+@pytest.mark.parametrize("order", [{"action": "create", "rows": {}}, {"action": "stop", "rows": {"vms": []}}, {}, "x"])
+def test_a_queue_that_cannot_be_read_makes_it_blind(machine, order):
+    with pytest.raises(Blind, match="queued"):
+        machine(printing({"queued": [order]})).scan()

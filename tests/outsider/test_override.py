@@ -30,7 +30,7 @@ def awaits_an_override(cloud, replica, unheard):
 def makes_nothing(answer):
     """Both answers are final."""
     code = (answer["problem"] or {}).get("code")
-    return answer["outcome"] == "refused" or code in ("vm-may-exist", "request-id-unproven")
+    return answer["outcome"] == "refused" or code == "vm-may-exist"
 
 
 def still_granted(cloud, load, replica):

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from rollcall.agent import witness
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import SUBNET, rebuilt
@@ -52,7 +53,7 @@ def test_a_pending_start_outlasts_the_stores_history_and_its_agents_state_folder
         assert cloud.started() == [a]
 
 
-@pytest.mark.parametrize("lost", ["state", "state and credentials"])
+@pytest.mark.parametrize("lost", ["state", "state and credentials", "every copy"])
 def test_a_registrar_that_was_enrolled_anew_in_the_same_boot_may_have_forgotten_a_bind(tmp_path, lost):
     """See journal/bugs/every-record-of-a-step-is-lost.md."""
     subnet, home = SUBNET | {"registrar": "sw"}, tmp_path / "agents/sw"
@@ -68,6 +69,9 @@ def test_a_registrar_that_was_enrolled_anew_in_the_same_boot_may_have_forgotten_
         shutil.rmtree(home / "state")
         restart_the_store(cloud, restore)
         cloud.advance()
+        for place in witness.PLACES if lost == "every copy" else ():
+            for path in witness.folder_for(home / "credentials", place).glob("pending-*"):
+                path.unlink()
         if lost != "state":
             (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "sw"))
             cloud.cli("enroll", "join", "--token-file", "token", "--host", "sw", "--out", "anew")
@@ -77,7 +81,7 @@ def test_a_registrar_that_was_enrolled_anew_in_the_same_boot_may_have_forgotten_
         cloud.start_agent("sw")
         settle(cloud, 2)
         cloud.cli("epoch", "renew")
-        if lost != "state":
+        if lost == "every copy":
             until(lambda: "rollcall abandon sw" in provision() or cloud.tables("a").get("vms"))
             assert not cloud.tables("a").get("vms")
             cloud.cli("abandon", "sw")

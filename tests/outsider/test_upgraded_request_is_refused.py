@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.outsider.cloud import Cloud, slow, with_new_fields
+from tests.outsider.cloud import LATER, Cloud, slow, with_new_fields
 from tests.outsider.estate import random_id
 from tests.outsider.small_cloud import request_id
 from tests.outsider.test_upgrade import SUBNETS, latest, old, upgrade  # noqa: F401
@@ -25,4 +25,5 @@ def test_other_terms_do_not_take_its_outcome_away(tmp_path, old, upgraded):  # n
             pytest.fail(f"the rig made no VM: {granted}")
         upgrade(cloud)
         other = cloud.post(0, "provision", **wish | {"ram_mb": 2})
-        assert cloud.post(0, "provision", **wish) == (200, with_new_fields(wish, granted[1])), other
+        again = with_new_fields(wish, granted[1]) | ({} if upgraded else LATER)
+        assert cloud.post(0, "provision", **wish) == (200, again), other

@@ -1,5 +1,6 @@
 """The production agent on a simulated machine, and the old controllers that haunt it."""
 
+from itertools import count
 from math import inf
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from rollcall.agent.core import effects
 from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.memory import Memory
+from rollcall.agent.core.record import Record, recovered
 from rollcall.agent.machines.machine import DUE_SHARE
 from rollcall.drill.machine import effect as change_of
 from rollcall.model.actions import UNDONE_BY
@@ -15,10 +17,12 @@ from rollcall.model.machine import UNCERTAIN, Scan
 from rollcall.model.places import Place
 from rollcall.model.protocol import agent as wire
 from rollcall.model.signed import Generation, sign
+from tests.sim.queues import Queue
 from tests.sim.truth import flat, vm_rows
 from tests.sim.wires import TODAY, Process, answers, join
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
+FOLDERS = ("state", "credentials", "run")  # Each has a copy of the record of steps.
 OLD_GENERATION = 9
 OLD_SIGNED = sign(Generation(OLD_GENERATION, "old", TODAY - 30 * 86_400), KEY)
 RESTORED, OBEYED = wire.Position(700, b"at the backup"), wire.Position(900, b"days later")
@@ -30,7 +34,8 @@ class Agent(Process):
         super().__init__(sim, name or box.host)
         self.box, self.host = box, box.host
         self.place = Place(kernel=self.name, folder="credentials", hardware=self.name)
-        self.keyed_at = 0
+        self.records = dict.fromkeys(FOLDERS, Record(""))
+        self._names, self.queue = (f"{self.name}.{number}" for number in count()), Queue(self)
         self.disk, self.copies = OLD_MEMORY, [OLD_MEMORY]
         self.disk_full, self.disk_s, self.scan_s, self.act_s = False, 0.004, 0.004, 0.02
         self.poll_s = 0  # If set, its machine keeps no watch, and only a scan this often shows a change.
@@ -53,7 +58,9 @@ class Agent(Process):
         self.core = AgentCore(
             self.host, f"boot{next(self.sim.ids)}", self.disk, KEY.public_key(), self.random, self.now
         )
-        self.core.place, self.core.keyed_at = str(self.place), self.keyed_at
+        self.core.place = str(self.place)
+        self.core.pending.recover(record := recovered(list(self.records.values()), next(self._names)))
+        self._keep(record.steps)
         self.core.add_link([gateway.name for gateway in self.sim.gateways], self.now)
         self.flush()
 
@@ -63,10 +70,12 @@ class Agent(Process):
             end.close(silently)
         self.life, self.core, self.ends, self.zombies = None, None, {}, {}
 
-    def swap_disk(self, memory):
-        """An empty one has lost its credentials too, which are put back."""
+    def swap_disk(self, memory, kept=()):
+        """Each folder but those that are `kept` is emptied, or put back as it was when this memory was saved."""
         self.disk = memory
-        self.keyed_at += memory is None
+        self.records |= dict.fromkeys(set(FOLDERS) - set(kept), Record("", memory.pending if memory else ()))
+        if not kept:
+            self.sim.forgetting.disk_lost(self.host)
         self.sim.promises.disk_replaced(self)
         self.sim.excuses.disk_lost(self.host)
 
@@ -187,18 +196,18 @@ class Agent(Process):
             return self.later(seconds if self.probe == "fails" else 6, self._failed)
         if self.probe == "empty":
             self._needs_whole = True
-            return self.later(seconds, self._scanned, Scan({}, **self._gaps()))
+            return self.later(seconds, self._scanned, Scan({}, **self._about()))
         changes = [change for _, change in box.journal[self._told :]]
         if box.is_dated:
             changes = [replace(change, age_s=self.clock.now - box.changed_at[id(change)]) for change in changes]
-        scan = Scan(box.machine.whole() if self._needs_whole else None, changes, self._lost, **self._gaps())
+        scan = Scan(box.machine.whole() if self._needs_whole else None, changes, self._lost, **self._about())
         self._told, self._needs_whole, self._lost = len(box.journal), False, False
         box.scans.append((self.clock.now, box.claims()))
         self.later(seconds, self._scanned, scan)
 
-    def _gaps(self):
+    def _about(self):
         gap_s = self.sim.plane.declared_gap_s * (self.box.kind == "hypervisor")
-        return {"gap_s": gap_s, "recalls_s": self.clock.now - self.box.forgot_at}
+        return {"gap_s": gap_s, "recalls_s": self.clock.now - self.box.forgot_at, "queued": self.queue.listing()}
 
     def _scanned(self, scan):
         self.core.scanned(scan, self.now)
@@ -210,13 +219,20 @@ class Agent(Process):
         if not self.disk_full:
             self.disk = memory
             self.copies.append(memory)
+        self._keep(memory.pending)
         self.core.saved(self.now, "no space left" if self.disk_full else "")
+
+    def _keep(self, steps):
+        if not self.disk_full:
+            self.records = dict.fromkeys(FOLDERS, Record(self.core.pending.record, steps))
 
     def _act(self, command, act):
         if command.order.again:  # As under libvirt, whose log outlasts a domain.
             if command.order.resource in self._has_run:
                 return self.core.acted(self.now, f"{UNCERTAIN}it has run here already", certain=False)
             act = effects.Act(act.action, act.rows | {"vms": command.order.rows["vms"]})
+        if not self.actuator and self.queue.takes(command, act):
+            return self.core.acted(self.now)
         if self.actuator == "unsure":
             self.sim.excuses.broke_off(command.order)
         if not self.actuator or (self.actuator == "unsure" and self.random.random() < 0.5):

@@ -14,7 +14,7 @@ from rollcall.replica.facts.rows import compaction, removals
 from rollcall.replica.rules.conflicts import judging
 from tests.log.fakes import FakeFolder
 from tests.sim import estates
-from tests.sim.agents import OLD_MEMORY, Zombie
+from tests.sim.agents import FOLDERS, OLD_MEMORY, Zombie
 from tests.sim.interruptions import Interruptions
 from tests.sim.members import Reshuffles
 from tests.sim.profiles import PROFILES
@@ -56,7 +56,7 @@ class Chaos:
         self.faults = shape.sample(everything, shape.randint(3, len(everything)))
         self.limits.append((intake, "THREADED_BYTES", shape.choice([0, 1000, intake.THREADED_BYTES])))
         self.limits.append((judging, "WORTH_A_BATCH", shape.choice([1, 3, judging.WORTH_A_BATCH])))
-        self.calm, self._normal = False, {}
+        self.calm, self._normal, self._folders = False, {}, Random(f"folders {seed}")
         self._add_kinds(shape)
         self.limits.append((gateway, "CROWD", shape.choice([1, gateway.CROWD])))
 
@@ -382,9 +382,10 @@ class Chaos:
         if how == "corrupt":
             data = bytearray(memory.encode(0, agent.disk or OLD_MEMORY)[: memory.PAGE_BYTES])
             data[self.random.randrange(len(data))] ^= 4
-            agent.swap_disk((page := memory.decode(bytes(data))) and page.memory)
+            agent.swap_disk((page := memory.decode(bytes(data))) and page.memory, kept=FOLDERS)
         elif how != "kept":
-            agent.swap_disk(self.random.choice(agent.copies) if how == "old" else None)
+            kept = self._folders.choice([(), (), ("credentials",), ("run",)])
+            agent.swap_disk(self.random.choice(agent.copies) if how == "old" else None, kept)
         if self.random.random() < 0.3:
             agent.lose_events()
         agent.start()

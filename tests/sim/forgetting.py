@@ -3,8 +3,6 @@
 from collections import defaultdict
 from math import inf
 
-from rollcall.model.made_up import attribute
-
 
 class Forgetting:
     def __init__(self, sim):
@@ -26,7 +24,7 @@ class Forgetting:
 
     def has_forgotten(self, host):
         """Between two of its reports that this history has, it lost its disk and every replica was restarted."""
-        if host not in self._losses or host in self.sim.operator.given_up:
+        if host not in self._losses or host in self.sim.operator.given_up or self.sim.agents[host].queue.is_listed:
             return False
         kept = [(at, era) for at, history, era in self._reports[host] if self._is_kept(at, history)]
         for lost_at in self._losses[host]:
@@ -43,8 +41,7 @@ class Forgetting:
 
     def may_queue_a_create(self, host):
         """Under libvirt it ends with its program."""
-        box = self.sim.truth.boxes[host]
-        return box.kind == "hypervisor" and not _overlaps(box)
+        return self.sim.truth.boxes[host].kind == "hypervisor" and not self.sim.agents[host].queue.is_libvirts
 
     def _creators(self):
         return [host for host in self.sim.truth.boxes if self.may_queue_a_create(host) and self.has_forgotten(host)]
@@ -58,7 +55,3 @@ class Forgetting:
         if registrar := truth.registrar(subnet):
             return self.has_forgotten(registrar.host)
         return any(truth.reaches(subnet, truth.boxes[host]) for host in self._creators())
-
-
-def _overlaps(box):
-    return any(attribute(row, "migrations") == "overlap" for row in box.table("hosts"))

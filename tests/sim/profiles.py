@@ -82,6 +82,8 @@ class Profile:
     gap_s: float = 0  # How much longer a cold migration may take.
     story: str = "faults"  # Or restores, returns, members, standby, or one of those in `stalls`.
     episodes: int = 0  # Of restores.
+    late: float = 0  # Among restores, this share of a script's creating orders lands late,
+    printed: float = 0  # and this share of the scripts prints `queued`.
 
 
 PROFILES = {
@@ -124,3 +126,5 @@ PROFILES = {
     "hiccups": Profile(0, 0, 2, 0, 0, 0, (3, 4), (3,), 5, thorough=False, kinds={}, story="hiccups"),
 }
 PROFILES["bookings"] = replace(PROFILES["restores"], story="bookings", gap_s=3)
+PROFILES["queued"] = replace(PROFILES["restores"], printed=1)
+PROFILES["late"] = replace(PROFILES["restores"], late=0.4, printed=0.4, gap_s=2)

@@ -67,7 +67,6 @@ class Promises:
     # What agents do.
 
     def disk_replaced(self, agent):
-        self.sim.forgetting.disk_lost(agent.host)
         self._fenced.pop(agent, None)
         self._obeyed.pop(agent, None)
 
@@ -117,9 +116,24 @@ class Promises:
             self.owed.excuse(act.rows)
         self.check_unused(command.order)
         if act.action == "create" and command.generation != OLD_GENERATION:
-            history = self._obeyed_by[agent]
-            issue = history.issued.get(command.order.id) or Issue(self.clock.now, history, history.era)
-            self._check_creation(agent.box, act.rows, issue)
+            self._check_creation(agent.box, act.rows, self.issue_of(agent, command))
+
+    def issue_of(self, agent, command):
+        history = self._obeyed_by[agent]
+        return history.issued.get(command.order.id) or Issue(self.clock.now, history, history.era)
+
+    def landing(self, box, tables, issue):
+        """A queued create takes effect. Outsiders may have taken its parts meanwhile, but the store gave none away."""
+
+        def parts(rows):
+            volumes = {row[0] for row in rows.get("attachments", ())} - self.truth.multiattach
+            return {rows["vms"][0][0], *volumes, *((self.truth.network(row[0]), row[1]) for row in rows["ips"])}
+
+        for rival in (made for listed in self.receipts.made.values() for made in listed):
+            vm, port = rival.rows["vms"][0][0], rival.rows["ports"][0][0]
+            if ("ports", (port,)) in self.truth.lives and (shared := parts(tables) & parts(rival.rows)):
+                self.sim.breach("double", f"{shared} went to {vm} while a create was queued", thing=("vms", (vm,)))
+        self.receipts.making(box, tables, issue)
 
     def check_unused(self, order):
         """When an order arrives, obeyed or not, and when it is carried out. Only the store can know of a user on

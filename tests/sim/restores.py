@@ -45,6 +45,9 @@ class Episodes:
 
     def play(self):
         sim = self.sim
+        for host, agent in sim.agents.items():
+            agent.queue.share, agent.queue.random = self.chaos.profile.late, Random(f"{self.chaos.seed} {host}")
+            agent.queue.is_printed = agent.queue.random.random() < self.chaos.profile.printed
         sim.start().clock.run(0.4)
         sim.rebuild()
         if not sim.is_accounted_for():

@@ -173,6 +173,7 @@ class Simulation:
             replica.folder.full, replica.disk_seconds = False, 0.003
         for agent in (*self.agents.values(), *self.clones):
             agent.probe = agent.actuator = ""
+            agent.queue.flush()
             agent.box.is_dated = True
             agent.disk_full, agent.disk_s, agent.scan_s, agent.act_s = False, 0.004, 0.004, 0.02
         for process in (*self.gateways, *self.survivors(), *self.clones):

@@ -1,13 +1,10 @@
-"""A host has lost every record of a queued start, and the store must doubt it. The first case of each test is right."""
+"""A host has lost every record of a queued start, and the store must doubt it."""
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.sim.restores import copy_of_store
 from tests.sim.stage import restart
-from tests.sim.test_pending_steps import apply, ending, goal, restore, rivals, stall
-
-BUG = "forgetful-host-is-missed"
+from tests.sim.test_pending_steps import HELD_UP, apply, ending, goal, restore, rivals, stall
 
 
 def queue_a_start(sim):
@@ -21,7 +18,7 @@ def assert_no_rival_starts(sim):
     assert ending(sim, goal("start", "w", "hv2")) != "done"
 
 
-@pytest.mark.parametrize("copies", ["newer", bug("older newer", BUG)])
+@pytest.mark.parametrize("copies", ["newer", "older newer"])
 def test_whichever_copies_the_store_is_restored_from(copies):
     sim, older = rivals()
     for _ in range(20):
@@ -37,33 +34,49 @@ def test_whichever_copies_the_store_is_restored_from(copies):
     assert_no_rival_starts(sim)
 
 
-@pytest.mark.parametrize("key", ["is written again", bug("is left alone", BUG)])
-def test_however_its_credentials_have_lost_the_step(key):
-    """They keep the generation. `rsync` puts back an older copy of them in that way."""
-    sim, copy = rivals()
-    queue_a_start(sim)
+def lose_folders(sim, old, how, kept=()):
+    """It still knows the generation, and its key is as it was."""
     agent = sim.agents["hv1"]
-    signed, keyed_at = agent.disk.signed, agent.keyed_at
     agent.kill()
-    agent.swap_disk(None)
-    if key == "is left alone":
-        agent.keyed_at = keyed_at
+    agent.swap_disk(old if how == "put back" else None, kept)
     agent.start()
-    agent.core.fence.recall(signed)
-    restore(sim, copy)
-    assert_no_rival_starts(sim)
+    agent.core.fence.recall(old.signed)
 
 
-@pytest.mark.parametrize("state", ["is empty", bug("is put back too", BUG)])
-def test_if_its_credentials_are_put_back_from_a_copy(state):
+each_loss = pytest.mark.parametrize("how", ["emptied", "put back"])
+
+
+@each_loss
+def test_however_its_folders_have_lost_the_step(how):
     sim, copy = rivals()
-    agent = sim.agents["hv1"]
-    old = agent.disk
+    old = sim.agents["hv1"].disk
     queue_a_start(sim)
-    agent.kill()
-    agent.swap_disk(None)
-    if state == "is put back too":
-        agent.disk = old
-    agent.start()
+    lose_folders(sim, old, how)
     restore(sim, copy)
-    assert_no_rival_starts(sim)
+    assert "rollcall abandon hv1" in ending(sim, goal("start", "w", "hv2"))
+
+
+@each_loss
+@pytest.mark.parametrize("is_queued", [False, True])
+@pytest.mark.parametrize("knows", ["credentials", "run", "machine"])
+def test_a_host_that_still_knows_its_steps_holds_up_only_their_rivals(knows, is_queued, how):
+    sim, copy = rivals()
+    old, sim.agents["hv1"].queue.is_printed = sim.agents["hv1"].disk, knows == "machine"
+    if is_queued:
+        queue_a_start(sim)
+    lose_folders(sim, old, how, [knows] * (knows != "machine"))
+    restore(sim, copy)
+    assert (HELD_UP if is_queued else "done") in ending(sim, goal("start", "w", "hv2"))
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_new_store_learns_of_a_start_from_the_machine_alone(is_queued):
+    lost, _ = rivals()
+    if is_queued:
+        queue_a_start(lost)
+    new, _ = rivals()
+    queue = new.agents["hv1"].queue
+    queue.is_printed, queue.stalled = True, lost.agents["hv1"].queue.stalled
+    restart(new, "hv1")
+    new.clock.run(15)
+    assert (HELD_UP if is_queued else "done") in ending(new, goal("start", "w", "hv2"))

@@ -253,8 +253,7 @@ def test_a_host_that_has_lost_only_its_state_has_forgotten_nothing(state, creden
     restart(sim, "sw1")
     sim.clock.run(15)
     agent.kill()
-    agent.swap_disk(state)
-    agent.keyed_at = 0
+    agent.swap_disk(state, kept=["credentials"] * (credentials == "kept"))
     restore(sim, copy_of_store(sim))
     if credentials == "new":
         agent.place = agent.place._replace(folder="new")

@@ -42,6 +42,7 @@ def stall(sim, error=f"{UNCERTAIN}it timed out", host="hv1"):
     def act(_, action):
         del agent._act
         begun.append(action)
+        agent.queue.stalled.append(action)
         if error:
             agent.core.acted(agent.now, error, certain=not error.startswith(UNCERTAIN))
 

@@ -13,7 +13,7 @@ from tests.sim import chaos, replay
 BATCHES = {"tiny": (1, 20), "short": (6, 20), "medium": (6, 6), "long": (3, 2), "losses": (3, 4), "close": (3, 4)}
 BATCHES |= {"corners": (3, 6), "restores": (8, 6), "aborts": (3, 6), "dense": (2, 8), "stalls": (2, 20)}
 BATCHES |= {"members": (3, 3), "delays": (1, 20), "hiccups": (1, 20)}
-BATCHES |= {"standby": (2, 3), "bookings": (3, 5), "interruptions": (1, 10), "returns": (3, 10)}
+BATCHES |= {"standby": (2, 3), "bookings": (3, 5), "interruptions": (1, 10), "returns": (3, 10), "late": (3, 4)}
 
 
 @pytest.mark.parametrize(("profile", "batch"), [(name, n) for name in BATCHES for n in range(BATCHES[name][0])])

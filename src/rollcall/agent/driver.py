@@ -24,7 +24,8 @@ from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
-from rollcall.agent.memory import GenerationFile, NoteFiles, PendingFiles, StateFile
+from rollcall.agent.memory import GenerationFile, NoteFiles, StateFile
+from rollcall.agent.record_files import RecordFiles
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.agent.trust import Trusted
 from rollcall.agent.witness import Witness
@@ -115,7 +116,7 @@ class Agent:
         self._generation, self._witness = GenerationFile(config.credentials), witness
         self._of_namesakes = witness.of_namesakes() if witness else None
         self._notes = NoteFiles(config.state, config.credentials)
-        self._pending = PendingFiles(config.state, config.credentials)
+        self._record = RecordFiles(config.state, config.credentials, *([witness.folder] if witness else []))
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
         self._disk = threading.Lock()
         self._killed = asyncio.Event()
@@ -136,7 +137,7 @@ class Agent:
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
         self._core.fence.recall_witnessed(self._of_namesakes)
         self._core.fence.recall_notes(self._notes.read())
-        self._core.pending.recall(self._pending.read())
+        self._core.pending.recover(self._record.recover())
         self._set_deadline()
         if self._threads in (self._savers, self._probes):
             self._threads.keep_spare()
@@ -473,7 +474,7 @@ class Agent:
                     self._witness.note(memory.signed, is_fresh=memory.kernel == self._core.fence.freshness.kernel)
                 self._state.write(memory)
                 self._notes.write(memory.notes)
-                self._pending.write(memory.pending)
+                self._record.write(memory.pending)
 
     def _saved(self, result: Exception | None) -> None:
         if result is not None:

@@ -4,7 +4,6 @@ import errno
 import os
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import chain
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,11 +14,10 @@ from rollcall.agent import trust
 from rollcall.agent.core.memory import SLOT_BYTES, Memory, decode, encode, is_whole, offset
 from rollcall.common import disk
 from rollcall.model.errors import Forbidden
-from rollcall.model.pending import Pending
 from rollcall.model.signed import Generation, Signed, contents
 
 MEMORY_FILE, GENERATION_FILE = "memory", "generation.json"
-NOTES_FILE, PENDING_FILE = "reservations-1.json", "pending-1.json"
+NOTES_FILE = "reservations-1.json"
 Notes = tuple[tuple[str, str], ...]
 T = TypeVar("T")
 
@@ -134,26 +132,6 @@ class NoteFiles:
         self._held = None
         if _write_copies(self._first, self._second, dict(notes), "reservations"):
             self._held = notes
-
-
-class PendingFiles:
-    """The steps that may yet take effect. Like the generation, they have a second copy with the credentials."""
-
-    def __init__(self, state: Path, credentials: Path) -> None:
-        self._first, self._second = state / PENDING_FILE, credentials / PENDING_FILE
-        self._held: tuple[Pending, ...] | None = ()  # None: not known to be the same in both, and synced.
-
-    def read(self) -> list[Pending]:
-        found = list(chain(*_read_copies((self._first, self._second), list[Pending], "the pending steps")))
-        self._held = None if found else ()
-        return found
-
-    def write(self, pending: tuple[Pending, ...]) -> None:
-        if pending == self._held:
-            return
-        self._held = None
-        if _write_copies(self._first, self._second, pending, "pending steps"):
-            self._held = pending
 
 
 def _read_copies(paths: tuple[Path, Path], shape: type[T], what: str) -> Iterator[T]:

@@ -45,29 +45,29 @@ class Witness(_Latest):
         super().__init__(credentials, folder)
         self.begun_at = begun_at  # It knows nothing of earlier times. A container's restart may empty /run.
         self.lasts_from = lasts_from  # Its file system is at least this old, so a later agent would have left a copy.
-        self._folder = folder
+        self.folder = folder
         self._register: Path | None = None
         self._sources = ""
         self._lock = -1
 
     def join(self, host: str, sources: str) -> None:
         """Become one of this host's installations. Its lock shows that it runs."""
-        self._sources, mark = _hashed(sources), self._folder / _SOURCES
+        self._sources, mark = _hashed(sources), self.folder / _SOURCES
         try:
             is_first_start = not mark.exists()
-            (self._folder / _NAMESAKE).mkdir(exist_ok=True)
+            (self.folder / _NAMESAKE).mkdir(exist_ok=True)
             self._lock = os.open(mark, os.O_WRONLY | os.O_CREAT, 0o600)
             fcntl.flock(self._lock, fcntl.LOCK_SH)
             os.write(self._lock, self._sources.encode())
             self._register = register_for(self._place) / _hashed(host)
             self._register.mkdir(parents=True, exist_ok=True)
             with suppress(FileExistsError):
-                (self._register / _hashed(str(self._folder))).symlink_to(os.path.abspath(self._credentials))
+                (self._register / _hashed(str(self.folder))).symlink_to(os.path.abspath(self._credentials))
         except OSError as error:
             log.warning("cannot look for this host's other installations", error=str(error))
             return
         for credentials, folder in self._namesakes() if is_first_start else ():
-            _tell(self._credentials, self._folder, GenerationFile(credentials, folder).read())
+            _tell(self._credentials, self.folder, GenerationFile(credentials, folder).read())
 
     def leave(self) -> None:
         with suppress(OSError):
@@ -76,7 +76,7 @@ class Witness(_Latest):
 
     def of_namesakes(self) -> Signed | None:
         """The latest that another installation of this host has obeyed."""
-        return GenerationFile(self._credentials, self._folder / _NAMESAKE).read()
+        return GenerationFile(self._credentials, self.folder / _NAMESAKE).read()
 
     def write(self, signed: Signed | None) -> None:
         for credentials, folder in self._namesakes() if signed != self._saved else ():
@@ -88,14 +88,14 @@ class Witness(_Latest):
 
     @property
     def _place(self) -> Path:
-        return next(place for place in PLACES if self._folder == folder_for(self._credentials, place))
+        return next(place for place in PLACES if self.folder == folder_for(self._credentials, place))
 
     def _namesakes(self) -> Iterator[tuple[Path, Path]]:
         """One that runs beside this one and reads other sources is another machine's, as in a trial."""
         for link in self._register.glob("*") if self._register else ():
             with suppress(OSError):
                 folder = folder_for(credentials := link.readlink(), self._place)
-                if folder != self._folder:
+                if folder != self.folder:
                     with (folder / _SOURCES).open() as mark:
                         if mark.read() != self._sources:
                             fcntl.flock(mark, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -1,6 +1,6 @@
 """What an agent needs from its machine. Real and simulated machines differ only here."""
 
-from typing import Literal, Protocol
+from typing import Literal, NamedTuple, Protocol
 
 import msgspec
 
@@ -46,6 +46,13 @@ class Change(msgspec.Struct, frozen=True):
     age_s: float = 0  # It happened at least this long before the scan ended.
 
 
+class Queued(NamedTuple):
+    """An order that the machine has taken, and may yet carry out."""
+
+    action: str
+    rows: Tables
+
+
 class Scan(msgspec.Struct, frozen=True):
     """A whole, successful look at the machine. Rows are canonical (`make_row`) and name this host."""
 
@@ -63,6 +70,7 @@ class Scan(msgspec.Struct, frozen=True):
     unwatched: bool = False  # It has come so long after the previous scan that it counts as one after a failure.
     maybe_left: list[Change] = []  # Changes that were told before, and that may have happened once more.
     rests_s: float = 0  # The next scan is put off by this much, since this one was slow.
+    queued: list[Queued] | None = None  # All of them, whichever agent gave them. None: the machine cannot tell.
 
 
 class Blind(Exception):

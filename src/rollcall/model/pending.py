@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple, get_args
 
 from rollcall.model.actions import RESULTS, shows_result
+from rollcall.model.machine import Queued
 from rollcall.model.made_up import as_reported, attribute
 from rollcall.model.protocol.agent import Order
 from rollcall.model.rows import VolumeRow, may_hide_clients
@@ -51,7 +52,7 @@ class Pending(NamedTuple):
         """Marked if a step like it is pending. Both may be queued, so one result ends only the earlier."""
         if self.action in get_args(Creating):
             return self
-        is_second = any(each.action == self.action and each.is_about(self.table, self.row) for each in earlier)
+        is_second = any(map(self.is_like, earlier))
         return self._replace(row=_with(self.row, {_OWNER: order, _REPEAT: "true"})) if is_second else self
 
     @property
@@ -71,6 +72,10 @@ class Pending(NamedTuple):
         """In whatever state. One host may have an address on two ports, or export a volume to two clients."""
         is_same = table == self.table and row_key(table, row) == row_key(table, self.row)
         return is_same and (table not in ("ips", "exports") or row[2] == self.row[2])
+
+    def is_like(self, other: "Pending") -> bool:
+        """Tells whether both do the same to the same thing."""
+        return other.action == self.action and other.is_about(self.table, self.row)
 
     def stands(self, rows: Iterable[Row], unsure: Collection[str], volumes: Iterable[Row] = ()) -> bool:
         """Until its result shows among its host's `rows`, or the thing has gone. Time proves nothing.
@@ -100,6 +105,11 @@ def of_create(rows: Tables) -> list[Pending]:
     vm, about = rows["vms"][0][0], {_OWNER: next((port[0] for port in rows.get("ports", ())), "")}
     found = ((table, row) for table in CHANGED["create"] for row in rows.get(table, ()))
     return [Pending("create", table, _with(row, about | {"vm": vm * (table == "ips")})) for table, row in found]
+
+
+def of_queued(order: Queued, owner: str) -> list[Pending]:
+    """Returns what an order in a machine's own queue may change. `owner` stands in for its id."""
+    return of_create(order.rows) if order.action == "create" else _of(owner, order.action, order.rows)
 
 
 def of_step(step: Approval) -> list[Pending]:

@@ -55,8 +55,12 @@ def test_it_keeps_those_of_its_next_boot_too_but_none_that_a_plan_is_detaching(h
             virsh(hv1, "attach-device", vm, "/dev/stdin", how, input=device)
         with pytest.raises(TimeoutError):
             machine.change("detach", attachments=[(some_uuid("vda"), vm)])
+        with watch(hv1) as anew:  # An agent with no files learns of it from libvirt.
+            ((action, rows),) = anew.scan().queued
+        assert (action, [row[:3] for row in rows["attachments"]]) == ("detach", [(some_uuid("vda"), vm, "hv1")])
         for action in ("stop", "start"):
             machine.change(action, vms=[(vm,)])
+        assert machine.scan().queued == []
         assert sorted(virsh(hv1, "domblklist", vm).split()[::2]) == ["sdb", "vdc"]
         assert all(part in virsh(hv1, "dumpxml", vm) for part in ("virtio-scsi", "<source network='front'"))
 

@@ -412,7 +412,7 @@ class AgentCore:
         was_blind, self.blind = self.blind, ""
         if self._commands.settle(self.inventory.rows, now):
             self._await_a_traceless_vm(now)
-        self.pending.review(self.inventory.rows, scan.changes)
+        self.pending.review(self.inventory.rows, scan)
         for line in self.lines.values():
             session = line.session
             if was_blind and line.is_up:
@@ -443,7 +443,7 @@ class AgentCore:
         index, mark = (memory.position.index, memory.position.mark) if memory else (0, b"")
         generation, store = self.fence.generation, self.fence.signed_for
         key, unix = key_mark(self.fence.operator), max(int(now.unix), 1)
-        rest = self.place, store, key, unix, mark, self.keyed_at
+        rest = self.place, store, key, unix, mark, self.keyed_at, self.pending.record
         self._send(line, wire.Hello(self.host, self.boot, line.attempt, generation, index, *rest))
         self._send(line, wire.Pong(now.steady))
         if self.blind:  # It wants no session, but the operator should learn why.
@@ -496,7 +496,7 @@ class AgentCore:
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes
-                line.session.pending = self.pending.uncertain
+                line.session.pending, line.session.lists_its_queue = self.pending.uncertain, self.pending.is_listed
             if line.dial_at <= now.steady:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:

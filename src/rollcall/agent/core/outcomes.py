@@ -38,11 +38,15 @@ class Attempt:
     certain: bool = True  # The actuator returned, or said itself how far it got.
     left: Why | None = None  # Why the VM that it concerns left this host meanwhile, if it did.
     lost_events: bool = False
+    is_queued: bool = False  # By the last scan, the machine may yet carry it out.
     legacy: list[str] = field(default_factory=list)  # By the last scan.
     passed: dict[Identity, list[Row]] = field(default_factory=dict)  # Of a create: its rows that changes have named.
 
     def watch(self, scan: Scan) -> None:
         self.lost_events, self.legacy = self.lost_events or scan.lost_events, scan.legacy
+        queued = (each.rows for each in scan.queued or () if each.action == self.order.action)
+        waiting = {identity(table, row) for tables in queued for table in tables for row in tables[table]}
+        self.is_queued = bool(waiting) and any(identity(*each) in waiting for each in self._given())
         made = {identity(*each) for each in self._given()} if self.order.action == "create" else set()
         for change in scan.changes if self.vms else ():
             gone, back = ({row[0] for row in side.get("vms", ())} for side in (change.removed, change.added))
@@ -60,6 +64,8 @@ class Attempt:
             return Outcome(id, False, f"{UNCERTAIN}its VM has left this host meanwhile, or is leaving")
         if self._is_complete(rows):
             return Outcome(id, True)
+        if self.is_queued:
+            return Outcome(id, False, f"{UNCERTAIN}the machine has it in its queue")
         if self.certain:
             return Outcome(id, False, f"{UNCERTAIN}it ended well, but the machine does not show its result")
         if self.error.startswith(UNCERTAIN):

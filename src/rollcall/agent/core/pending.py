@@ -5,10 +5,11 @@ from itertools import chain
 from typing import get_args
 
 from rollcall.agent.core.fence import Fence
+from rollcall.agent.core.record import Record
 from rollcall.agent.core.rows import Rows
 from rollcall.model import blocks
-from rollcall.model.machine import Change
-from rollcall.model.pending import ON_RECORDS, Pending
+from rollcall.model.machine import Queued, Scan
+from rollcall.model.pending import ON_RECORDS, Pending, of_queued
 from rollcall.model.signed import Creating
 from rollcall.model.tables import Tables
 
@@ -21,12 +22,18 @@ class PendingSteps:
         self._in_hand: dict[str, list[Pending]] = {}  # By order. A later process must take these for uncertain.
         self.uncertain = frozenset(fence.memory.pending if fence.memory else ())
         self.revision = 0  # The memory should soon be on disk up to here.
+        self.record = ""  # Its name.
+        self.is_listed = False  # The machine said at the last scan what it has in its queue.
         self._done_revision = 0
         self._may_queue = True  # A script may hand its order on. libvirt keeps no second copy of one.
 
     @property
     def to_save(self) -> tuple[Pending, ...]:
         return tuple(sorted({*self.uncertain, *chain(*self._in_hand.values())}))
+
+    def recover(self, record: Record) -> None:
+        self.record = record.name
+        self.recall(record.steps)
 
     def recall(self, saved: Iterable[Pending]) -> None:
         self.uncertain = self.uncertain.union(saved)
@@ -65,10 +72,19 @@ class PendingSteps:
         self.uncertain -= set(kept[:-MAX_BROKEN])
         self.add(kept[-MAX_BROKEN:])
 
-    def review(self, rows: Rows, changes: list[Change]) -> None:
+    def _hear(self, rows: Rows, queued: list[Queued]) -> None:
+        """Notes each step of the machine's queue that the record lacks."""
+        known = [each for each in self.to_save if not each.broken] if queued else []
+        steps = (each for order in queued for each in of_queued(order, f"queued.{self.record}") if _stands(each, rows))
+        if new := [each for each in steps if not any(each.is_like(other) for other in known)]:
+            self.add(new)
+
+    def review(self, rows: Rows, scan: Scan) -> None:
         """After each good scan. A VM that was deleted gets no further part."""
+        self.is_listed = scan.queued is not None
+        self._hear(rows, scan.queued or [])
         self._may_queue = "overlap" not in rows.says("migrations")
-        removed = (row[0] for each in changes if each.why == "deleted" for row in each.removed.get("vms", ()))
+        removed = (row[0] for each in scan.changes if each.why == "deleted" for row in each.removed.get("vms", ()))
         deleted = {vm for vm in removed if not rows.find("vms", 0, vm)} if self.uncertain else set()
         notes = {each for each in self.uncertain if not each.broken}
         over = {each for each in notes if not _stands(each, rows)}

@@ -60,6 +60,7 @@ class Session:
         self.notes: dict[str, str] = {}  # Those on its disk.
         self._told_notes: dict[str, str] = {}
         self.pending = self._told_pending = frozenset[Pending]()
+        self.lists_its_queue = False
         self._base = welcome.digest
         self._heard = self.version if welcome.heard is None else welcome.heard
         self._in_doubt = in_doubt
@@ -202,6 +203,7 @@ class Session:
             inventory.made_up,
             notes=changes_of_notes(self._told_notes, self.notes),
             pending=for_report(self.pending - self._told_pending),
+            lists_its_queue=self.lists_its_queue,
         )
         self._told_notes, self._told_pending = self.notes, self.pending
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""

@@ -24,6 +24,7 @@ from rollcall.model.machine import (
     ActionFailed,
     Blind,
     Change,
+    Queued,
     Scan,
 )
 from rollcall.model.signed import ON_DAEMONS, Action
@@ -109,9 +110,16 @@ class Machine:
             unwatched=self._hides_visits(stretch),
             maybe_left=self._maybe_left,
             rests_s=self._rhythm.rests_s,
+            queued=self._queued(),
         )
         self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0
         return scan
+
+    def _queued(self) -> list[Queued] | None:
+        """Returns the orders that its sources may yet carry out, or None if one that acts cannot tell."""
+        if any(source.actions and reading.queued is None for source, reading in self._readings.items()):
+            return None
+        return [order for reading in self._readings.values() for order in reading.queued or ()]
 
     def _hides_visits(self, stretch: Stretch) -> bool:
         pairs = zip(self._readings.values(), self._gaps_s, strict=False)

@@ -21,7 +21,8 @@ from rollcall.model import builds, doubts
 from rollcall.model.addresses import GATEWAYS, address_words
 from rollcall.model.errors import BadInput
 from rollcall.model.gateways import GATEWAY_NAME, read_gateways
-from rollcall.model.machine import ActionFailed, Blind, Change, Why
+from rollcall.model.machine import ActionFailed, Blind, Change, Queued, Why
+from rollcall.model.pending import CHANGED
 from rollcall.model.pools import read_kept_back
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Row, Tables, first_part
@@ -46,6 +47,13 @@ class Event(msgspec.Struct, forbid_unknown_fields=True):
     age_s: Annotated[float, msgspec.Meta(ge=0)] = 0
 
 
+class Taken(msgspec.Struct):
+    """An order as `act` got it. Its other keys do not matter here."""
+
+    action: Action
+    rows: Records
+
+
 class Extras(msgspec.Struct, forbid_unknown_fields=True):
     """What the output may hold beside the tables. A misspelt table is refused here, or it would read as empty."""
 
@@ -53,6 +61,7 @@ class Extras(msgspec.Struct, forbid_unknown_fields=True):
     lost_events: bool = False
     journal_s: float = 0  # `changes` has every departure of this last while, with all its rows.
     legacy: list[str] = []
+    queued: list[Taken] | None = None
 
 
 class _Filled:
@@ -132,7 +141,16 @@ class Script(Source):
         extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
         reading.changes = list(map(self._change, extras.changes))
         reading.lost_events, reading.recalls_s, reading.legacy = extras.lost_events, extras.journal_s, extras.legacy
+        reading.queued = None if extras.queued is None else list(map(self._queued, extras.queued))
         return reading
+
+    def _queued(self, order: Taken) -> Queued:
+        rows = self._rows(order.rows).tables
+        if order.action == "create" and len(rows.get("vms", ())) != 1:
+            raise BadInput("a `create` in `queued` must have one row of vms; print each order as `act` got it")
+        if order.action in CHANGED and not any(map(rows.get, CHANGED[order.action])):
+            raise BadInput(f"a `{order.action}` in `queued` names nothing; print each order as `act` got it")
+        return Queued(order.action, rows)
 
     def _change(self, event: Event) -> Change:
         removed, added = self._rows(event.remove).tables, self._rows(event.add).tables

@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
-from rollcall.model.machine import ActionFailed, Change
+from rollcall.model.machine import ActionFailed, Change, Queued
 from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS
 from rollcall.model.signed import Action
 from rollcall.model.tables import COLUMNS, Tables, make_row, row_fields, spread
@@ -27,6 +27,7 @@ class Reading:
     rereading: int = 0  # How many things it has yet to read again since `Source.reread`.
     subnets: set[str] = field(default_factory=set)  # Those that it has a row for.
     unnamed: set[str] = field(default_factory=set)  # Why it is unsure of attachments: quoted paths, or "" for more.
+    queued: list[Queued] | None = None  # See `Scan`.
 
     def add(self, table: str, fields: Fields) -> None:
         own = {"host": self.host} if "host" in COLUMNS[table] else {}

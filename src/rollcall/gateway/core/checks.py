@@ -34,7 +34,7 @@ def check_message(message: Hello | Blinded | Declined | Proof) -> None:
     match message:
         case Hello():
             numbers = [message.attempt, message.generation, message.index, message.unix, message.keyed_at]
-            text = message.boot + message.place + message.store + message.key
+            text = message.boot + message.place + message.store + message.key + message.record
         case Declined():
             numbers, text = [message.session, message.generation], message.code
         case Blinded():

@@ -54,6 +54,7 @@ class Hello(Message, frozen=True):
     unix: int = 0  # Its time of day.
     mark: bytes = b""  # Of the position that it remembers.
     keyed_at: int = 0  # When its key was put with its credentials, in ns. A copy that is put back has a later time.
+    record: str = ""  # The name of its record of steps, which changes whenever that may have lost one.
 
 
 class Outcome(msgspec.Struct, frozen=True, array_like=True):
@@ -136,6 +137,7 @@ class Report(Message, frozen=True):
     notes: dict[str, str] = {}  # As in `Keep`: what has changed on its disk since the session's last report.
     # By action: the rows of steps that may yet take effect, if this session has not told of them.
     pending: dict[str, list[bytes]] = {}
+    lists_its_queue: bool = False  # The machine itself has said which steps those are, so none can be forgotten.
 
 
 class Answer(Message, frozen=True):

@@ -42,15 +42,19 @@ def note_hello(facts: Facts, hello: Hello) -> None:
         state.raise_barrier()
 
 
-def note_baseline(facts: Facts, source: Source, report: Report) -> None:
-    """Before it is saved. An agent whose memory is younger than its last report before the cold start cannot tell what
-    a lost history had it do in between."""
+def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report, *, is_another_machine: bool) -> None:
+    """Notes a host that may not know what a lost history had it do. Call it before the report is saved."""
     state, last = facts.state, source.last_report
-    if state.gaps.recovered.pop(source.id, 0) >= report.creates_from or not facts.since(Switch.FORGETFUL_HOSTS):
+    recovered_in = state.gaps.recovered.pop(source.id, 0)
+    if not (state.in_incident and last and last.generation and last.log_index < state.gaps.cold):
         return
     if not (report.obeys or source.obeys or source.unfit):  # It had no memory then either, so it has yet to obey.
         return
-    if state.in_incident and last and last.generation and last.log_index < min(state.gaps.cold, report.creates_from):
+    if source.record:
+        is_whole = hello.record == source.record
+    else:  # Its last report is from 0.6.0 or earlier, when only the age of its memory and of its key could tell.
+        is_whole = report.creates_from <= max(recovered_in, last.log_index) or not facts.since(Switch.FORGETFUL_HOSTS)
+    if not (is_whole or (report.lists_its_queue and not is_another_machine)):
         state.gaps.forgetful.add(source.host)
 
 

@@ -57,7 +57,8 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.windows = []
         waits.note_end(state)
     if is_baseline:
-        gaps.note_baseline(facts, source, report)
+        gaps.note_baseline(facts, source, hello, report, is_another_machine=bool(former))
+        source.record = hello.record
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing

@@ -15,14 +15,14 @@ from xml.etree.ElementTree import Element, SubElement, fromstring, tostring
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import deleted, dhcp, home, hot_plugged, logbook, overlays
+from rollcall.agent.machines.hypervisor import asked, deleted, dhcp, home, hot_plugged, logbook, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.source import Fields, fields_of
 from rollcall.model.actions import ON_LINKS
 from rollcall.model.ids import as_uuid, mac_for
-from rollcall.model.machine import ActionFailed, Blind, HalfDone
+from rollcall.model.machine import ActionFailed, Blind, HalfDone, Queued
 from rollcall.model.made_up import MADE_UP
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
@@ -108,10 +108,10 @@ def _carry_out(call: Call) -> None:
             for detach in [
                 _detaching(connection, attachment, call.naming) for attachment in fields_of(rows, "attachments")
             ]:
-                detach()
+                detach(Queued(action, rows))
         elif action == "unplug":
             for unplug in [_unplugging(connection, port) for port in fields_of(rows, "ports")]:
-                unplug()
+                unplug(Queued(action, rows))
         elif action in ON_LINKS:
             for port in fields_of(rows, "ports"):
                 _set_link(_existing(connection, port["vm"]), port, down=action == "link-down")
@@ -297,7 +297,7 @@ def _delete(state: Path, handle: libvirt.virDomain) -> None:
     dhcp.release(handle.connect(), domain)
 
 
-def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Naming) -> Callable[[], None]:
+def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Naming) -> Callable[[Queued], None]:
     """Checks now, and returns what makes the change."""
     handle, volume = _existing(connection, attachment["vm"]), attachment["volume"]
     is_made_up = "volume" in attachment.get(MADE_UP, "").split()
@@ -308,7 +308,7 @@ def _detaching(connection: libvirt.virConnect, attachment: Fields, naming: Namin
     return partial(_remove, handle, what, disk_in)
 
 
-def _unplugging(connection: libvirt.virConnect, port: Fields) -> Callable[[], None]:
+def _unplugging(connection: libvirt.virConnect, port: Fields) -> Callable[[Queued], None]:
     """Checks now, and returns what makes the change."""
     what, mac = f"port {port['port']}", port["mac"] or mac_for(port["port"])
     if parent := port.get("trunk_parent"):  # Whose MAC it may have.
@@ -317,11 +317,11 @@ def _unplugging(connection: libvirt.virConnect, port: Fields) -> Callable[[], No
     card_in = partial(_interface_xml, _test_for_card(handle, port, mac))
     _check_removable(handle, what, card_in)
 
-    def unplug() -> None:
+    def unplug(order: Queued) -> None:
         domain = parse(handle.XMLDesc(), "")
         if port["port"] in domain.listed:
             _note_unplugged(handle, domain.unplugged | {port["port"], f"{port['port']}/{mac.lower()}"})
-        _remove(handle, what, card_in)
+        _remove(handle, what, card_in, order)
         dhcp.release(connection, domain, mac)
 
     return unplug
@@ -348,17 +348,35 @@ def _check_removable(handle: libvirt.virDomain, what: str, device_in: Callable[[
         raise ActionFailed(f"no disk or card of the VM is {what} and nothing else; remove it by hand")
 
 
-def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str]) -> None:
+def _remove(handle: libvirt.virDomain, what: str, device_in: Callable[[str], str], order: Queued) -> None:
     """Once the guest has been asked, the definition must lose it too. Or else a device that the guest released late
     would read as gone, and come back at the next start."""
     if device := handle.isActive() and device_in(handle.XMLDesc()):
-        handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_LIVE)
+        _ask_the_guest(handle, device, order)
     with _saving("detach"):
         if device := handle.isPersistent() and device_in(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)):
             handle.detachDeviceFlags(device, libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     if not _wait_until(lambda: not device_in(handle.XMLDesc()), _UNPLUG_WITHIN_S):
         _note_leaving(handle, device_in)
         raise TimeoutError(f"the guest was asked to release {what}; it goes when the guest agrees, or is stopped")
+
+
+def _ask_the_guest(handle: libvirt.virDomain, device: str, order: Queued) -> None:
+    """The note comes first, so that no request is without one."""
+    running, live = fromstring(handle.XMLDesc()), libvirt.VIR_DOMAIN_AFFECT_LIVE
+
+    def note(xml: str | None) -> None:
+        handle.setMetadata(libvirt.VIR_DOMAIN_METADATA_ELEMENT, xml, "asked", asked.NAMESPACE, live)
+
+    note(asked.note(running, (fromstring(device), order)))
+    try:
+        handle.detachDeviceFlags(device, live)
+    except libvirt.libvirtError:
+        with contextlib.suppress(libvirt.libvirtError):  # If libvirt has gone away, it may have asked.
+            note(asked.note(running))
+        raise
+    with contextlib.suppress(libvirt.libvirtError):  # A note does nothing once its device has gone.
+        note(asked.note(fromstring(handle.XMLDesc())))
 
 
 def _note_leaving(handle: libvirt.virDomain, device_in: Callable[[str], str]) -> None:

@@ -7,7 +7,7 @@ from urllib.parse import quote
 from xml.etree.ElementTree import Element
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import disks
+from rollcall.agent.machines.hypervisor import asked, disks
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.source import Fields, Reading
 from rollcall.model.ids import UUID
@@ -74,7 +74,7 @@ def _lasting_path(disk: disks.Disk) -> str:
 def _uuids(domain: Domain) -> Iterator[str]:
     """Wherever a control plane may have left its own id for the VM."""
     parts = [] if domain.xml is None else [part for part in domain.xml if part.tag in _DESCRIBING]
-    for element in (each for part in parts for each in part.iter()):
+    for element in (each for part in parts for each in part.iter() if asked.NAMESPACE not in each.tag):
         yield from re.findall(UUID, " ".join([element.text or "", *element.attrib.values()]).lower())
 
 

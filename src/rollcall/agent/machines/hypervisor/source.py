@@ -8,7 +8,17 @@ from pathlib import Path
 import libvirt
 
 from rollcall.agent.machines import settings
-from rollcall.agent.machines.hypervisor import autodestroy, departures, disks, logbook, neighbours, networks, nova, qemu
+from rollcall.agent.machines.hypervisor import (
+    asked,
+    autodestroy,
+    departures,
+    disks,
+    logbook,
+    neighbours,
+    networks,
+    nova,
+    qemu,
+)
 from rollcall.agent.machines.hypervisor.actions import ACTIONS, Actions
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.agent.machines.hypervisor.folders import MAX_FOLDERS, REBOOT_WITHIN_S, Folders
@@ -101,6 +111,8 @@ class Hypervisor(Source):
             current.setdefault(domain.uuid, rows)
             for table in rows:
                 reading.tables.setdefault(table, []).extend(rows[table])
+        running = (domain.xml for domain in domains if domain.xml is not None)
+        reading.queued = [order for each in running for order in asked.orders_in(each, self._host)]
         self._add_departures(reading, around, current)
         departed = {vm: change.why for change in reading.changes for vm, *_ in change.removed.get("vms", ())}
         self._folders.note(domains, departed)

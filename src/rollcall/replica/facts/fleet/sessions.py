@@ -232,12 +232,12 @@ def grant_waiting(facts: Facts, ids: list[str]) -> None:
 def _begin_session(state: State, source: Source, connection: Connection) -> None:
     source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
     source.lapse = None
-    if _has_kept_its_credentials(source, connection):
+    if not source.record and _has_kept_its_credentials(source, connection):
         state.gaps.recovered[source.id] = source.session
 
 
 def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
-    """They have a copy of its steps, whenever it lost its state, and whichever history it told of that.
+    """For a host that last reported under 0.6.0 or earlier. They have a copy of its steps, whenever it lost its state.
 
     A generation does not show that it has the same credentials, since the kernel's memory has a copy too.
     Nor does their folder alone: a new one may get the inode of the old."""

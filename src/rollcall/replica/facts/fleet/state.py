@@ -118,7 +118,8 @@ class Source(msgspec.Struct):
     abandoned: list[Pending] = []  # Its agent never hears of that word, and goes on telling of them.
     unheard: list[Task] = []  # Of jobs whose era ended while it had them in hand. Until its next session's report.
     serial: str = ""  # Of the certificate that `last_report` came with.
-    keyed_at: int = 0  # Of its `Hello` then.
+    keyed_at: int = 0  # Of its `Hello` then,
+    record: str = ""  # as is this.
 
     @property
     def heard_version(self) -> int | None:
