@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from rollcall.model import requests
 from rollcall.model.machine import UNSTARTED
 from rollcall.model.protocol.agent import Outcome
+from rollcall.model.protocol.log import OVERRIDDEN
 from rollcall.model.request_ids import port_for, vm_for
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.control.node import Node
@@ -270,3 +271,13 @@ def test_derived_ids_never_change():
     request = requests.Provision(request="order-77", vcpus=2, ram_mb=512, subnet="s")
     assert (vm := vm_for(request)) == "e44fe3ac-417e-8ca1-9a8c-9633d03144e8"
     assert port_for(replace(request, vm=vm)) == "8a1138a9-417e-810e-8a8c-9633d0354661"
+
+
+def test_after_an_override_nothing_is_granted_until_the_epoch_has_advanced():
+    """Voters that it left out may start by themselves, and serve under the old generation."""
+    new_term(desk := cloud(), "cold", OVERRIDDEN)
+    returns(through(desk, "cold"))
+    assert ending(desk, wish(desk, vm="")) == "refused rolled-back"
+    assert "rollcall epoch advance" in [each for item in queue(desk.world) for each in item.commands]
+    returns(through(desk, "advance"))
+    assert ending(desk, wish(desk, "ERA-2", vm="")) == "created"

@@ -56,9 +56,9 @@ def restart(desk, host, *added, **extra):
     desk.report(host, merged(*added), **extra)
 
 
-def new_term(desk, kind):
+def new_term(desk, kind, mark=b""):
     state = desk.world.state
-    follow(desk.world, log.Entry(state.index + 1, state.term + 1, kind, b"nonce-%d" % state.index))
+    follow(desk.world, log.Entry(state.index + 1, state.term + 1, kind, mark + b"nonce-%d" % state.index))
     if kind == "cold":
         del state.fleet.expired["g"]  # The desk has one name for its gateway.
         desk.connections.clear()

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from rollcall.model.protocol.log import Propose
+from rollcall.model.protocol.log import OVERRIDDEN, Propose
 from rollcall.replica.log import storage
 from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.log.core.overrides import NoOverride
@@ -75,6 +75,7 @@ def test_an_override_goes_on_without_the_dead_replica_which_later_conforms(disk,
     machines[asked].node.override()
     assert recovers(cluster)
     assert cluster.entries[before].kind == "cold"
+    assert [entry for entry in cluster.entries if bytes(entry.data).startswith(OVERRIDDEN)] == [cluster.entries[before]]
     machines[0].start()
     assert recovers(cluster)
 

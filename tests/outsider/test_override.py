@@ -59,6 +59,8 @@ def test_an_override_that_names_every_replica_loses_nothing_that_a_disk_holds(tm
             until(lambda: awaits_an_override(cloud, on, unheard=False))
             override(cloud, on)
             cloud.ready()
+            assert cloud.read(0, "status")["phase"] == "rolled-back"
+            cloud.advance()
             load.goes_on()
         load.judge()
         assert still_granted(cloud, load, 0) and still_granted(cloud, load, whole)

@@ -167,7 +167,8 @@ class Recovery:
         present = {host: view for host, view in hosts.items() if view.status != "retired"}
         doubled = [host for host, view in hosts.items() if view.status == "clone" and not sim.clones]
         declining = {host for host, view in hosts.items() if view.status == "declined" or "remembers" in view.detail}
-        if (status.phase == "rolled-back" or declining) and not sim.promises.history.parent:
+        is_unexplained = status.phase == "rolled-back" and not sim.counts["overrides"]
+        if (is_unexplained or declining) and not sim.promises.history.parent:
             raise Violation("continuity", f"agents refuse a store that lost nothing: {declining}")
         if status.phase == "rolled-back" or declining - sim.destroyed:
             operator.decide(requests.Epoch(generation=operator.signed(status, advance=True)))

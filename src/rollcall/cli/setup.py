@@ -88,3 +88,4 @@ def override(
             next_step="Bring the missing replicas back if you can. If you cannot, add --accept-data-loss.",
         )
     say(admin.override(data, keep_this_history))
+    say("If the rebuild has begun, now run `rollcall epoch advance`, which fences off the replicas that were left out.")

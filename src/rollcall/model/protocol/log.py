@@ -33,6 +33,9 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     data: bytes  # In the store, that of a proposal may be a view.
 
 
+OVERRIDDEN = b"override:"  # An override's cold entry has this before its nonce. 0.6.0 and earlier wrote none.
+
+
 class Subscribe(Message, frozen=True):
     """The first message: send everything committed after this index, and say when each is released."""
 

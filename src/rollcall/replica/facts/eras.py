@@ -1,11 +1,12 @@
 """The beginning of an era. See `gaps`."""
 
 from rollcall.model.actions import has_run
+from rollcall.model.protocol.log import OVERRIDDEN
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import pending, sessions
-from rollcall.replica.facts.gaps import Inquiry
+from rollcall.replica.facts.gaps import BY_AN_OVERRIDE, Inquiry
 from rollcall.replica.facts.requests import unreported
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State
@@ -20,6 +21,8 @@ def begin(facts: Facts, nonce: bytes) -> None:
         gaps.ended.setdefault("", state.index if gaps.is_first_to_serve else 0)
     gaps.may_hide_grants |= may_have_served
     gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else gaps.inquiry
+    if nonce.startswith(OVERRIDDEN) and state.epoch.signed:  # Those left out may serve under this generation too.
+        gaps.rolled_back = BY_AN_OVERRIDE
     gaps.era, gaps.cold = era_name(nonce), state.index
     gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     end_jobs(facts, ERA_ENDED)

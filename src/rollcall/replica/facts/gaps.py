@@ -6,7 +6,7 @@ Each such cold start begins an *era*, with a random name, so no two histories ha
 
 import msgspec
 
-BY_AN_OPERATOR = "*"  # In place of a host in `rolled_back`.
+BY_AN_OPERATOR, BY_AN_OVERRIDE = "*", "**"  # In place of a host in `rolled_back`.
 
 
 class Suspension(msgspec.Struct):

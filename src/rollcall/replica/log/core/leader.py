@@ -3,7 +3,7 @@
 from collections import deque
 from typing import NamedTuple
 
-from rollcall.model.protocol.log import Opaque, Renewal
+from rollcall.model.protocol.log import OVERRIDDEN, Opaque, Renewal
 from rollcall.replica.log.core import overrides
 from rollcall.replica.log.core.changes import Changes
 from rollcall.replica.log.core.intake import Intake
@@ -56,7 +56,7 @@ class Leader:
         self._kept_up_at = member.now  # When this disk last had all that was committed.
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
         self.changes = Changes(member, spares, self._stamp, self._add)
-        self._nonce = member.random.randbytes(16)
+        self._nonce = OVERRIDDEN * override + member.random.randbytes(16)
         self._add("cold" if cold else "lead", self._nonce)
         if not cold:  # A cold start ends every lease.
             self.leases.take_over()

@@ -8,7 +8,7 @@ from rollcall.model.tables import ANY_SUBNET, KINDS, Key, unpack_attributes
 from rollcall.model.views import State
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.gaps import BY_AN_OPERATOR
+from rollcall.replica.facts.gaps import BY_AN_OPERATOR, BY_AN_OVERRIDE
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.rows import cards, second_hand
 from rollcall.replica.facts.rows.claim import Claim, last_mention
@@ -128,6 +128,8 @@ def why_not_counting(world: World) -> str:
     state = world.state
     if state.gaps.rolled_back == BY_AN_OPERATOR:
         return "this store was restored from a snapshot"
+    if state.gaps.rolled_back == BY_AN_OVERRIDE:
+        return "this store went on by an override, and the replicas that it left out have not been fenced off"
     if state.gaps.rolled_back:
         return f"this store was rolled back: {state.gaps.rolled_back} remembers a later history"
     if not state.epoch.ordered:
