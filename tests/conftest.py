@@ -62,15 +62,17 @@ def tmp_path(tmp_path):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol():
     """Tests use the same names for their hosts, and each has machines of its own."""
-    from rollcall.agent import witness
+    from rollcall.agent import other_users, witness
 
     os.environ[witness.MACHINE_VARIABLE] = os.urandom(8).hex()
-    registers = [witness.register_for(place) for place in witness.PLACES]
+    registers = {place: witness.register_for(place) for place in witness.PLACES}
     try:
         return (yield)
     finally:
-        for register in registers:
+        for place, register in registers.items():
             shutil.rmtree(register, ignore_errors=True)
+            for path in other_users.folder_in(place).glob(f"{register.name}-*"):
+                path.unlink(missing_ok=True)
 
 
 def pytest_itemcollected(item):

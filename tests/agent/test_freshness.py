@@ -193,7 +193,7 @@ def test_an_installation_hears_what_another_of_its_host_has_obeyed(installed, tm
     new.note(latest := sign(Generation(7, "other", TODAY + 5), STRANGER), is_fresh=True)
     new.leave()
     is_one_host = host == "a" and (old_one != "runs" or sources == "libvirt")
-    assert installed("old").of_namesakes() == (latest if is_one_host else None)
+    assert installed("old").of_namesakes() == [latest] * is_one_host
 
 
 @pytest.mark.parametrize(

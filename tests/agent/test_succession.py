@@ -1,11 +1,15 @@
 """An agent takes a new signing key on the root's word alone, and never goes back."""
 
+import shutil
+import time
 from types import SimpleNamespace
 
 import msgspec
 import pytest
+import uvloop
 from msgspec.structs import replace
 
+from rollcall.agent import witness
 from rollcall.agent.core.fence import Decline, Fence
 from rollcall.agent.memory import GenerationFile
 from rollcall.agent.trust import Trusted
@@ -21,7 +25,8 @@ from rollcall.model.signed import (
     contents,
     sign,
 )
-from tests.agent.fakes import OPERATOR, TODAY
+from tests.agent.fakes import OPERATOR, TODAY, Machine
+from tests.agent.test_drivers import running, until
 from tests.agent.test_guards import CREATE, STRANGER, approved, ask, started
 
 
@@ -118,10 +123,27 @@ def test_an_agent_whose_files_went_back_heeds_what_its_host_obeyed_under_a_later
     assert not isinstance(agent.core.fence.judge(advanced, None, TODAY), Decline)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rollback-across-a-new-key.md")
-def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(site, tmp_path):
-    word, key = replaced(tmp_path / "authority")
-    (trusted := Trusted(tmp_path / "agent")).follow(word)
-    (fence := Fence(None, trusted.key)).recall(sign(Generation(7, "store", 0), key))
-    declined = fence.declining(SimpleNamespace(session=1), "continuity", None)
-    assert shows_later_generation(declined, 6, site.operator_key.public_key(), [])
+@pytest.mark.parametrize("root", ["the site's", "a stranger's"])
+def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tmp_path, monkeypatch, root):
+    """Only /run has not gone back to before the key was replaced."""
+    (run := tmp_path / "run").mkdir()
+    monkeypatch.setattr(witness, "PLACES", [run])
+
+    async def script():
+        async with running(tmp_path) as site:
+            (site.authority if root == "the site's" else pki.Authority.create()).save(tmp_path / "authority")
+            (word,), key = replaced(tmp_path / "authority")
+            shutil.copytree(credentials := site.credentials("agent", "hv"), tmp_path / "copy")
+            agent = site.start_agent(machine := Machine(), witness=(kept := witness.find(credentials)))
+            await site.has(machine)
+            agent.learn([word]) if root == "the site's" else kept.latest_succession(word)
+            kept.write(sign(Generation(101, agent._core.fence.memory.store, time.time()), key))
+            agent.kill()
+            shutil.rmtree(credentials)
+            (tmp_path / "copy").rename(credentials)
+            site.start_agent(machine, witness=witness.find(credentials))
+            await until(lambda: site.store.logged(Declined))
+            declined = site.store.logged(Declined)[0]
+            assert (declined.code, declined.generation, declined.unproven) == ("continuity", 101, root != "the site's")
+
+    uvloop.run(script())

@@ -12,6 +12,7 @@ from math import inf
 from random import Random
 from typing import TypeVar
 
+import msgspec
 import structlog
 from msgspec.structs import replace
 
@@ -114,7 +115,8 @@ class Agent:
         self._polled_at = -inf
         self._state = StateFile(config.state)
         self._generation, self._witness = GenerationFile(config.credentials), witness
-        self._of_namesakes = witness.of_namesakes() if witness else None
+        self._of_namesakes = witness.of_namesakes() if witness else []
+        self._succession: Signed | None = None
         self._notes = NoteFiles(config.state, config.credentials)
         self._record = RecordFiles(config.state, config.credentials, *([witness.folder] if witness else []))
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
@@ -135,7 +137,9 @@ class Agent:
         self._core.fence.trust(self._trusted.key, self._trusted.ended)
         self._core.fence.recall(self._generation.read())
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
-        self._core.fence.recall_witnessed(self._of_namesakes)
+        for signed in self._of_namesakes:
+            self._core.fence.recall_witnessed(signed)
+        self._note_succession()
         self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recover(self._record.recover())
         self._set_deadline()
@@ -157,7 +161,13 @@ class Agent:
         self.revocations.learn(documents)
         if self._trusted.ended != ended:
             log.warning("the signing key was replaced", host=self._config.host)
+            self._note_succession()
             self._change_key()
+
+    def _note_succession(self) -> None:
+        """A store whose files went back needs the root's word to believe a generation of a later key."""
+        own = self._trusted.succession
+        self._succession = self._witness.latest_succession(own) if self._witness else own
 
     def _change_key(self) -> None:
         if not self._defers(self._change_key):
@@ -264,7 +274,7 @@ class Agent:
         if not self._witness or (told := self._witness.of_namesakes()) == self._of_namesakes:
             return False
         self._of_namesakes = told
-        return self._core.namesake_obeyed(told, _now())
+        return sum(self._core.namesake_obeyed(each, _now()) for each in told) > 0
 
     def _rests(self, connection: Connection, ping: Ping) -> bool:
         """All that an idle agent does. It wakes to cold caches, so each line that it runs is slow."""
@@ -391,6 +401,7 @@ class Agent:
         if connection := self._connections.get(link):
             if isinstance(message, Declined):
                 log.warning("declined a store", host=self._config.host, gateway=connection.address, code=message.code)
+                message = msgspec.structs.replace(message, succession=self._succession)
             self._observer.sent(link, message)
             connection.send(message)
 

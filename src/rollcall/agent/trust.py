@@ -24,6 +24,12 @@ class Trusted:
     def ended(self) -> list[Ed25519PublicKey]:
         return ended_keys(self.revocations.documents, self.key)
 
+    @property
+    def succession(self) -> Signed | None:
+        """The root's word that named its key, unless that is the site's first."""
+        named = (each for each in self.revocations.documents if lasting_kind(each) is Succession)
+        return next((each for each in named if contents(each, Succession).public_key == self.key), None)
+
     def follow(self, documents: Iterable[Signed]) -> bool:
         """Returns whether they replace the key."""
         own = self.key.public_bytes_raw().hex()

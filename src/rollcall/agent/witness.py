@@ -12,16 +12,18 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import structlog
 
+from rollcall.agent import other_users, trust
 from rollcall.agent.memory import GenerationFile
 from rollcall.model.errors import Forbidden, RollcallError
-from rollcall.model.signed import Generation, Signed, contents
+from rollcall.model.signed import Generation, Signed, Succession, contents
 
 PLACES = (Path("/run"), Path("/dev/shm"))
 BEGUN_LINK = ".begun-1"  # Its target is a Unix time. Making a link is atomic, and the first agent's stays.
 MACHINE_VARIABLE = "ROLLCALL_MACHINE"  # Agents of one kernel that differ in it stand for separate machines.
-_NAMESAKE, _SOURCES = "namesake-1", "sources-1"
+_NAMESAKE, _SOURCES, _SUCCESSION = "namesake-1", "sources-1", "succession-1.json"
 
 log = structlog.get_logger()
 
@@ -49,10 +51,12 @@ class Witness(_Latest):
         self._register: Path | None = None
         self._sources = ""
         self._lock = -1
+        self._public_name = ""
 
     def join(self, host: str, sources: str) -> None:
         """Become one of this host's installations. Its lock shows that it runs."""
         self._sources, mark = _hashed(sources), self.folder / _SOURCES
+        self._public_name = f"{register_for(self._place).name}-{_hashed(host)}"
         try:
             is_first_start = not mark.exists()
             (self.folder / _NAMESAKE).mkdir(exist_ok=True)
@@ -69,18 +73,47 @@ class Witness(_Latest):
         for credentials, folder in self._namesakes() if is_first_start else ():
             _tell(self._credentials, self.folder, GenerationFile(credentials, folder).read())
 
+    def latest_succession(self, own: Signed | None) -> Signed | None:
+        """Returns the later of this word on the signing key and the one that it kept before, and keeps that."""
+        path, kept = self.folder / _SUCCESSION, None
+        with suppress(OSError, Forbidden, msgspec.DecodeError, UnicodeDecodeError):
+            kept = msgspec.json.decode(path.read_bytes(), type=Signed)
+            if not own or len(contents(kept, Succession).ends) > len(contents(own, Succession).ends):
+                return kept
+        if own and own != kept:
+            with suppress(OSError):
+                (fresh := path.with_suffix(".new")).write_bytes(msgspec.json.encode(own))
+                fresh.replace(path)
+        return own
+
     def leave(self) -> None:
         with suppress(OSError):
             os.close(self._lock)
         self._lock = -1
 
-    def of_namesakes(self) -> Signed | None:
-        """The latest that another installation of this host has obeyed."""
-        return GenerationFile(self._credentials, self.folder / _NAMESAKE).read()
+    def of_namesakes(self) -> list[Signed]:
+        """Returns the latest that other installations of this host have obeyed: this user's, and each other user's."""
+        own = GenerationFile(self._credentials, self.folder / _NAMESAKE).read()
+        others = other_users.left(PLACES, self._public_name, self._is_ours) if self._public_name else ()
+        return [each for each in (own, *others) if each]
+
+    def _is_ours(self, signed: Signed) -> bool:
+        with suppress(RollcallError):
+            return bool(trust.obeyed(self._credentials, signed))
+        return False
+
+    def _tell_other_users(self, signed: Signed) -> None:
+        try:
+            if _signed_at(signed) > _signed_at(other_users.own(self._place, self._public_name)):
+                other_users.leave(self._place, self._public_name, signed)
+        except OSError as error:
+            log.warning("cannot tell this host's other users of the generation", error=str(error))
 
     def write(self, signed: Signed | None) -> None:
         for credentials, folder in self._namesakes() if signed != self._saved else ():
             _tell(credentials, folder, signed)
+        if signed and signed != self._saved and self._public_name:
+            self._tell_other_users(signed)
         super().write(signed)
         if signed and signed == self._failed != self._saved:  # So the next start counts as a boot.
             with suppress(OSError):

@@ -3,12 +3,13 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
 
 import structlog
 
 from rollcall.common.config import GatewayConfig, split_address
-from rollcall.common.net import tls
+from rollcall.common.net import succession, tls
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.gateway.agents import Agents, now
@@ -55,6 +56,7 @@ class Gateway:
         """Returns once it listens."""
         self._loop = asyncio.get_running_loop()
         self.core = GatewayCore(self._store_addresses(), self._operator, Random(), now())
+        self.core.keys_named = partial(succession.keys_named, succession.root_key(self._config.credentials))
         self.core.uplink.former = self._former_addresses()
         self.core.ended_keys = ended_keys(self._revocations.documents, self._operator)
         try:

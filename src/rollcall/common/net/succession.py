@@ -12,6 +12,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from msgspec.structs import replace
 
 from rollcall.common import disk
@@ -41,15 +42,31 @@ def latest(authority: Path) -> list[Signed]:
     return [msgspec.json.decode(path.read_bytes(), type=Signed)] if path.exists() else []
 
 
+def root_key(credentials: Path) -> CertificatePublicKeyTypes:
+    return pki.load_certificate(credentials / "ca.pem").public_key()
+
+
+def _endorsed(root: CertificatePublicKeyTypes, document: Signed) -> Succession | None:
+    with suppress(RollcallError, InvalidSignature, ValueError):
+        said = contents(document, Succession)
+        if isinstance(root, ec.EllipticCurvePublicKey):
+            root.verify(said.by_root, msgspec.json.encode(replace(said, by_root=b"")), _ECDSA)
+            return verify(document, Succession, said.public_key)
+    return None
+
+
+def keys_named(root: CertificatePublicKeyTypes, document: Signed) -> list[Ed25519PublicKey]:
+    """Returns every signing key that the site has had up to this word of its root's. A forgery names none."""
+    said = _endorsed(root, document)
+    return [Ed25519PublicKey.from_public_bytes(bytes.fromhex(each)) for each in (said.key, *said.ends)] if said else []
+
+
 def successor(credentials: Path, key: Ed25519PublicKey, documents: Iterable[Signed]) -> Signed | None:
     """The latest of those that end this key."""
     found: dict[int, Signed] = {}
     for document in documents:
-        with suppress(RollcallError, InvalidSignature, ValueError):
-            said, root = contents(document, Succession), pki.load_certificate(credentials / "ca.pem").public_key()
-            if key.public_bytes_raw().hex() in said.ends and isinstance(root, ec.EllipticCurvePublicKey):
-                root.verify(said.by_root, msgspec.json.encode(replace(said, by_root=b"")), _ECDSA)
-                verify(document, Succession, said.public_key)
+        with suppress(RollcallError, ValueError):
+            if (said := _endorsed(root_key(credentials), document)) and key.public_bytes_raw().hex() in said.ends:
                 found[len(said.ends)] = document
     return found[max(found)] if found else None
 

@@ -5,6 +5,7 @@ next turn of the loop: whatever arrives meanwhile shares a batch.
 """
 
 from collections import Counter, deque
+from collections.abc import Callable
 from random import Random
 
 import msgspec
@@ -23,6 +24,7 @@ from rollcall.gateway.core.uplink import Uplink
 from rollcall.model.errors import BadInput
 from rollcall.model.protocol import agent as wire
 from rollcall.model.protocol import gateway as store
+from rollcall.model.signed import Signed
 
 TICK_S = 0.05
 PAUSE_S = 0.5  # A longer gap between ticks is the gateway's own pause, for which nobody else is blamed.
@@ -48,6 +50,7 @@ class GatewayCore:
         self._effects: list[Effect] = [Accept(True)]
         self.accepting, self._operator = True, operator
         self.ended_keys: list[Ed25519PublicKey] = []
+        self.keys_named: Callable[[Signed], list[Ed25519PublicKey]] = lambda _: []  # By a word of the site's root.
         self.uplink = Uplink(stores, random, self._effects, now)
         self.uplink.dates = self._dates
         self.peers: dict[int, Peer] = {}
@@ -256,9 +259,13 @@ class GatewayCore:
         believed = (
             not visit.generation
             or receipts.shows_lost_position(declined, visit.index, visit.proof, secret)
-            or receipts.shows_later_generation(declined, visit.generation, self._operator, self.ended_keys)
+            or receipts.shows_later_generation(declined, visit.generation, self._operator, self._other_keys(declined))
         )
         return wire.Declined(declined.session, declined.code, declined.generation, unproven=not believed)
+
+    def _other_keys(self, declined: wire.Declined) -> list[Ed25519PublicKey]:
+        """Returns the site's earlier and later keys. This gateway's files may be from before they changed."""
+        return self.ended_keys + (self.keys_named(declined.succession) if declined.succession else [])
 
     def _report(self, peer: Peer, report: wire.Report) -> None:
         visit = peer.visit

@@ -176,6 +176,7 @@ class Declined(Message, frozen=True):
     position: Position = Position()  # That its Hello named.
     signed: Signed | None = None  # The generation that it remembers.
     unproven: bool = False  # The gateway's verdict on those two, which it passes on in their place.
+    succession: Signed | None = None  # The root's latest word on the signing key that this host has seen.
 
 
 class Offer(Message, frozen=True):
