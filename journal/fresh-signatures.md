@@ -60,7 +60,11 @@ The new store treats such a host as silent, so it gives out nothing that the hos
 A machine that is resumed from a snapshot of its memory is in the same position. So is one whose folder was written before the old signature, and whose agent
 first starts after the new one: it looks just like a host of the dark rack.
 
-Not impossible, but not done: installations that run as different users, in different network namespaces, or side by side with differently written sources, do not hear of each other.
+Installations under different users cannot write in each other's folders. So each user also leaves its latest generation in `/run/rollcall-obeyed-1-UID`, where the others read it.
+Opening the existing folder instead would have let any user hold its lock, and stop an agent from starting. Anyone can write in /dev/shm, and another site's generation counts by its unchecked date.
+So a copy is believed only if root owns it, or this site's key has signed it. An agent under root does not hear of another site's generation from an unprivileged one.
+
+Not impossible, but not done: installations in different network namespaces, or side by side with differently written sources, do not hear of each other.
 An independent tester (a model) only read this change. [One lead](bugs/waiting-order-outlasts-a-namesake.md) is fixed. The other is untried:
 one agent's failed write in /run makes the next restart of every agent of that user count as a boot.
 

@@ -1,6 +1,7 @@
 # An uncertain step is forgotten if every record of it is lost
 
-**Found by** reading. Fixed for a restored store. A new store, or a copy from before the host first obeyed, cannot tell.
+**Found by** reading. Fixed for a restored store. Fixed for any store where [the machine lists its queue, or has not rebooted](../record-of-steps.md).
+Elsewhere a new store, or a copy from before the host first obeyed, cannot tell. The signs described below are those of 0.6.0.
 
 **How it shows.** A start ends uncertain. The store is restored from before it, and the host loses both its `state` and its `credentials` before its agent has told that store.
 A rival is started, and the first start then takes effect.

@@ -67,6 +67,18 @@ def test_a_step_that_has_ended_stays_so(tmp_path):
         assert started(tmp_path)[1] == (first.name, steps)
 
 
+@pytest.mark.parametrize("fate", [emptied, replaced, written_over])
+def test_a_running_agent_mends_a_copy_at_its_next_save(tmp_path, fate):
+    files, first = started(home := tmp_path / "home")
+    backup = copy_of(home, tmp_path / "backup")
+    files.write((START,))
+    for name in FOLDERS:
+        fate(home / name, backup / name)
+        (home / name).mkdir(exist_ok=True)
+    files.write((START,))
+    assert started(home)[1] == (first.name, (START,))
+
+
 def test_the_steps_of_an_earlier_release_are_kept(tmp_path):
     (tmp_path / "credentials").mkdir()
     (tmp_path / "credentials" / PENDING_FILE).write_bytes(msgspec.json.encode([START]))

@@ -22,29 +22,33 @@ log = structlog.get_logger()
 
 class RecordFiles:
     def __init__(self, state: Path, *others: Path) -> None:
-        self._state, self._name = state, ""
-        self._copies = dict.fromkeys((state, *others), Record(""))  # As far as they are known to be on disk.
+        self._folders, self._name = (state, *others), ""
+        self._sealed: dict[Path, tuple[Record, int]] = {}  # What each folder is known to have, with the ctime.
 
     def recover(self) -> Record:
         """Returns what the copies show together, and mends those that it can."""
-        self._copies = {folder: _read(folder) for folder in self._copies}
-        found = recovered(list(self._copies.values()), secrets.token_hex(8))
+        copies = {folder: _read(folder) for folder in self._folders}
+        self._sealed = {folder: (copy, _ctime(folder)) for folder, copy in copies.items()}
+        found = recovered(list(copies.values()), secrets.token_hex(8))
         self._name = found.name
         with suppress(OSError):  # The next save tries again, and tells of a failure.
-            self._state.mkdir(parents=True, exist_ok=True)
+            self._folders[0].mkdir(parents=True, exist_ok=True)
             self.write(found.steps, sync=bool(found.steps))
         return found
 
     def write(self, steps: tuple[Pending, ...], *, sync: bool = True) -> None:
-        """Raises `OSError` if the state's copy is not saved, or another lacks a step and would still pass for whole."""
+        """Writes each copy that differs, or that another program has touched.
+
+        Raises `OSError` if the state's copy is not saved, or another lacks a step and would still pass for whole.
+        """
         record = Record(self._name, steps)
-        for folder in [folder for folder, copy in self._copies.items() if copy != record]:
+        for folder in [each for each in self._folders if self._sealed.get(each) != (record, _ctime(each))]:
+            self._sealed.pop(folder, None)
             try:
                 _write(folder, record, sync)
-                self._copies[folder] = record
+                self._sealed[folder] = record, _ctime(folder)
             except OSError as error:
-                self._copies[folder] = Record("")
-                if folder == self._state:
+                if folder == self._folders[0]:
                     raise
                 log.warning("cannot save a copy of the pending steps", folder=str(folder), error=str(error))
                 if (left := _read(folder)).name and not set(steps) <= set(left.steps):
@@ -52,11 +56,18 @@ class RecordFiles:
                     disk.sync(folder)
 
 
+def _ctime(folder: Path) -> int:
+    """Returns that of the folder's copy, or 0."""
+    with suppress(OSError):
+        return (folder / PENDING_FILE).stat().st_ctime_ns
+    return 0
+
+
 def _read(folder: Path) -> Record:
     path = folder / PENDING_FILE
     try:
         steps = msgspec.json.decode(path.read_bytes() or b"[]", type=tuple[Pending, ...])
-        seal = next(folder.glob(f"{_SEAL}.*.{path.stat().st_ctime_ns}"), None)
+        seal = next(folder.glob(f"{_SEAL}.*.{_ctime(folder)}"), None)
         return Record(seal.name.split(".")[1] if seal else "", steps)
     except FileNotFoundError:
         pass
@@ -73,7 +84,7 @@ def _write(folder: Path, record: Record, sync: bool) -> None:
         disk.sync(fresh)
     fresh.replace(path)
     _unseal(folder)
-    (folder / f"{_SEAL}.{record.name}.{path.stat().st_ctime_ns}").touch()
+    (folder / f"{_SEAL}.{record.name}.{_ctime(folder)}").touch()
     if sync:
         disk.sync(folder)
 

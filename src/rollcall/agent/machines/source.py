@@ -60,6 +60,7 @@ def unnamed_disks(readings: Iterable[Reading]) -> Fields:
 
 class Source(ABC):
     actions: Collection[Action] = ()  # Those that it can do to some rows at least.
+    may_act_late = True  # It hands an action to something else. So only a reading's `queued` can say that none is left.
 
     @abstractmethod
     def read(self) -> Reading:

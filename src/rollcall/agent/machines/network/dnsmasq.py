@@ -52,6 +52,8 @@ _Entries = dict[Path, list[tuple[str, Fields]]]  # Of each folder's `host` file.
 
 
 class Dnsmasq(Source):
+    may_act_late = False
+
     def __init__(self, host: str, described: settings.Dnsmasq) -> None:
         self._host = host
         self._described = described

@@ -50,6 +50,7 @@ def watcher_address(watcher: str) -> str:
 
 class Pool(Source):
     actions = ("export", "unexport")
+    may_act_late = False
 
     def __init__(self, host: str, described: settings.Rbd) -> None:
         self._host = host
