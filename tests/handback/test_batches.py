@@ -152,6 +152,19 @@ def test_a_rule_that_admits_nobody_may_come_and_go():
     assert desk.finish().stage == "open"
 
 
+@pytest.mark.parametrize(("ceiling", "stage"), [("512", "open"), ("1024", "stopped")])
+def test_a_balloon_may_move_and_its_ceiling_may_not(ceiling, stage):
+    def guest(**sizes):
+        return rows(vms=[{"vm": "ballooned", "host": "hv00"} | sizes])
+
+    desk = Incident(1)
+    desk.tell("hv00", guest(ram_mb="512"))
+    desk.hand_back()
+    desk.work(2)
+    desk.tell("hv00", guest(ram_mb="300", max_ram_mb=ceiling), guest(ram_mb="512"))
+    assert desk.finish().stage == stage
+
+
 def test_a_vm_that_was_stopped_and_started_before_the_leader_looked_is_a_change():
     desk = Incident()
     host = in_second_batch(desk)[0]

@@ -83,6 +83,25 @@ def test_only_vms_that_an_agent_could_see_are_listed(tmp_path):
     assert [row["host"] for row in tables["hosts"]] == ["hv"]
 
 
+def test_a_controller_that_also_drives_bare_metal_loses_only_that_role(tmp_path):
+    instances = table("instances", "deleted vm_state uuid host", "(0,'active','metal','ctl')")
+    nodes = table("compute_nodes", "deleted host hypervisor_type vcpus", "(0,'ctl','ironic',64)")
+    volumes = table("volumes", "deleted id host size attach_status", "(0,'data','ctl@ceph#ceph',1,'')")
+    uses = table("volume_attachment", "deleted attach_status volume_id instance_uuid", "(1,'detached','data','')")
+    cinder = "USE `cinder`;\n" + whole(uses + volumes)
+    tables = converted(tmp_path, OPENING + whole(nodes + instances) + cinder + CLOSING)
+    assert [(row["host"], row["kind"], row["vcpus"]) for row in tables["hosts"]] == [("ctl", "storage", "")]
+    assert ([row["volume"] for row in tables["volumes"]], tables["vms"]) == (["data"], [])
+
+
+def test_a_hypervisor_that_nova_schedules_nothing_to_is_disabled(tmp_path):
+    each = ("(0,'open','nova-compute',0,0)", "(0,'off','nova-compute',1,0)", "(0,'down','nova-compute',0,1)")
+    services = table("services", "deleted host binary disabled forced_down", *each, "(0,'open','nova-conductor',1,0)")
+    instances = table("instances", "deleted vm_state uuid host", "(0,'active','vm','open')")
+    hosts = converted(tmp_path, OPENING + whole(instances + services) + CLOSING)["hosts"]
+    assert {row["host"]: row["disabled"] for row in hosts} == {"open": "", "off": "true", "down": "true"}
+
+
 @pytest.mark.parametrize("name", ["a,b", '"a"', "a\nb", "a\rb"])
 def test_a_name_stays_one_field(tmp_path, name):
     escaped = name.replace("\n", "\\n").replace("\r", "\\r")

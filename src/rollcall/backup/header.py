@@ -16,7 +16,7 @@ SEARCH_BYTES = 1 << 20
 SEARCH_LINES = 50
 # Further columns that the store acts on. Under another spelling, what they rule out would be given out.
 _MEANINGFUL = {
-    "hosts": ("aliases", "known_as", "roles"),
+    "hosts": ("aliases", "known_as", "roles", "disabled"),
     "subnets": ("allocation_pools", "gateway_ip", "gateways", "cidrs", "kept_back"),
     "vms": ("keeps_domain",),
     "ips": ("held_for",),

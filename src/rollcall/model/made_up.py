@@ -38,7 +38,12 @@ _REPORTED = "reported_"
 _PUNCTUATION = str.maketrans("", "", "-:.{} ")
 _NOTES = {_REPORTED + name for name in chain(_DOUBTS, *ID_COLUMNS.values())}
 FROM_REQUEST = "from_request"  # The columns of a VM's row that its reservation has filled in.
-MARKS = frozenset({MADE_UP, CARD, UNNAMED_DISKS, *_NOTES, FROM_REQUEST, _REPORTED + "name", _REPORTED + "project"})
+MAX_RAM = "max_ram_mb"  # Of a VM with a balloon. Its `ram_mb` is what that leaves it, or the same if it has no driver.
+_RAM, _REPORTED_RAM = COLUMNS["vms"].index("ram_mb"), _REPORTED + "ram_mb"
+MARKS = frozenset(
+    {MADE_UP, CARD, UNNAMED_DISKS, *_NOTES, FROM_REQUEST, _REPORTED + "name", _REPORTED + "project"}
+    | {MAX_RAM, _REPORTED_RAM}
+)
 
 
 def digits(text: str) -> str:
@@ -99,13 +104,35 @@ def as_requested(vm: Row, values: Mapping[str, str]) -> Row:
     return (*{**old, **values}.values(), pack_attributes(unpack_attributes(vm[-1]) | notes))
 
 
+def as_sold(vm: Row, ram_mb: str) -> Row:
+    """Returns a VM's row with the backup's size, if its balloon may have taken the difference."""
+    most = attribute(vm, MAX_RAM)
+    least = "0" if vm[_RAM] == most else vm[_RAM]
+    if not (all(map(str.isdecimal, (least, ram_mb, most))) and int(least) < int(ram_mb) <= int(most)):
+        return vm
+    return _with_ram(vm, ram_mb, unpack_attributes(vm[-1]) | {_REPORTED_RAM: vm[_RAM]})
+
+
+def without_balloon(vm: Row) -> Row:
+    """Returns a VM's row as it would be with all of its memory."""
+    if not (most := attribute(vm, MAX_RAM)):
+        return vm
+    return _with_ram(vm, most, unpack_attributes(vm[-1]) | {MAX_RAM: "", _REPORTED_RAM: ""})
+
+
+def _with_ram(vm: Row, ram_mb: str, attributes: dict[str, str]) -> Row:
+    return (*vm[:_RAM], ram_mb, *vm[_RAM + 1 : -1], pack_attributes(attributes))
+
+
 def as_reported(table: str, row: Row) -> Row:
-    """The inverse of `renamed`, `sure_of_disks` and `as_requested`."""
+    """The inverse of `renamed`, `sure_of_disks`, `as_requested` and `as_sold`."""
     if MADE_UP not in row[-1] or not (_REPORTED in row[-1] or FROM_REQUEST in row[-1]):
         return row
     cells, about, places = list(row), unpack_attributes(row[-1]), ID_COLUMNS.get(table, {})
     for name in {"name", "project"}.intersection(about.pop(FROM_REQUEST, "").split()) if table == "vms" else ():
         cells[COLUMNS[table].index(name)] = about.pop(_REPORTED + name, "")
+    if table == "vms" and _REPORTED_RAM in about:
+        cells[_RAM] = about.pop(_REPORTED_RAM)
     for note in _NOTES.intersection(about):
         if (name := note.removeprefix(_REPORTED)) in places:
             cells[places[name]] = about.pop(note)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from rollcall.model.actions import LINK_DOWN
-from rollcall.model.made_up import attribute
+from rollcall.model.made_up import attribute, without_balloon
 from rollcall.model.members import listed_members
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
 from rollcall.replica.columns.column import view
@@ -142,6 +142,8 @@ def _histories(world: World, table: str, hosts: Collection[str] | None, since: i
         ids = [source.id for host in hosts for source in world.topology.sources.get(host, ())]
         rows = rows[np.isin(view(claims.source[table])[rows], ids)]
     for claim in claims.at(table, np.unique(rows).tolist()):
+        if table == "vms":  # A balloon may move at any time.
+            claim = claim._replace(row=without_balloon(claim.row))
         found.setdefault((claim.source.host, table, claim.row[: _IDENTIFYING[table]]), []).append(claim)
     return found
 

@@ -12,6 +12,7 @@ from rollcall.agent.machines.hypervisor.disks import UNREAD, Disk, located
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.source import Fields, flag
 from rollcall.model.ids import as_uuid
+from rollcall.model.made_up import MAX_RAM
 from rollcall.model.tables import MAX_FIELD_BYTES
 
 OUR_NAMESPACE = "urn:rollcall:created:1"
@@ -98,6 +99,8 @@ class Domain:
         self.further_disks += [replace(disk, role=disk.role or "next-boot") for disk in later]
         self.next_nics += saved.nics
         self.unread_cards = self.unread_cards or saved.unread_cards
+        if saved.fields.get(MAX_RAM) == self.fields.get("ram_mb", ""):  # The guest has yet to obey its balloon.
+            self.fields |= {name: saved.fields[name] for name in ("ram_mb", MAX_RAM)}
 
     def add(self, found: options.Hardware) -> None:
         self.nics += [Nic(mac, tap) for mac, tap in found.cards]
@@ -134,10 +137,16 @@ def parse(xml: str, power: str) -> Domain:
         "machine_type": _attribute(root, "os/type", "machine"),
         "firmware": "uefi" if is_uefi else "",
         "vcpus": _attribute(root, "vcpu", "current") or root.findtext("vcpu", ""),
-        # Always in KiB when libvirt prints it. `currentMemory` would move with the balloon.
-        "ram_mb": str(-(-int(root.findtext("memory", "0")) // 1024)),
+        **_memory(root, is_plain=domain.manager == "none"),
     }
     return domain
+
+
+def _memory(root: Element, is_plain: bool) -> dict[str, str]:
+    """Returns its size. nova and Rollcall sell all of `<memory>`. Another cloud may keep that as a ceiling for live
+    resizing, and sell what the balloon leaves, so the store gets both. libvirt always prints KiB."""
+    most, current = (-(-int(root.findtext(tag, "0")) // 1024) for tag in ("memory", "currentMemory"))
+    return {"ram_mb": str(current), MAX_RAM: str(most)} if is_plain and 0 < current < most else {"ram_mb": str(most)}
 
 
 def _add_other_devices(domain: Domain, root: Element) -> None:

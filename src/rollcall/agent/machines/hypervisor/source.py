@@ -124,7 +124,7 @@ class Hypervisor(Source):
         cards = {nic.device for domain in domains for nic in domain.nics}
         leased = networks.dhcp_ranges(self._described.networks, look.layouts, cards)
         reading.about_host |= spread("dhcp_ranges", " ".join(leased))
-        reading.say("unseen", "vcpus")  # It counts CPUs, and cannot tell how far the site overcommits them.
+        reading.say("unseen", "vcpus", "ram_mb")  # It cannot tell how much of them the site sells.
         reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         reading.about_host["starts"] = "last"  # A domain is defined with all its devices, and only then started.

@@ -12,6 +12,7 @@ from xml.etree.ElementTree import ParseError, fromstring
 import libvirt
 
 from rollcall.agent.machines.hypervisor import home, leases, logbook, overlays, qemu
+from rollcall.agent.machines.hypervisor.balloons import Balloons
 from rollcall.agent.machines.hypervisor.disks import one_mount_table
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.file_servers import FileServers
@@ -71,7 +72,7 @@ class Watch:
         self._uri, self._leftovers = uri, leftovers
         self._naming, self.servers = naming or Naming(), FileServers()
         self.history = History()
-        self._jobs = Jobs()
+        self._jobs, self._balloons = Jobs(), Balloons()
         self._powers: dict[str, str] = {}  # At the last listing.
         self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
         self._connection = connection = libvirt.openReadOnly(uri)
@@ -153,6 +154,7 @@ class Watch:
                 power, is_leftover = self._power(handle, state, guest), self._is_leftover(handle, state)
                 read = functools.partial(_read, handle, power, is_leftover, servers, self._naming)
                 domain = self._naming.mark(self._with_images(handle, state, guest, read))
+                self._balloons.mark(handle, domain)
                 for nic in domain.nics + domain.next_nics:
                     nic.is_filtered = filters.checks_addresses(nic.filter)
                     nic.is_filtered_v6 = filters.checks_ipv6(nic.filter)
@@ -167,6 +169,7 @@ class Watch:
                 if state == _STARTING:
                     starting.add(handle.UUIDString())
         self._powers = {domain.uuid: domain.power for domain in domains if domain.is_active}
+        self._balloons.keep(self._powers)
         return domains, starting
 
     def _with_images(

@@ -32,7 +32,7 @@ READ = (
     *(schema.OldVersion, schema.CellMapping, schema.InstanceMapping, schema.Provider, schema.Server),
 )
 ATTRIBUTES = {
-    "hosts": ("openstack_host", "roles"),
+    "hosts": ("openstack_host", "roles", "disabled"),
     "subnets": ("cidrs", "neutron_subnets", "gateways", "gateway_ip", "allocation_pools"),
     "vms": ("user", "keeps_domain"),
     "ips": ("held_for",),
@@ -207,12 +207,18 @@ class _Cloud:
         self.cinder = databases.one("cinder")
         self.nodes = {node.host: node for cell in self.cells for node in cell.current(schema.ComputeNode)}
         placed = [(vm.uuid, vm.host) for vm in self._instances()]
-        self.roles = self._roles({host for _, host in placed})
-        if strangers := sorted({*rename, *skip} - self.roles.keys()):
+        foreign = {host for host, node in self.nodes.items() if node.hypervisor_type not in LIBVIRT_TYPES}
+        services = (row for cell in self.cells for row in cell.current(schema.Service))
+        computes = [row for row in services if row.binary == "nova-compute"]
+        self.disabled = {row.host for row in computes if "1" in (row.disabled, row.forced_down)}
+        self.roles = self._roles({*self.nodes, *(row.host for row in computes), *(h for _, h in placed)} - foreign)
+        if strangers := sorted({*rename, *skip} - self.roles.keys() - foreign):
             raise BadInput(f"the dumps name no host {', '.join(strangers)}")
-        foreign = sorted(host for host, node in self.nodes.items() if node.hypervisor_type not in LIBVIRT_TYPES)
-        self.notes = [f"{host} does not run QEMU: it is left out, with its instances." for host in foreign]
-        self.agents = {host: rename.get(host, host) for host in sorted(self.roles.keys() - {*skip, *foreign})}
+        self.notes = [
+            f"{host} does not run QEMU: it is left out{' as a hypervisor' * (host in self.roles)}, with its instances."
+            for host in sorted(foreign)
+        ]
+        self.agents = {host: rename.get(host, host) for host in sorted(self.roles.keys() - {*skip})}
         if self.cells and all(map(_may_be_cell0, self.cells)):
             self.notes.append("nova's databases name no hypervisor. If the cloud has any, the dumps lack their cell.")
         if OVN_HOST in self.agents and "ovn" in self.roles[OVN_HOST]:
@@ -225,23 +231,19 @@ class _Cloud:
                 f"neutron's server runs on {', '.join(servers)}. Each needs an agent, which holds it: it would change "
                 "OVN by the dump's word. It must stay stopped after the repair too; see docs/openstack.md."
             )
-        computes = Counter(agent for host, agent in self.agents.items() if "hypervisor" in self.roles[host])
-        if shared := [agent for agent, count in computes.items() if count > 1]:
+        hypervisors = {host: agent for host, agent in self.agents.items() if "hypervisor" in self.roles[host]}
+        if shared := [agent for agent, count in Counter(hypervisors.values()).items() if count > 1]:
             raise BadInput(f"two hypervisors would both be {shared[0]}", next_step="Give each an agent of its own.")
         # A VM with no host (shelved, or never scheduled) is on no machine, so no agent could vouch for or against it.
-        self.vm_hosts = {vm: self.agents[host] for vm, host in placed if host in self.agents}
+        self.vm_hosts = {vm: hypervisors[host] for vm, host in placed if host in hypervisors}
 
     def _instances(self) -> Iterator[schema.Instance]:
         return (instance for cell in self.cells for instance in cell.current(schema.Instance))
 
-    def _roles(self, with_vms: set[str]) -> dict[str, set[str]]:
+    def _roles(self, computes: set[str]) -> dict[str, set[str]]:
         agents = list(self.neutron.rows(schema.Agent))
         backends = {volume.host for volume in self.cinder.current(schema.Volume)}
         backends |= {row.host for row in self.cinder.current(schema.Service) if row.binary == "cinder-volume"}
-        computes = {
-            row.host for cell in self.cells for row in cell.current(schema.Service) if row.binary == "nova-compute"
-        }
-        computes |= {*self.nodes, *with_vms}
         switches = {agent.host for agent in agents if agent.agent_type in SWITCH_AGENTS} - computes
         switches |= {agent.host for agent in agents if agent.agent_type in NETWORK_NODE_AGENTS}
         ovn = {OVN_HOST} if uses_ovn(self.neutron) else set()
@@ -267,11 +269,13 @@ class _Cloud:
             roles = [role for role in ROLES if any(role in self.roles[name] for name in names)]
             host = next(name for name in names if roles[0] in self.roles[name])
             vcpus = ram_mb = ""
-            if node := self.nodes.get(host):
+            if roles[0] == "hypervisor" and (node := self.nodes.get(host)):
                 vcpus = _overcommitted(node.vcpus, node.cpu_allocation_ratio)
                 ram_mb = _overcommitted(node.memory_mb, node.ram_allocation_ratio)
             kind = roles[0] if roles[0] in KINDS else "switch"
-            yield agent, kind, "", vcpus, ram_mb, "" if agent == host else host, " ".join(roles) * (roles != [kind])
+            disabled = "true" * (kind == "hypervisor" and host in self.disabled)
+            further = "" if agent == host else host, " ".join(roles) * (roles != [kind]), disabled
+            yield agent, kind, "", vcpus, ram_mb, *further
 
     def _spaces(self) -> dict[str, list[schema.Subnet]]:
         spaces = defaultdict(list)

@@ -46,6 +46,7 @@ class Hypervisors:
                 self._cells_on.setdefault(bus, set()).add(self._known[host].cell)
         nodes = (node for cell in cells for node in cell.current(schema.ComputeNode))
         with_domains = {node.host for node in nodes if node.hypervisor_type in LIBVIRT_TYPES}
+        self._foreign = self._known.keys() - with_domains  # An agent there has another role, and sees no instance.
         work.evidence.left_out = sorted(filterfalse(self.is_in_sight, with_domains))
         self.retired = sorted(host for host in with_domains if self.state(host) == "absent")
 
@@ -65,7 +66,8 @@ class Hypervisors:
     def is_in_sight(self, host: str) -> bool:
         """Whether an agent was meant to see it. A witness may name a host that was left out on purpose."""
         fact = self._facts.get(host, Fact())
-        return bool(fact["kind"]) or fact["source"].startswith(("agent", "backup", "operator"))
+        is_known = bool(fact["kind"]) or fact["source"].startswith(("agent", "backup", "operator"))
+        return is_known and host not in self._foreign
 
     def repair(self, cell_ids: dict[Database, int]) -> None:
         for cell in self.work.databases.all("nova"):

@@ -21,8 +21,10 @@ from rollcall.model.made_up import (
     CARD,
     ID_COLUMNS,
     MADE_UP,
+    MAX_RAM,
     UNNAMED_DISKS,
     as_requested,
+    as_sold,
     attribute,
     card_id,
     digits,
@@ -31,7 +33,7 @@ from rollcall.model.made_up import (
     reported_id,
     sure_of_disks,
 )
-from rollcall.model.rows import SubnetRow, VolumeRow
+from rollcall.model.rows import SubnetRow, VmRow, VolumeRow
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, Row, gathered, unpack_attributes
 from rollcall.replica.columns.column import Hashes
 from rollcall.replica.columns.hashing import hash_keys
@@ -169,6 +171,9 @@ class Joins:
         if UNNAMED_DISKS in row[-1] and MADE_UP in row[-1] and "attachments" in attribute(row, "unsure").split():
             paths = gathered(unpack_attributes(row[-1]), UNNAMED_DISKS)
             row = sure_of_disks(row) if paths and all(self._by_path.get(unquote(path)) for path in paths) else row
+        if table == "vms" and MAX_RAM in row[-1] and MADE_UP in row[-1]:
+            sizes = (VmRow._make(old).ram_mb for old in self.backup.find("vms", (ids.get("vm", row[0]),)))
+            row = as_sold(row, max(sizes, default=""))
         if ids:
             return renamed(table, row, ids)
         return self._requested(row) if table == "vms" and row[0] in self._given else row

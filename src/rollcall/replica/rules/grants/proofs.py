@@ -566,6 +566,9 @@ def check_fit(world: World, subnets: list[Subnet], source: Source, job: Job) -> 
     if host in world.state.operator.barred:
         next_step = f"If it is in service again, run `{command('readmit', '--host', host)}`."
         return Obstacle("host-retired", f"{host} was retired", next_step)
+    if room.is_disabled(world, host):
+        next_step = "Choose another host, or give it `disabled` as false in `rollcall roster confirm FILE`."
+        return Obstacle("host-disabled", f"{host} is disabled, and takes no new VM", next_step)
     for subnet in subnets:
         if subnet.racks and (obstacle := _check_reach(world, subnet, host, known.rack)):
             return obstacle

@@ -6,6 +6,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from rollcall.model.made_up import attribute
 from rollcall.model.rows import HostRow, VmRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
@@ -44,6 +45,13 @@ def capacity(facts: Facts, row: HostRow) -> list[str]:
     listed = known.backup_hosts.get(row.host), known.roster_hosts.get(row.host)
     given = blanks.supplied("hosts", row, listed[1]) | blanks.supplied("hosts", row, listed[0])
     return [given.get(size) or getattr(row, size) for size in SIZES]
+
+
+def is_disabled(facts: Facts, host: str) -> bool:
+    """Returns whether the cloud takes no new VM there. No machine knows that. A roster's word outranks the backup's."""
+    rows = facts.state.map.roster_hosts.get(host), facts.state.map.backup_hosts.get(host)
+    word = next(filter(None, (attribute(row, "disabled").strip() for row in rows if row)), "")
+    return word.lower() not in ("", "false", "f", "no", "n", "0", "off")
 
 
 def sizeless(facts: Facts) -> Mapping[int, list[int]]:
