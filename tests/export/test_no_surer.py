@@ -14,7 +14,6 @@ from rollcall.replica.queries.lookups import Lookups
 from tests.export.test_second_loss import export, from_its_export
 from tests.ledger.desk import host_row, merged, rows, vm
 from tests.ledger.plain import PLACES, SUBNET, cloud, exported, fields, refusal
-from tests.open_bugs import bug
 
 IP = "10.0.0.5"
 OTHER = vm("other", "b", ip=IP, subnet=SUBNET)
@@ -187,7 +186,7 @@ def test_the_side_that_an_export_shows_is_not_the_backups(tmp_path, like, stray,
     again = from_its_export(desk, tmp_path / "during", a=web, b=stray)
     assert [kept_sides(again, like, rule) for rule in ("backup", "other")] == [None, None]
     earlier = cloud(blocks.decode(read_backup([tmp_path / "before"]).blocks), places={}, a=web, b=stray)
-    assert kept_sides(earlier, like, "backup") == side
+    assert kept_sides(earlier, like, "backup") is None  # It cannot tell that its report was of the original.
 
 
 @pytest.mark.parametrize("node", [{"st": NODE}, {}], ids=["reported", "listed"])
@@ -208,7 +207,7 @@ def test_what_an_agent_no_longer_tells_does_not_come_back_from_an_export(tmp_pat
     assert "unheld" not in fields(desk, "host", "st")
 
 
-@pytest.mark.parametrize("had_answered", [True, bug(False, "export-changes-the-backups-side")])
+@pytest.mark.parametrize("had_answered", [True, False])
 def test_a_stray_copy_is_not_the_backups_side_while_the_original_is_dark(tmp_path, had_answered):
     web, stray = vm("web", "c"), vm("web", "b")
     desk = cloud(merged(web, rows(hosts=[host_row("c")])), **{"c": web} if had_answered else {}, b=stray)

@@ -3,13 +3,13 @@
 import pytest
 
 from rollcall.model import requests
+from rollcall.model.made_up import attribute
 from rollcall.model.tables import row_fields
 from rollcall.replica.rules.grants import owners
 from tests.ledger.desk import Desk, host_row, merged, rows, vm
 from tests.ledger.plain import PLACES, guest, listed, refusal, uuid
 from tests.ledger.plain import SUBNET as PLAIN_SUBNET
 from tests.ledger.test_made_up_ids import match
-from tests.open_bugs import bug
 from tests.standby.nights import Nights
 from tests.standby.test_poorer_backups import database
 
@@ -362,7 +362,9 @@ def test_an_address_that_the_database_keeps_for_its_project_passes(change):
     if change in ("renumbered", "given to another"):
         listed_now = merged(listed_now, rows(ips=[{"subnet": PLAIN_SUBNET, "ip": "10.0.0.9", "port": "port-2"}]))
     desk.night(listed_now)
-    assert desk.state.backup.id != good and len(desk.world.backup.find("ips", (PLAIN_SUBNET, "10.0.0.2"))) == 1
+    kept = [attribute(row, "held_for") for row in desk.world.backup.find("ips", (PLAIN_SUBNET, "10.0.0.2"))]
+    # A card that hides its addresses may still use its former one, since the dump may be a stale one.
+    assert desk.state.backup.id != good and kept == ["", *["port-2"] * (change == "renumbered")]
 
 
 @pytest.mark.parametrize("earlier", ["old", "web"])
@@ -494,7 +496,7 @@ def test_a_vm_that_only_a_backup_named_keeps_its_volume_too(ip):
         assert [row.vm for row in desk.world.backup.find("attachments", ("disk",))] == ["web"]
 
 
-@pytest.mark.parametrize("had_an_agent", [True, bug(False, "standby-trusts-a-report-too-far")])
+@pytest.mark.parametrize("had_an_agent", [True, False])
 def test_a_dump_alone_drops_no_vm_of_a_host_that_nobody_hears(had_an_agent):
     desk = Nights(OTHERS, vm("web", "a", ip="10.0.0.2"))
     if had_an_agent:

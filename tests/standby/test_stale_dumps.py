@@ -92,12 +92,20 @@ def test_a_deleted_vm_is_no_rival_of_the_one_that_has_its_slot_and_a_row(state, 
     assert states(desk, "vm")["109"] == "live" and refusal(desk, ip=ip) == "ip-taken"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/standby-drops-an-unmatched-vm.md")
 def test_so_do_those_that_a_stale_dump_replaces_with_as_many_others():
     desk, own = standing_by("joined")
     desk.nights(1, REST, own | merged(address("10.0.0.8", "port-2"), address(FURTHER, "port-2")))
     release_all(desk)
     assert refusal(desk, ip=IP) == "ip-taken"
+
+
+@pytest.mark.parametrize("state", ["joined", "unmatched"])
+def test_so_does_one_that_a_stale_dump_gives_to_a_port_which_no_host_has(state):
+    desk, own = standing_by(state)
+    earlier = without(listed(9, "99"), "ips") | address(FURTHER, "port-9")
+    desk.nights(2, REST, own, earlier)
+    release_all(desk)
+    assert refusal(desk, ip=FURTHER) == "ip-taken"
 
 
 def test_a_stopped_vms_addresses_may_go_back_to_the_pool():
