@@ -21,7 +21,8 @@ def on(host, power="running"):
 class Racks:
     """`journal` is what a machine tells a restarted agent: its changes, `dated` or `undated`, or `none`."""
 
-    def __init__(self, held, backup=None, hosts="abcd", journal="dated", gap_s=0):
+    def __init__(self, held, backup=None, hosts="abcd", journal="dated", gap_s=0, gap_is_assumed=False):
+        self._gap = {"gap_s": gap_s, "gap_is_assumed": gap_is_assumed}
         listed = rows(hosts=[host_row(host) for host in hosts], subnets=[SUBNET])
         self.desk, self.journal, self.gap_s = Desk(merged(listed, backup or {})), journal, gap_s
         self.machines, self.history, self.agents, self.told, self.quiet = {}, {}, {}, {}, set()
@@ -38,7 +39,7 @@ class Racks:
         now, has_journal = self.desk.now, self.journal != "none"
         history = [replace(each, age_s=(now - at) * (self.journal == "dated")) for at, each in self.history[host]]
         whole, recalls_s = self.machines[host].whole(), self.gap_s * has_journal
-        self.agents[host].apply(Scan(whole, history * has_journal, gap_s=self.gap_s, recalls_s=recalls_s), now)
+        self.agents[host].apply(Scan(whole, history * has_journal, recalls_s=recalls_s, **self._gap), now)
         self.reconnect(host, f"boot-{self.desk.world.state.index}")
 
     def kill(self, host):
@@ -68,7 +69,7 @@ class Racks:
         change = self.machines[host].apply(Change(**fields))
         self.history[host].append((self.desk.now, change))
         if host in self.agents:
-            self.agents[host].apply(Scan(None, [change], gap_s=self.gap_s), self.desk.now)
+            self.agents[host].apply(Scan(None, [change], **self._gap), self.desk.now)
             if host not in self.quiet:
                 self.tell(host)
 

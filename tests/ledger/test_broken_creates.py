@@ -63,3 +63,27 @@ def test_the_store_remembers_for_a_host_that_cannot(is_retired, reason, power):
         restart(desk, "a")
     desk.run(2, obey=False)
     assert told(desk, request).outcome == "uncertain"
+
+
+@pytest.mark.parametrize("reason", ["", f"{UNCERTAIN}it ended well, but the machine does not show its result"])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["its job is open", "its job is lost"])
+def test_a_vm_that_may_have_left_before_any_scan_is_not_absent(reason, is_lost):
+    request = (desk := cloud()).ask("web", host="a")
+    order = begin(desk, "a")
+    desk = cloud() if is_lost else desk
+    outcomes = [Outcome(order.id, False, reason)] * bool(reason and not is_lost)
+    desk.report("a", outcomes=outcomes, pending=for_report(of_order(order)))
+    desk.roll_call()
+    refs = ("vm", request.vm), ("port", order.rows["ports"][0][0])
+    assert [desk.read(*ref) for ref in refs] == ["unknown unconfirmed"] * 2
+    desk.report("b", moved(powered(order, "running")))
+    assert desk.read("vm", request.vm) == "live"
+
+
+def test_it_is_once_the_operator_gives_it_up():
+    request = (desk := cloud()).ask("web", host="a")
+    order = begin(desk, "a")
+    desk.report("a", outcomes=[Outcome(order.id, False, UNCERTAIN)], pending=for_report(of_order(order)))
+    desk.decide(requests.Abandon(vm=request.vm))
+    desk.roll_call()
+    assert desk.read("vm", request.vm) == "absent"

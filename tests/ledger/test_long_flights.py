@@ -81,3 +81,17 @@ def test_one_with_no_id_that_has_yet_to_arrive_is_moving(story, gap_s):
     if (readings := after(f"{story} call", gap_s=gap_s).readings()) == GONE:
         raise ReadsGone
     assert readings == MOVING
+
+
+@pytest.mark.parametrize("pause", ["", "wait", "wait trim"])
+@pytest.mark.parametrize("copy", ["+b b!", "+b call b!", "call +b=stopped b!", "+b wait trim b!"])
+@pytest.mark.parametrize("departure", ["a>", "a=migrating-out a?", "kill:a a> start:a"])
+def test_no_deleted_copy_ends_one_that_nothing_but_a_default_gap_bounds(departure, copy, pause):
+    racks = after(f"{departure} {pause} {copy} wait call trim", gap_is_assumed=True)
+    assert racks.readings() == MOVING
+    assert racks.play("+c call").readings() == LIVE
+
+
+@pytest.mark.parametrize("story", ["a>b +b b!", "a>#m1 +b#m1 b!", "a!"])
+def test_an_id_or_a_destination_needs_no_gap(story):
+    assert after(f"{story} wait call", gap_is_assumed=True).readings() == GONE

@@ -186,7 +186,7 @@ def test_a_departure_that_is_listed_for_ever_is_not_held_for_ever(machine, tmp_p
 )
 def test_a_script_on_a_hypervisor_has_a_gap_unless_it_is_configured(machine, kind, setting, gap_s):
     scan = machine(printing({}) | setting, kind=kind).scan()
-    assert (scan.gap_s, scan.recalls_s) == (gap_s, 0)
+    assert (scan.gap_s, scan.recalls_s, scan.gap_is_assumed) == (gap_s, 0, gap_s == 300)
 
 
 @pytest.mark.parametrize("gap_s", [-1, 10**6, "soon"])

@@ -15,7 +15,7 @@ class Holds:
         self.told = Holding()
         self.due_at = inf  # When that next changes by itself.
         self.acknowledged = 0  # A store has saved the steps before this one.
-        self._gap_s = 0.0
+        self._gap_s, self._gap_is_assumed = 0.0, False
         self._holds: list[tuple[float, Hold]] = []  # Each with the time at which it ends.
         self._landings: list[tuple[float, Hold]] = []
         self._arriving: dict[Traveller, str] = {}  # Each with its migration's id.
@@ -28,7 +28,7 @@ class Holds:
 
     def begin(self, scan: Scan, now: float, was_watching: bool) -> None:
         """Before a scan's changes."""
-        self._gap_s = scan.gap_s
+        self._gap_s, self._gap_is_assumed = scan.gap_s, scan.gap_is_assumed
         if scan.lost_events or scan.unwatched or not was_watching:
             self.doubt(now, 0 if scan.lost_events else scan.recalls_s)
 
@@ -80,7 +80,8 @@ class Holds:
         self.due_at = min(ends, default=inf)
         landings = [came for until, came in self._landings if until > now]
         earlier = [came for until, came in self._landings if until <= now]
-        self.told = Holding(self._gap_s, is_unsure, [hold for _, hold in self._holds], landings, earlier)
+        holds = [hold for _, hold in self._holds]
+        self.told = Holding(self._gap_s, is_unsure, holds, landings, earlier, self._gap_is_assumed)
 
 
 def _may_live_on(change: Change, before: str, after: str | None) -> bool:

@@ -111,6 +111,7 @@ class Machine:
             maybe_left=self._maybe_left,
             rests_s=self._rhythm.rests_s,
             queued=self._queued(),
+            gap_is_assumed=self._described.gap_is_assumed,
         )
         self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0
         return scan

@@ -179,3 +179,7 @@ class Machine(Table, frozen=True, kw_only=True):
         """How long what leaves it may be on no host. Under libvirt a migration's destination has the VM first."""
         default = DEFAULT_GAP_S if isinstance(source, Exec) and self.kind == "hypervisor" else 0
         return default if source.gap_s is None else source.gap_s
+
+    @property
+    def gap_is_assumed(self) -> bool:
+        return any(source.gap_s is None and self.gap_s(source) for source in self.sources)

@@ -100,6 +100,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     holds: list[Hold] = []
     landings: list[Hold] = []  # Arrivals that have an id, and can no longer be aborted.
     earlier: list[Hold] = []  # Landings too old to end a hold, of which the store may yet need to hear.
+    gap_is_assumed: bool = False  # Nobody has said that `gap_s` is long enough.
 
     @property
     def arrivals(self) -> list[Hold]:

@@ -103,6 +103,8 @@ def explain(world: World, ref: Ref) -> Explanation:
             fields |= {"ips": " ".join(port.ip for port in asked.ports), "volumes": " ".join(asked.volumes)}
             result.reading.fields = {name: value for name, value in fields.items() if value}
             result.field_sources = dict.fromkeys(result.reading.fields, "reservation")
+    elif result.reading.state == "unknown" and set_apart.may_be_made(world, f"{ref.kind}s", readings.key_of(ref)):
+        result.because += ". A create may have made it, and it may have left its host before any scan"
     elif holder := set_apart.holder(world, f"{ref.kind}s", readings.key_of(ref)):
         request = holder.partition(":")[2]
         what = f"a VM that may yet be made, by request {request}" if request else "an order that may yet take effect"

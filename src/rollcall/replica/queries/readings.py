@@ -203,6 +203,8 @@ def read(world: World, ref: Ref, scopes: Scopes | None = None) -> Reading:
         if verdict.state == "absent" and (holder := set_apart.holder(world, table, key)):
             reading.state, reading.source = "reserved", holder
             return reading
+        if verdict.state == "absent" and not verdict.row and set_apart.may_be_made(world, table, key):
+            reading.state, reading.reason = "unknown", "unconfirmed"
         if verdict.proven:
             reading.absent_index, reading.absent_at = verdict.proven.index, verdict.proven.at
         if row := verdict.row:

@@ -33,6 +33,19 @@ def holder(world: World, table: str, key: Key) -> str:
     return "provision:" * any(_names(world, each, key) for each in pending.additions(world, table))
 
 
+def may_be_made(world: World, table: str, key: Key) -> bool:
+    """Returns whether a create may have made this VM or port, which may then have left its host before any scan."""
+    if table not in ("vms", "ports"):
+        return False
+    jobs = world.state.requests.jobs
+    if table == "vms":
+        own = [jobs[key[0]]] if key[0] in jobs else []
+    else:
+        own = [job for job in jobs.values() if key[0] in job.ports]
+    is_ordered = any(job.in_doubt or (job.orders and job.orders[0][1].action == "create") for job in own)
+    return is_ordered or any(each.row[0] == key[0] for each in pending.creates(world, table))
+
+
 def _names(world: World, create: Pending, key: Key) -> bool:
     if create.row[1] != key[1]:
         return False

@@ -41,9 +41,12 @@ class Pair(NamedTuple):
     shared: frozenset[str]  # What they have in common. Empty if the backup has nothing to tell its VM by.
     differences: tuple[str, ...] = ()  # Signs that they are two. With any, only a word on this pair joins them.
     has_derived_mac: bool = False  # It came with the address, and so says nothing of the VM.
+    has_another_mac: bool = False  # A card that has replaced the port would be in the same VM too.
 
     @property
     def telling(self) -> frozenset[str]:
+        if self.has_another_mac:
+            return self.shared - {"VM"}
         return self.shared - {"MAC"} if self.has_derived_mac else self.shared
 
     @property
@@ -206,9 +209,20 @@ class Lookalikes:
             is_derived = table == "vms" and "MAC" in shared[reported] and self._has_derived_mac(listed)
             pair = Pair(table, listed, reported, frozenset(shared[reported]), has_derived_mac=is_derived)
             former = [claim.row for claim in self._claims.find(table, (listed,))]
-            yield pair._replace(differences=differences(table, *sides, pair.telling, former))
+            pair = pair._replace(differences=differences(table, *sides, pair.telling, former))
+            yield self._by_addresses(pair) if table == "ports" and "MAC" not in pair.shared else pair
         if is_faceless and not there and (any_vm := next(self.unjoined_vms(), "")):
             yield Pair(table, listed, any_vm, frozenset())
+
+    def _by_addresses(self, pair: Pair) -> Pair:
+        """For a card without the port's MAC. libvirt may have made its own up, or the card may be a newer one."""
+        old = {row.ip for row in self._backup.children("ips", pair.listed)}
+        new = {each.row.ip for each in self._claims.children_of("ips", pair.reported) if each.role == "claim"}
+        if old & new:
+            return pair._replace(shared=pair.shared | {"address"})
+        if old and new:
+            return pair._replace(differences=(*pair.differences, f"address ({min(old)} and {min(new)})"))
+        return pair._replace(has_another_mac=any(row.mac for row in self._backup.find("ports", (pair.listed,))))
 
     def _listed_rows(self, table: str, id: str) -> Sequence[Row]:
         """A port's VM that nothing else knows of may be any guest."""

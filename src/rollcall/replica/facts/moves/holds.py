@@ -76,7 +76,9 @@ def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
     if ended and facts.since(Switch.ENDING_KEEPS_MIGRATION):
         number, ending = ended[-1]
         if ending.log_index == facts.state.index and ending.why != "deleted":
-            facts.claims.notes.endings[hold.table][number] = replace(ending, migration=hold.migration)
+            unbounded = facts.state.fleet.sources[source].holding.gap_is_assumed
+            noted = replace(ending, migration=hold.migration, unbounded=unbounded)
+            facts.claims.notes.endings[hold.table][number] = noted
             _match_departures(facts, hold[:3])
 
 
@@ -84,12 +86,14 @@ def note_destinations(facts: Facts, source: Source, report: Report) -> None:
     """Call once the report's rows are in. Where a destination has the VM first, none need be awaited."""
     if not facts.since(Switch.DESTINATION_AWAITED) or not report.holding.gap_s:
         return
-    for departure in report.departures:
-        if departure.why == "migrated" and (host := _hypervisor_named(facts, departure.destination)):
+    unbounded = report.holding.gap_is_assumed
+    for departure in (each for each in report.departures if each.why == "migrated"):
+        if (host := _hypervisor_named(facts, departure.destination)) or unbounded:
             for table, name in travellers(blocks.decode(departure.blocks, ("vms", "ports"))):
                 for claim in [each for each in facts.claims.find(table, (name,)) if each.source is source][-1:]:
                     if (ending := claim.ending) and (ending.log_index, ending.why) == (facts.state.index, "migrated"):
-                        facts.claims.notes.endings[table][claim.number] = replace(ending, destination=host)
+                        noted = replace(ending, destination=host, unbounded=unbounded)
+                        facts.claims.notes.endings[table][claim.number] = noted
 
 
 def _hypervisor_named(facts: Facts, name: str) -> str:

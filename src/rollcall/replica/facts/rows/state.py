@@ -29,3 +29,4 @@ class Ending(msgspec.Struct, frozen=True, array_like=True, gc=False):
     landed: int = 0  # The source that told of the arrival of the very migration by which it left.
     migration: str | None = None  # That migration's id, or empty, if its agent held it.
     destination: str = ""  # The hypervisor that it was bound for, if its source has a `gap_s`.
+    unbounded: bool = False  # Nobody had said how long a flight from its source can last.

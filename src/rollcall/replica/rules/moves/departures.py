@@ -134,6 +134,8 @@ class Travels:
             return False
         if left.destination and not left.has_id:
             return not self._at_destination(left)
+        if left.last.ending and left.last.ending.unbounded and not left.has_id:  # Any copy may have been a twin.
+            return True
         others = (each for each in self._visits if each is not left and not each.is_left_behind)
         later = (each for each in others if not (each.is_surely_before(left) or self._is_copy(each, left)))
         return left.awaits_landing and not any(map(self._came_unwatched, later))

@@ -36,5 +36,6 @@ def describe(pair: Pair) -> str:
     why = f"they share their {' and '.join(sorted(pair.shared))}" if pair.shared else "it has no UUID or MAC to go by"
     why += f", but differ in their {', '.join(pair.differences)}" * bool(pair.differences)
     why += "; any VM with that address would have that MAC" * pair.has_derived_mac
+    why += ", but not their MAC, so it may be a newer card" * (pair.has_another_mac and not pair.differences)
     why += "; so would a newer one that was given it" * (pair.may_be_inherited and not pair.differences)
     return f"{TABLES[pair.table]} {pair.listed} of the backup may be the one reported as {pair.reported}: {why}"
