@@ -104,6 +104,7 @@ def read_backup(
         notes += [f"{path.name} is blank: read as an empty table" for _, path in contents.tables if path not in read]
         notes += [note for sheet in sheets for note in _missing_columns(sheet)]
         saved = [sheet for sheet in sheets if not is_exact(sheet.path) and sheet.path.parent != converted]
+        notes += [sheet.note for sheet in saved if sheet.note]
 
         def begun() -> None:
             if sum(len(sheet.data) for sheet in sheets) > SMALL_BYTES:
@@ -235,7 +236,7 @@ def _threads() -> Iterator[Executor]:
 def _open(files: list[tuple[str, Path]], pool: Executor, exact_ids: bool) -> list[Sheet]:
     def open_one(file: tuple[str, Path]) -> Sheet | None:
         table, path = file
-        return open_sheet(path, table, pool, exact_ids=exact_ids or is_exact(path))
+        return open_sheet(path, table, pool, exact_ids=exact_ids or is_exact(path), is_exact=is_exact(path))
 
     files = sorted(files, key=lambda file: list(COLUMNS).index(file[0]))
     for _, path in files:

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import reduce
 from itertools import islice, pairwise
 from pathlib import Path
@@ -21,6 +21,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
+from rollcall.backup import escapes
 from rollcall.backup.header import SEARCH_BYTES, Header, decode, find_header, malformed
 from rollcall.backup.ids import spaced_ids, trimmed
 from rollcall.backup.text import text
@@ -47,6 +48,7 @@ class Sheet:
     data: mmap.mmap | bytes
     bounds: list[int]  # Piece n is data[bounds[n] : bounds[n + 1]].
     exact_ids: bool  # Spaces around an id are a part of it.
+    note: str = ""
 
     @property
     def names(self) -> list[str]:
@@ -131,8 +133,8 @@ class Piece:
             self.remarks[f"{self.sheet.path.name}: {before}", after] += count
 
 
-def open_sheet(path: Path, table: str, pool: Executor, *, exact_ids: bool) -> Sheet | None:
-    """None: the file is blank, without even a header."""
+def open_sheet(path: Path, table: str, pool: Executor, *, exact_ids: bool, is_exact: bool = False) -> Sheet | None:
+    """None: the file is blank, without even a header. One that `is_exact` is an export, and has no escapes."""
     try:
         with path.open("rb") as file:
             mappable = path.is_file() and path.stat().st_size > 0  # A roster may come through a pipe.
@@ -142,8 +144,36 @@ def open_sheet(path: Path, table: str, pool: Executor, *, exact_ids: bool) -> Sh
     if (header := find_header(path, table, data[:SEARCH_BYTES], whole=len(data) <= SEARCH_BYTES)) is None:
         return None
     sheet = Sheet(path, table, header, data, [header.end], exact_ids)
+    if not is_exact and (at := escapes.first_escape(data, header.end, header.delimiter)) >= 0:
+        sheet = _with_escapes_read(sheet, f"{path.name}, line {sheet.line_at(at)}")
     _cut(sheet, pool)
     return sheet
+
+
+def _with_escapes_read(sheet: Sheet, place: str) -> Sheet:
+    """For a file in which each backslash may be an escape. It is read so only if it is no table otherwise."""
+    header = sheet.header
+    if _is_a_table(sheet):
+        advice = """If it is an escape of MySQL's, save the file with ENCLOSED BY '"' ESCAPED BY '"'"""
+        return replace(sheet, note=f"{place}: read this and each later backslash as text. {advice}")
+    if rows := escapes.unescaped(sheet.data[header.end :], header.delimiter):
+        note = f"{place}: read this and each later backslash as an escape, as MySQL writes them"
+        if _is_a_table(other := replace(sheet, data=sheet.data[: header.end] + rows, note=note)):
+            return other
+    return sheet
+
+
+def _is_a_table(sheet: Sheet) -> bool:
+    try:
+        return not any(_misfits(sheet, record) for _, record, _ in sheet.records(sheet.header.end))
+    except BadInput:
+        return False
+
+
+def _misfits(sheet: Sheet, record: list[str]) -> bool:
+    """Returns whether it is not blank, and has too few fields or too many."""
+    surplus = "".join(record[len(sheet.header.names) :]).strip()
+    return bool("".join(record).strip() and (len(record) < sheet.header.named or surplus))
 
 
 def _cut(sheet: Sheet, pool: Executor) -> None:
@@ -254,7 +284,7 @@ def _read_ragged(header: Header, data: pa.Buffer) -> pa.Table:
 def _locate(sheet: Sheet, start: int, end: int, complaint: str) -> BadInput:
     width = len(sheet.header.names)
     for line, record, after in sheet.records(start):
-        if "".join(record).strip() and (len(record) < sheet.header.named or "".join(record[width:]).strip()):
+        if _misfits(sheet, record):
             is_cut_off = after == len(sheet.data) and sheet.data[-1:] not in b"\r\n" and len(record) < width
             cause = f"the row has {len(record)} fields, but the header has {width}"
             return malformed(sheet.path, line, cause + "; the file seems to be cut off" * is_cut_off)
