@@ -11,3 +11,5 @@
 **Tests.** tests/handback/test_compare_changes.py.
 
 **Cost.** One comparison in Python for each such port.
+
+**Other spellings.** A later tester (a model) found the same with hyphens. `differing` now compares a MAC's digits, as the join does. See tests/handback/test_compare_spellings.py.

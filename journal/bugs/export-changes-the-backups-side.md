@@ -1,6 +1,6 @@
 # With an export as the backup, `--keep backup` deletes the original
 
-**Found by** an independent tester (a model). Fixed, but for one shape.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** The backup had a VM on host a, and a copy appeared on b. The plan deleted the copy. In a store that was rebuilt from the export, it deleted the one on a.
 
@@ -13,6 +13,8 @@ so unreachable ports and addresses are marked too. Such a row names no side, and
 
 **Cost.** Each of those conflicts needs its own `resolve`, or another rule.
 
-**What is left.** A second tester (a model) found that a copy is exported as plainly `live` if the original's host has never answered. It then still passes for the backup's side. The export would have to say where its own backup had the VM. That has not been tried, and has an expected failure.
+**That was not enough.** A second tester (a model) found that a copy is exported as plainly `live` if the original's host has never answered, and so still passed for the backup's side.
+Now no row that an agent reported names a side, which also deletes the list of reasons. The export could say where its own backup had each VM, but earlier releases' exports would stay wrong.
+So with an export as the backup, `--keep backup` plans almost nothing. An earlier test, that an export from before the conflict names the side, now asserts that it does not.
 
 **Test.** `test_the_side_that_an_export_shows_is_not_the_backups` in tests/export/test_no_surer.py.

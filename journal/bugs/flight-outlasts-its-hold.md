@@ -1,6 +1,6 @@
 # A deleted copy passes for a VM whose flight outlasts its hold
 
-**Found by** the developer (a model) of [holds](../holds.md), as what they give up. Fixed for migrations that have an id or a destination, and open for those with neither.
+**Found by** the developer (a model) of [holds](../holds.md), as what they give up. Fixed, unless a migration has neither an id nor a destination, and outlasts a `gap_s` that the operator gave.
 
 **How it showed.** A VM was on no host for longer than its source's `gap_s`. Around that time a twin or a stopped copy was deleted,
 or the definition that it had left behind. The VM then read `absent`.
@@ -30,6 +30,10 @@ leaves the same rows, so two stories of a deleted VM in tests/ledger/test_moves.
 **With no id, but a destination.** The row that left keeps that too (`Ending.destination`), and no deleted copy counts until that host has had the VM, or is retired.
 History keeps that host's row for as long as it keeps any other. A source with a `gap_s` of 0 marks nothing: under libvirt the destination has the VM first, so there is no flight.
 Such a VM needs `abandon` if its whole stay at the destination went unseen, and it is deleted later. The 80 cases of `test_only_its_destination_ends_one_that_has_no_id` show the fix.
+
+**With no `gap_s` in the settings.** The default of 300 s is nobody's word, so the agent now says when it uses that, and the row that left keeps it (`Ending.unbounded`).
+No deleted copy then ends a flight with neither id nor destination, and each such VM needs `abandon` once it is deleted. Giving `gap_s` ends that for later flights.
+Refusing settings without it would have stopped every agent that followed the manual of 0.6.0.
 
 **Tests.** tests/ledger/test_long_flights.py crosses five departures with five copies and four pauses. Nearly all of the 100 failed before the fix. It has the expected failure too.
 In tests/ledger/test_moves.py, four stories that ended `absent` after the hold now need `abandon`, and so does one with a retired host.

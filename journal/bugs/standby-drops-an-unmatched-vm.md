@@ -48,6 +48,8 @@ A second independent tester (a model) broke both fixes on real libvirt. Each had
 **Cost.** If nobody saw the deleted VM under its id, the heir's row may be the stale one. So its address stays held for the heir's port, until a backup gives it to another.
 A further address that is really detached from a card that hides its addresses stays `reserved` in the same way.
 
-**What is left.** A card that keeps one address of a family loses another if the dump gives that to a different port, or replaces it. An honest move or renumbering gives the same backup and the same reports.
+**The last shape.** A card that kept one address of a family lost another if the dump gave that to a different port, or replaced it. An honest move or renumbering gives the same backup and the same reports,
+so we first took the dump's word. But a backup can only add holds: the former address is now held in both worlds. That costs one address for each renumbering of a card that hides its own,
+until the card goes or a backup gives the address to another. Logs of 0.6.0 replay under the old rule.
 
-**Tests.** tests/standby/test_stale_dumps.py crosses four states of a guest with ten dumps. 24 of its first 34 cases failed before. It has the expected failure too.
+**Tests.** tests/standby/test_stale_dumps.py crosses four states of a guest with ten dumps. 24 of its first 34 cases failed before.

@@ -27,6 +27,7 @@ Subnets that were carried over added up too, and are now marked as well.
 **Cost.** A subnet that was really deleted stays until its registrar drops it. A VM that was really deleted on a silent host stays until that host answers, or is retired.
 A dump that lags two nights behind the removal of a VM's last address may need `--trust-backup`.
 
-**What is left.** A host whose agent has never connected does not count as silent here, or a standby with few agents would keep every deleted VM. The file below has an expected failure for that.
+**A host that was never heard** first did not count as silent here, so that a standby with few agents would not keep every deleted VM. Then a true `attest` freed a running VM's address.
+It counts now. Its deleted VMs stay, marked `unlisted`, until it answers or is retired. Logs of 0.6.0 replay under the old rule.
 
 **Tests.** Those near the end of tests/standby/test_backups_that_pass.py. The tester's scripts are right with their controls.

@@ -9,7 +9,7 @@ from rollcall.replica.facts.rows import renaming
 from rollcall.replica.queries import status
 from tests.handback.compared import findings
 from tests.ledger.desk import host_row, rows
-from tests.ledger.plain import PLACES, card, cloud, exported, fields, listed, refusal, uuid
+from tests.ledger.plain import PLACES, card, cloud, exported, fields, guest, listed, refusal, uuid
 from tests.machines.samples import DOMAIN
 
 CEILING = 16_000
@@ -52,6 +52,13 @@ def test_one_with_neither_a_driver_nor_a_definition_may_have_been_sold_any_size_
     (domain := defined(CEILING)).fields["max_ram_mb"] = str(CEILING)
     told = Describer("a", {"br0": "front"}).describe(domain, Surroundings()).tables
     assert fields(cloud(listed(1, ram_mb=on_record), a=told), "vm", uuid(1))["ram_mb"] == sold
+
+
+def test_novas_domain_keeps_the_name_that_it_had_before_a_renaming():
+    nova = '<nova:instance xmlns:nova="http://openstack.org/xmlns/libvirt/nova/1.1"><nova:name>old</nova:name></nova:instance>'
+    told = {"vms": guest(1, "a", "", metadata=nova)["vms"]}
+    names = [fields(cloud(backup, a=told), "vm", uuid(1))["name"] for backup in (listed(1, name="new"), {})]
+    assert names == ["new", "old"]
 
 
 def closed(**word):

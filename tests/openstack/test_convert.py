@@ -83,6 +83,12 @@ def test_only_vms_that_an_agent_could_see_are_listed(tmp_path):
     assert [row["host"] for row in tables["hosts"]] == ["hv"]
 
 
+def test_what_placement_reserves_for_a_host_is_not_for_sale(tmp_path):
+    text = dump_text().replace(",2,1,1,128962,0,", ",2,1,1,128962,28962,").replace(",1,1,0,32,0,", ",1,1,0,32,2,")
+    sizes = {(row["vcpus"], row["ram_mb"]) for row in converted(tmp_path, text)["hosts"] if row["kind"] == "hypervisor"}
+    assert sizes == {("960", "150000"), ("1024", "193443")}
+
+
 def test_a_controller_that_also_drives_bare_metal_loses_only_that_role(tmp_path):
     instances = table("instances", "deleted vm_state uuid host", "(0,'active','metal','ctl')")
     nodes = table("compute_nodes", "deleted host hypervisor_type vcpus", "(0,'ctl','ironic',64)")

@@ -217,6 +217,15 @@ class Provider(Record, frozen=True):
     generation: str
 
 
+class Inventory(Record, frozen=True):
+    table = "inventories"
+    resource_provider_id: str
+    resource_class_id: str  # Standard classes have fixed ids: 0 is VCPU, and 1 is MEMORY_MB.
+    total: str
+    reserved: str
+    allocation_ratio: str
+
+
 class Allocation(Record, frozen=True):
     table = "allocations"
     consumer_id: str

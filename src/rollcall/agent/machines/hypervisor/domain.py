@@ -281,6 +281,7 @@ def _read_nova(domain: Domain, nova: Element) -> None:
     domain.fields |= {
         "manager": "nova",
         "name": nova.findtext("{*}name", ""),
+        "unseen": "name",  # nova does not rewrite a domain when its VM is renamed.
         "created": nova.findtext("{*}creationTime", ""),
         "project": _attribute(nova, "{*}owner/{*}project", "uuid"),
         "project_name": nova.findtext("{*}owner/{*}project", ""),

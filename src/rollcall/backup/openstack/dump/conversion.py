@@ -30,6 +30,7 @@ READ = (
     *(schema.Agent, schema.Subnet, schema.Port, schema.IpAllocation, schema.AddressPair),
     *(schema.Pool, schema.BindingLevel, schema.Volume, schema.Attachment, schema.Version),
     *(schema.OldVersion, schema.CellMapping, schema.InstanceMapping, schema.Provider, schema.Server),
+    schema.Inventory,
 )
 ATTRIBUTES = {
     "hosts": ("openstack_host", "roles", "disabled"),
@@ -210,6 +211,7 @@ class _Cloud:
         foreign = {host for host, node in self.nodes.items() if node.hypervisor_type not in LIBVIRT_TYPES}
         services = (row for cell in self.cells for row in cell.current(schema.Service))
         computes = [row for row in services if row.binary == "nova-compute"]
+        self.for_sale = _for_sale(databases)
         self.disabled = {row.host for row in computes if "1" in (row.disabled, row.forced_down)}
         self.roles = self._roles({*self.nodes, *(row.host for row in computes), *(h for _, h in placed)} - foreign)
         if strangers := sorted({*rename, *skip} - self.roles.keys() - foreign):
@@ -270,8 +272,10 @@ class _Cloud:
             host = next(name for name in names if roles[0] in self.roles[name])
             vcpus = ram_mb = ""
             if roles[0] == "hypervisor" and (node := self.nodes.get(host)):
-                vcpus = _overcommitted(node.vcpus, node.cpu_allocation_ratio)
-                ram_mb = _overcommitted(node.memory_mb, node.ram_allocation_ratio)
+                vcpus = self.for_sale.get((node.uuid, "0")) or _overcommitted(node.vcpus, node.cpu_allocation_ratio)
+                ram_mb = self.for_sale.get((node.uuid, "1")) or _overcommitted(
+                    node.memory_mb, node.ram_allocation_ratio
+                )
             kind = roles[0] if roles[0] in KINDS else "switch"
             disabled = "true" * (kind == "hypervisor" and host in self.disabled)
             further = "" if agent == host else host, " ".join(roles) * (roles != [kind]), disabled
@@ -367,6 +371,19 @@ def _single_address(pair: schema.AddressPair) -> str:
 
 def _gateways(subnets: Sequence[schema.Subnet]) -> list[str]:
     return [canonical_ip(subnet.gateway_ip) for subnet in subnets if subnet.gateway_ip]
+
+
+def _for_sale(databases: Databases) -> dict[tuple[str, str], str]:
+    """Returns how much placement may allocate, by provider's UUID and resource class. nova's own figures include what
+    is reserved for the host."""
+    found = {}
+    for placement in databases.all("placement"):
+        uuids = {row.id: row.uuid for row in placement.rows(schema.Provider)}
+        for row in placement.rows(schema.Inventory):
+            if (uuid := uuids.get(row.resource_provider_id)) and row.total.isdecimal() and row.reserved.isdecimal():
+                free = str(max(int(row.total) - int(row.reserved), 0))
+                found[uuid, row.resource_class_id] = _overcommitted(free, row.allocation_ratio)
+    return found
 
 
 def _overcommitted(amount: str, ratio: str) -> str:

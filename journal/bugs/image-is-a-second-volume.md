@@ -1,0 +1,20 @@
+# A volume's image was listed a second time, and went to another customer
+
+**Found by** an independent tester (a model), on real libvirt and Ceph. Fixed.
+
+**How it showed.** The backup tied volume 7 to an RBD image by `path`, as the manual said. The image was a second volume with no owner and no VM, in a `complete` cloud, and another project could reserve it.
+
+**Two causes.** A path joined only a hypervisor's disk. And a volume whose owner nothing told went to whoever asked, which a test even asserted.
+
+**Fix.** A node's volume at the backup's path is a second name of that volume, as a `backend_id` is (facts/backup/stored_volumes.py). A script that gives no path is joined by an id that is
+the path, or its last part on the same node. The pairs are stored, since history may drop the rows that showed them.
+And no project gets a volume with no known owner until the request names one with `--volume-project`. A request with no project is served as before, since some clouds have none.
+
+| Option | Why not |
+| --- | --- |
+| Derive a `backend_id` from the path, when the backup is read | The node's id depends on its `prefix`, and a script's on nothing |
+| Rename the node's rows, as a hypervisor's are | Every order to a node, and every export, would need the way back |
+
+**Cost.** A census judges each volume with two names singly, as it does those with a `backend_id`. That was not measured for a large pool. A backup with no path costs one look at its distinct attributes.
+
+**Tests.** tests/ledger/test_stored_by_path.py and test_volume_owners.py. Twelve cases failed before. test_promised_volumes.py now names the owner in its first request.
