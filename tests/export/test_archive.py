@@ -57,6 +57,6 @@ def test_an_export_serves_as_the_next_backup(tmp_path):
     assert (backup.epoch, backup.notes) == (12, [])
     assert [vms[f"v{n}"]["name"] for n in range(len(sample.NASTY))] == sample.NASTY
     assert "gone" not in vms and {"u", "NULL"} <= set(vms)
-    assert list(vms["v0"])[7:] == [sample.ODD_ATTRIBUTE, "Name"]
+    assert list(vms["v0"])[7:] == [sample.ODD_ATTRIBUTE, "Name", "one_side"]
     assert [row[-1] for row in tables["subnets"]] == ["", ""]
     assert [row[3] for row in tables["ips"]] == [""] * 5

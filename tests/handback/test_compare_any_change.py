@@ -14,7 +14,8 @@ from tests.ledger.desk import Desk, host_row, rows
 from tests.sim.truth import merged
 
 HOSTS = ("a", "b", "c")
-HARMLESS = ("kept_back", "unseen")  # The export's pools say the first again. The second is an agent's own note.
+# The export's pools say the first again. The second is an agent's own note, and reading an export adds the third.
+HARMLESS = ("kept_back", "unseen", "one_side")
 OTHER = {
     **dict.fromkeys(("vcpus", "ram_mb", "size_gb"), "77"),
     **dict.fromkeys(("shared", "multiattach"), "true"),

@@ -15,7 +15,7 @@ DELETED = {
     "it had another domain": listed(1, "101", domain="i-9"),
     "it was on another host": listed(1, "101", host="b"),
     "it had more CPUs": listed(1, "101", vcpus="8"),
-    "only its name fits, and it had more memory": listed(1, "101", {"mac": mac(99)}, name="i-1", ram_mb="128"),
+    "only its name fits, and it had more memory": listed(1, "101", {"mac": ""}, name="i-1", ram_mb="128"),
 }
 
 
@@ -81,7 +81,7 @@ def test_nor_does_a_new_card_of_an_older_vm():
 
 ALIKE = {
     "its MAC": listed(1, "101"),
-    "its name": listed(1, "101", {"mac": mac(99)}, name="i-1"),
+    "its name": listed(1, "101", {"mac": ""}, name="i-1"),
     "its domain's name": listed(1, "101", {"mac": ""}, domain="i-1"),
     "its name, and a MAC that came with the address": listed(1, "101", {"mac": mac(1)}, name="i-1")
     | rows(ips=[{"subnet": SUBNET, "ip": "10.126.0.1", "port": "port-1"}]),

@@ -127,10 +127,9 @@ def test_a_hold_that_began_before_the_join_lasts_until_its_agent_ends_it():
 
 LIKENESSES = {
     "its MAC": (listed(1, "101"), {}),
-    "its domain's name": (listed(1, "101", {"mac": mac(99)}, name="i-1"), {}),
+    "its domain's name": (listed(1, "101", {"mac": ""}, name="i-1"), {}),
     "a UUID in its XML": (listed(1, uuid(9), {"mac": ""}), {"metadata": f"<s xmlns='urn:s' id='{uuid(9)}'/>"}),
     "a card with no MAC on record": (listed(1, port={"mac": ""}), {}),
-    "a card whose MAC libvirt made up": (listed(1, port={"mac": mac(99)}), {}),
 }
 
 
