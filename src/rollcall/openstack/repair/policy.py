@@ -224,7 +224,10 @@ _PLACEMENT: _Tables = {
     "resource_providers": {HOSTS: "uuid name", ADVANCED: "generation", FIXED: "root_provider_id parent_provider_id"},
     "projects": {FIXED: "external_id"},
     "users": {FIXED: "external_id"},
-    **_whole(RENEWED, "inventories resource_classes resource_provider_traits traits"),
+    "inventories": {
+        RENEWED: "resource_provider_id resource_class_id total reserved min_unit max_unit step_size allocation_ratio"
+    },
+    **_whole(RENEWED, "resource_classes resource_provider_traits traits"),
 }
 _NEUTRON: _Tables = {
     "standardattributes": {FIXED: "resource_type", RENEWED: "revision_number", LABEL: "description"},
