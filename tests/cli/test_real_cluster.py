@@ -122,6 +122,8 @@ def test_an_operator_goes_from_the_rebuild_to_a_complete_cloud(cluster):
     cluster.run("roster confirm backup/hosts.csv")
     assert cluster.json("provision --subnet near --vcpus 1 --ram-mb 512")["ip"].startswith("10.0.0.")
     assert cluster.json("provision --subnet wide --vcpus 1 --ram-mb 512", code=3)["outcome"] == "refused"
+    with_no_era = cluster.json("provision --subnet near --vcpus 1 --ram-mb 512 --request order-76", code=2)
+    assert with_no_era["code"] == "request-id-has-no-era" and "rollcall request-id" in with_no_era["next_step"]
     order = f"provision --subnet near --vcpus 1 --request {cluster.json('status')['era']}-order-77 --ram-mb"
     made = cluster.json(f"{order} 512")
     assert cluster.json(f"{order} 1024", code=2)["code"] == "request-reused"

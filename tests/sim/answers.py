@@ -3,6 +3,8 @@
 from itertools import chain
 from math import inf
 
+from msgspec.structs import replace
+
 from rollcall.model.request_ids import era_name
 from tests.sim.owed import Violation
 from tests.sim.reader import Reader, Witness, row_of
@@ -200,7 +202,12 @@ class Answers:
             shown.add((claim.source.removeprefix("agent:"), claim.table, row_of(claim.table, claim.fields)))
         held = {(host, *row) for host, rows in _current_by_host(reader.rows(name)).items() for row in rows}
         holds = {(host, *row) for host, rows in self._held.items() for row in rows}
-        if explained.reading != reader.read(name) or not held <= shown <= holds:
+        sources, reading = explained.field_sources, explained.reading
+        if explained.reservations:  # It then adds what was asked for, and says so.
+            reading = replace(
+                reading, fields={k: v for k, v in reading.fields.items() if sources.get(k) != "reservation"}
+            )
+        if reading != reader.read(name) or not held <= shown <= holds:
             raise Violation("agreement", f"`explain` shows {name} as {explained}, but the ledger holds {held}")
 
     def _check_hosts(self, reader, hosts, rows):
