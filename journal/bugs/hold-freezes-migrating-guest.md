@@ -1,6 +1,6 @@
 # A hold leaves a migrating guest paused for good
 
-**Found by** an independent tester (a model). Fixed, but for one race.
+**Found by** an independent tester (a model). Fixed.
 
 **How it showed.** An old daemon that is not nova led a migration, and was held. The guest ended up running nowhere.
 
@@ -16,15 +16,22 @@ resumed, and the hold fails.
 A third hypervisor falls under the same rule, unless all its daemons are OpenStack's. So on plain libvirt any migration ends the plan, and the rest must be held by another.
 tests/ledger/test_hold_beside_a_migration.py has these cases. They were not run on real daemons.
 
-**Still open.** A migration that a third machine begins after the last report. The daemon may begin one at any moment up to its signal, and only other hosts see that.
-So no check before the signal can close the race. These were reasoned, and not built:
+**The last race.** A migration that a third machine begins after the last report. The daemon may begin one at any moment up to its signal, and only other hosts see that.
+So no check before the signal can close the race. 
 
-| Option | Why not |
+| Option | Outcome |
 | --- | --- |
-| Take back a hold that is on its way, as the expected failure in tests/ledger/test_hold_beside_a_migration.py asks | It only narrows the race |
-| Call the hypervisors after the signal, and wake the daemon if one has a migration | This would close it. But the signed step allows no waking, so it needs a new kind of approval and of order |
+| Take back a hold that is on its way | It only narrows the race |
+| **Call the hypervisors after the signal, and wake the daemon unless none has a migration** | Built, after it was first put off for needing a new kind of order |
 | Refuse a daemon that has connections to two libvirts | A controller keeps one to each host, so none could be held |
 
-If it happens, send the daemon SIGCONT by hand. `plan unhold` [refuses](gaps-around-old-daemons.md) once libvirt's answer waits for it.
+The order `wake` comes with the hold's own approval. The agent takes it once, within 15 minutes, and only for its last hold, so a store cannot use it to release a daemon later.
+It wakes just the processes that this hold stopped. `unhold` would not do: it [refuses](gaps-around-old-daemons.md) once libvirt's answer waits for the daemon.
+A guest that is only `migrating-in` counts too, since its source may have finished. A new leader calls again. A plan that held only OpenStack's daemons calls nobody.
+
+**Cost.** One roll call at the plan's end. Any such migration wakes all of the plan's daemons that could lead it.
+
+**What remains.** An agent that restarts or is cut off between its hold and the order wakes nothing, and the plan's message says to send SIGCONT. A migration between two silent hosts is not seen.
+A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

@@ -318,6 +318,16 @@ def test_approval_nothing_live_changes_without_one(action):
     assert not agent.machine.acts
 
 
+def test_approval_of_a_hold_covers_waking_its_daemons_once():
+    world, agent = started()
+    hold, other = (approved(agent, action="hold", resource="hv", rows={}, step=step) for step in (1, 2))
+    hold, wake = replace(hold, action="hold", resource="hv"), Order("wake", "wake", "hv", {}, hold.approval)
+    assert ask(world, agent, replace(wake, id="early")) == "not-approved" and not ask(world, agent, hold)
+    assert ask(world, agent, replace(wake, id="other", approval=other.approval)) == "not-approved"
+    assert not ask(world, agent, wake) and ask(world, agent, replace(wake, id="again")) == "not-approved"
+    assert [action for action, _ in agent.machine.acts] == ["hold", "wake"]
+
+
 def test_approval_is_checked_against_a_fresh_scan():
     world, agent = started()
     agent.machine.stale = lambda: False

@@ -4,6 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.model.protocol.agent import Outcome
 from rollcall.replica.queries import plans
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import answer, approved, ending, sent, start
@@ -35,23 +36,54 @@ def test_openstacks_daemons_lead_no_other_hosts_migration(daemon):
     assert is_held("hv-third", daemon)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hold-freezes-migrating-guest.md")
-def test_a_hold_is_taken_back_if_a_migration_begins_on_its_way():
+def web(power):
+    return rows(vms=[{"vm": "web", "host": "a", "power": power, "manager": "none"}])
+
+
+def just_held(daemon="cloud-manager"):
+    """The controller has reported its hold, and no hypervisor has spoken since."""
     desk = Desk(rows(hosts=[host_row("a"), host_row("sw-control")]))
-    running, leaving = (
-        rows(vms=[{"vm": "web", "host": "a", "power": power, "manager": "none"}])
-        for power in ("running", "migrating-out")
-    )
-    desk.join("a", running)
-    desk.join("sw-control", legacy=["cloud-manager"])
+    desk.join("a", web("running"))
+    desk.join("sw-control", legacy=[daemon])
     desk.settle()
-    start(desk, approved(desk, requests.Goal(goal="hold")))
+    start(desk, file := approved(desk, requests.Goal(goal="hold")))
     answer(desk)
-    if sent(desk) != [("sw-control", "hold")]:
-        pytest.fail("the hold was never sent")
-    desk.report("a", leaving, running)
+    (task,) = desk.source("sw-control").tasks
+    free, held = (rows(hosts=[host_row("sw-control") | more]) for more in ({}, {"held": daemon}))
+    desk.report("sw-control", held, free, outcomes=[Outcome(task.order.id, True)])
+    return desk, file, task.order.approval
+
+
+def orders(desk):
+    source = desk.source("sw-control")
+    return [task.order for task in source.tasks if task.session == source.session]
+
+
+@pytest.mark.parametrize("then", ["nothing", "restart"])
+@pytest.mark.parametrize("power", ["migrating-out", "migrating-in"])
+def test_a_hold_is_taken_back_if_a_migration_began_on_its_way(power, then):
+    desk, file, approval = just_held()
+    assert ending(desk, file) == "running"
+    if then == "restart":
+        desk.restart()
+    desk.report("a", web(power), web("running"))
     answer(desk)
-    assert not sent(desk)
+    (order,) = orders(desk)
+    assert (order.action, order.approval, ending(desk, file)) == ("wake", approval, "running")
+    desk.report("sw-control", outcomes=[Outcome(order.id, True)], legacy=["cloud-manager"])
+    answer(desk)
+    assert "web is migrating" in ending(desk, file) and not orders(desk)
+
+
+def test_it_stands_once_every_hypervisor_has_answered_with_none():
+    desk, file, _ = just_held()
+    answer(desk)
+    assert ending(desk, file) == "done" and not orders(desk)
+
+
+def test_a_hold_of_openstacks_daemons_waits_for_no_call():
+    desk, file, _ = just_held("neutron-server")
+    assert ending(desk, file) == "done"
 
 
 def test_no_daemon_is_woken_unless_its_old_orders_are_accepted():

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import signal
 import subprocess
@@ -110,6 +111,21 @@ def test_a_hold_stops_only_the_daemon_and_outlasts_the_agent(machine, tmp_path):
             assert "held" not in one(scan.whole, "hosts", unheld=name)
         finally:
             daemon.kill()
+
+
+def test_taking_a_hold_back_wakes_only_what_it_stopped_even_with_input_waiting(machine, tmp_path):
+    (script := tmp_path / f"daemon-{uuid.uuid4()}").write_text("print(flush=True); input(); input()")
+    agent = machine({"type": "daemons"}, legacy=[script.name])
+    with contextlib.ExitStack() as stack:
+        daemons, pipes = [], dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+        for _ in range(2):
+            daemons.append(daemon := stack.enter_context(subprocess.Popen([sys.executable, script], **pipes)))
+            stack.callback(daemon.kill)
+            daemon.stdout.readline()
+            agent.act("hold", {})
+            os.write(daemon.stdin.fileno(), b"libvirt's answer\n")
+        agent.act("wake", {})
+        assert [processes.is_stopped(each.pid) for each in daemons] == [True, False]
 
 
 SCRIPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unsupervised-daemon-is-killed.md")

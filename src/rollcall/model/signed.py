@@ -34,8 +34,10 @@ Changing = Literal[
 ]  # fmt: skip
 # Only a hand-back does this: it kills the held daemons, for their supervisor to start anew.
 Restarting = Literal["restart"]
-Action = Creating | Changing | Restarting
-ON_DAEMONS = ("hold", "unhold", "restart")
+# A hold's approval covers this for some minutes: it undoes that hold, which may have frozen a migration.
+Waking = Literal["wake"]
+Action = Creating | Changing | Restarting | Waking
+ON_DAEMONS = ("hold", "unhold", "restart", "wake")
 
 
 class Signed(msgspec.Struct, frozen=True):

@@ -209,6 +209,7 @@ class Commands:
                         order.approval, order.action, self._store, job.session.generation, rows, now.unix
                     )
                     given = {}
+                    self.approvals.forget_hold()
                 else:
                     given = self.approvals.spend(order, job.session.generation, rows, now.unix)
             except RollcallError as error:

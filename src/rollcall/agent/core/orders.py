@@ -13,11 +13,12 @@ from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.made_up import all_as_reported
 from rollcall.model.pending import Pending, of_order, of_step
 from rollcall.model.protocol.agent import Order
-from rollcall.model.signed import Approval, Creating, verify
+from rollcall.model.signed import ON_DAEMONS, Approval, Creating, Signed, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
 
 # Each action adds exactly one row of its first table.
 _MAY_ADD = {"create": ("vms", "ports", "ips", "attachments"), "bind": ("ips",), "export": ("exports",)}
+WAKE_WITHIN_S = 900  # A plan holds thousands of hosts before the store calls the roll.
 
 
 def is_creating(order: Order) -> bool:
@@ -30,6 +31,7 @@ class Approvals:
         # Never pruned: a clock that is set back would revive an expired one. They die with the boot nonce.
         self._used: set[tuple[str, int, str, str]] = set()
         self._stopped: dict[tuple[str, str], Tables] = {}  # By plan and VM: a duplicate as it was just before its stop.
+        self._last_hold: tuple[Signed, float] | None = None  # Its approval, and until when it may be taken back.
 
     def foresee(self, order: Order) -> list[Pending]:
         """What the order could set going, if it is sound. A create is noted later, once it has leave."""
@@ -45,6 +47,8 @@ class Approvals:
         """Use up the order's approval and return the rows to act on, or raise the reason why not."""
         if order.approval is None:
             raise Refused(f"{order.action} needs an operator's approval", code="not-approved")
+        if order.action == "wake":
+            return self._take_back(order.approval, unix)
         approval = verify(order.approval, Approval, self._operator)
         for field, signed, actual in (
             ("host", approval.host, self._host),
@@ -66,9 +70,21 @@ class Approvals:
         if present != seen and not self._has_only_stopped(approval, seen, present):
             raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
         self._used.add(_key(approval))
+        if approval.action in ON_DAEMONS:
+            self._last_hold = (order.approval, unix + WAKE_WITHIN_S) if approval.action == "hold" else None
         if approval.action == "stop" and approval.kept:
             self._stopped[approval.plan, approval.resource] = subject("delete", seen, rows.find)
         return present
+
+    def forget_hold(self) -> None:
+        """Keeps the last hold from being taken back, since something else has acted on the daemons."""
+        self._last_hold = None
+
+    def _take_back(self, approval: Signed, unix: float) -> Tables:
+        if not self._last_hold or self._last_hold[0] != approval or unix >= self._last_hold[1]:
+            raise Refused("only the last hold can be taken back, once and within minutes", code="not-approved")
+        self.forget_hold()
+        return {}
 
     def _has_only_stopped(self, step: Approval, seen: Tables, present: Tables) -> bool:
         """It was as the operator saw it when this plan stopped it, and has gained nothing since."""

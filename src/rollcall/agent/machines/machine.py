@@ -52,6 +52,7 @@ class Machine:
         self._described = described
         self._sources = sources
         self._legacy = Legacy(DAEMONS[described.kind] if described.legacy is None else described.legacy)
+        self._scripted: list[Source] = []  # Those whose daemons ran until the last hold.
         self._deltas = Deltas()
         self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
         self._lost_events = False
@@ -172,6 +173,9 @@ class Machine:
         if action == "hold":
             self._hold(scripts)
             return
+        if action == "wake":
+            self._take_back()
+            return
         if nova.DAEMON in self._legacy.survey().held:
             image_cache.protect()
         if action == "restart":  # First, so that a script's `unhold` wakes none of these.
@@ -185,6 +189,7 @@ class Machine:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
         free = self._legacy.survey().free
         scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
+        self._scripted = scripted
         daemons = None if scripted else Legacy(free).pids()
         self._check_hold(daemons, has_daemons=bool(free or scripts))
         for script in scripts:
@@ -194,13 +199,17 @@ class Machine:
             if free or scripted:
                 self._check_hold(daemons, has_daemons=True)
         except ActionFailed:
-            self._legacy.take_back()
-            for script in (each for each in scripted if each.offers("unhold", {})):
-                script.act("unhold", {})
+            self._take_back()
             raise
         if nova.DAEMON in free:  # Already now, since a reboot or a host that is not held may start a nova at any time.
             with contextlib.suppress(ActionFailed):
                 image_cache.protect()
+
+    def _take_back(self) -> None:
+        """Wakes what the last hold stopped. Those that were held before stay held."""
+        self._legacy.take_back()
+        for script in (each for each in self._scripted if each.offers("unhold", {})):
+            script.act("unhold", {})
 
     def _check_hold(self, daemons: list[int] | None, *, has_daemons: bool) -> None:
         """A daemon may lead a migration through each phase, or wire the port once the guest has moved."""

@@ -372,6 +372,14 @@ class StepSent(Message, frozen=True):
     subjects: list[Subject]
 
 
+class HoldTakenBack(Message, frozen=True):
+    """The daemons that this step has just held are to be woken, under its own approval."""
+
+    plan: str
+    place: int
+    source: int
+
+
 class PlanLapsed(Message, frozen=True):
     plan: str
     message: str
@@ -486,7 +494,7 @@ OfResources = (
     | CreateAbandoned
     | ActionsAbandoned
 )
-OfPlans = PlanBegan | StretchBegan | StepSent | PlanLapsed | PlanEnded
+OfPlans = PlanBegan | StretchBegan | StepSent | HoldTakenBack | PlanLapsed | PlanEnded
 OfJobs = (
     Granted
     | OrderSent

@@ -32,6 +32,11 @@ def record(facts: Facts, effect: effects.OfPlans) -> None:
         case effects.StepSent(plan, place, source) if not plans.runs[plan].progress.problem:
             plans.runs[plan].subjects[place] = effect.subjects
             _send(facts, plans.runs[plan], facts.state.fleet.sources[source], place)
+        case effects.HoldTakenBack(plan, place, number) if holder := facts.state.fleet.sources.get(number):
+            step, approval = plans.runs[plan].step(place), plans.runs[plan].approvals[place]
+            order = Order(f"{step.plan}.{step.step}.wake", "wake", step.resource, {}, approval)
+            holder.tasks.append(Task(order, holder.session))
+            facts.changed(holder)
         case effects.PlanLapsed(plan, message):
             _lapse(plans.runs[plan], message)
         case effects.PlanEnded(plan, problem):

@@ -4,7 +4,7 @@ Steps that run side by side share one call, for a few seconds.
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.effects import Ruling
@@ -28,6 +28,10 @@ class LastCall:
     outwaited: bool = False  # The witnesses have answered, and the step's own host has not.
     lagged: int = -1  # The place of the step for which they have been called a second time.
     watched_at: float = 0.0
+    # After the last step. See `migrations.confirm`.
+    leaders: list[int] | None = None  # The places of the holds that may have frozen a migration.
+    why_waking: str = ""
+    woken: set[tuple[int, int]] = field(default_factory=set)  # Sources and their sessions.
 
 
 def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, *, everyone: bool) -> str:

@@ -11,10 +11,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollcall.model.made_up import attribute
 from rollcall.model.signed import ON_DAEMONS, Approval, contents
 from rollcall.model.tables import COLUMNS, Key, row_key
-from rollcall.replica.decide.plans import last_calls
+from rollcall.replica.decide.plans import last_calls, migrations
 from rollcall.replica.decide.plans.last_calls import LastCall
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Ruling
@@ -43,7 +42,8 @@ def advance(world: World, run: Run, call: LastCall) -> list[Ruling]:
     """What is to be done now. Each step has a ruling of its own, so that news of one holds up no other."""
     progress, ruling = run.progress, Ruling()
     if not run.under_way and (progress.problem or progress.done == progress.steps):
-        return [_end(world, run)]
+        last = migrations.confirm(world, run, call, _done_or_unheard(run)) or _end(world, run)
+        return [last] if last.effects else []
     is_new = not (progress.done or run.under_way or run.waiting)
     if not (run.under_way or run.waiting):
         run, call.index = replace(run, waiting=_next_stretch(run), carried_out=[]), 0
@@ -161,7 +161,7 @@ def _prove(
         return f"two machines report as {step.host}"
     if place not in run.unheard and _has_changed_back(world, step, source) and not _follows_its_stop(run, place):
         return f"what it would {step.action} has changed since the draft"
-    if step.action == "hold" and place not in run.unheard and (vm := _may_lead(world, source)):
+    if step.action == "hold" and place not in run.unheard and (vm := migrations.may_lead(world, source)):
         return f"VM {vm} is migrating, and holding a daemon that leads that could leave it paused; hold again later"
     if not needs_proof(step):
         return source
@@ -176,19 +176,6 @@ def _prove(
         return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
     may_be_over, call.outwaited = place in run.unheard or _follows_its_unassign(run, place), lags
     return grounds.objection(step, witnesses, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
-
-
-def _may_lead(world: World, source: Source) -> str:
-    """A VM of libvirt's whose migration its daemons may be leading. nova leads only its own host's."""
-    is_openstacks = all(name.startswith(("nova-", "neutron-", "cinder-")) for name in source.legacy)
-    if is_openstacks and world.topology.hosts[source.host].kind == "hypervisor":
-        return ""
-    leaving = world.claims.columns.scan("vms", COLUMNS["vms"].index("power"), "migrating-out")
-    for claim in world.claims.at("vms", leaving.tolist()):
-        is_under_way = claim.source.reachable and not (claim.ending or attribute(claim.row, "leftover"))
-        if is_under_way and attribute(claim.row, "manager") not in ("", "nova"):
-            return claim.row.vm
-    return ""
 
 
 def _has_changed_back(world: World, step: Approval, source: Source) -> bool:
@@ -225,6 +212,10 @@ def _follows_its_unassign(run: Run, place: int) -> bool:
 
 def _done(run: Run) -> set[int]:
     return {*range(run.progress.done - len(run.carried_out)), *run.carried_out}
+
+
+def _done_or_unheard(run: Run) -> Iterator[int]:
+    yield from sorted({*_done(run), *run.unheard})
 
 
 def _may_have_run(world: World, run: Run) -> set[int]:
