@@ -25,6 +25,14 @@ and neither is exported or unexported. If both targets are made again between tw
 **A swap before the agent's start.** tgtadm shows only the old path, and /proc only the new one, and nothing joins a unit to its descriptor. But tgt shows the size that each device had when it was opened.
 That was first dismissed, since it also differs after `lvextend`. A swap of unequal volumes, though, makes one seem to have shrunk. Each target with the size of another such volume then counts for both.
 
-**Still open.** Such a swap between volumes of one size, or whose sizes have changed since. Nothing that tgtadm, lvs or /proc shows then differs from a node where no name has changed.
-LVM's archive names renamings, but may be off or pruned, and does not say whether one came before tgt opened the device. The age of udev's link was not tried, since the lab has no device mapper.
-tests/machines/test_easily_misread.py has an expected failure.
+**Such a swap between volumes of one size** shows in nothing that tgtadm, lvs or /proc gives. So an export makes an idle target's unit again, with the same settings.
+If tgtd still has the volume's device open once the old unit is gone, another target serves it, and the export fails. From then on both read as in use. So no VM is given the other volume's data.
+
+**Still open.** Until such an export, each of the two is reported with the other's clients. A second VM on a multi-attach volume joins a target that is in use, which cannot be made again.
+
+| Option | Why not |
+| --- | --- |
+| Call a link misnamed if it is younger than its device | An independent tester's proposal (a model). udev replaces the link at every event of the device (`node_create_symlink` in its udev-node.c), as after an extension, so most volumes would be in doubt |
+| Read LVM's archive | It names renamings, but may be off or pruned, and does not say whether one came before tgt opened the device |
+
+tests/machines/test_easily_misread.py has an expected failure for the reading.

@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 from itertools import groupby
 
 import pytest
@@ -251,6 +252,29 @@ def test_a_guest_that_holds_its_job_lock_does_not_blind_its_host(hv1, hv2, is_mi
     expected = "migrating-out" if is_migrating else "running"
     assert {(power(scan, A), power(scan, B)) for scan in scans} == {(expected, "running")}
     wait_for("the copy to go", lambda: not qemu_pids(A.vm))
+
+
+SAME_FROM_FILES = """
+import libvirt, sys
+from rollcall.agent.machines.hypervisor import definitions, domain
+for each in libvirt.openReadOnly("qemu:///system").listAllDomains():
+    for flags in (0, libvirt.VIR_DOMAIN_XML_INACTIVE):
+        saved = definitions.from_file(each.name(), each.UUIDString(), at_next_boot=bool(flags))
+        told, read = (domain.parse(text, "running") for text in (each.XMLDesc(flags), saved))
+        assert told == read, (told, read)
+"""
+
+
+def test_libvirts_files_describe_a_guest_as_libvirt_does(hv1):
+    """A later libvirt gives no XML while a guest holds its job lock."""
+    virsh(hv1, "net-create", "/dev/stdin", input="<network><name>own</name><bridge name='own0'/></network>")
+    hv1.run("qemu-img", "create", "-q", "-f", "qcow2", "/run/base", "1M")
+    hv1.run("qemu-img", "create", "-q", "-f", "qcow2", "-F", "qcow2", "-b", "/run/base", "/run/top")
+    disk = "<disk type='file'><driver type='qcow2'/><source file='/run/top'/><target dev='vdz'/></disk>"
+    card = "<interface type='network'><source network='own'/><model type='virtio'/></interface>"
+    boot(hv1, A, disks=disk + card)
+    hv1.run(sys.executable, "-c", SAME_FROM_FILES)
+    virsh(hv1, "net-destroy", "own")
 
 
 def test_a_departure_is_told_though_the_scan_that_saw_it_failed(hv1):

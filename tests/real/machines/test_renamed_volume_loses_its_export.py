@@ -64,3 +64,25 @@ def test_nor_if_that_was_before_the_agent_started_and_their_sizes_differ(tgt):
         assert find(machine.whole(), "exports", volume="b", client="hv1", cannot="unexport")
         with pytest.raises(ActionFailed, match="former name"):
             machine.act("export", export(machine, "b", "hv1"))
+
+
+@pytest.mark.parametrize("swapped", [True, False])
+def test_nor_if_their_sizes_are_the_same(tgt, swapped):
+    source = {"type": "tgt", "devices": "/run/volumes", "clients": {HV1: "hv1"}, "timeout_s": 60}
+    with RemoteMachine(tgt, "storage", source) as machine:
+        machine.scan()
+        for action, volume in (("export", "a"), ("export", "b"), ("unexport", "b")):
+            machine.act(action, export(machine, volume, "hv1"))
+    tgtadm(tgt, "update", "logicalunit", "--tid=2", "--lun=1", "--params=scsi_sn=b-serial,readonly=1")
+    before = tgtadm(tgt, "show", "target")
+    for old, new in ("ax", "ba", "xb") if swapped else ():
+        tgt.run("mv", f"/run/volumes/volume-{old}", f"/run/volumes/volume-{new}")
+    with RemoteMachine(tgt, "storage", source) as machine:
+        machine.scan()
+        if swapped:
+            with pytest.raises(ActionFailed, match="former name"):
+                machine.act("export", export(machine, "b", "hv1"))
+            assert {each["volume"] for each in find(machine.whole(), "exports", cannot="unexport")} == {"a", "b"}
+        else:
+            machine.act("export", export(machine, "b", "hv1"))
+            assert tgtadm(tgt, "show", "target").split() == [*before.split(), HV1]

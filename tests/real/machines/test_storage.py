@@ -52,6 +52,47 @@ def test_watchers_are_exports_and_locks_are_not(ceph, hv1, hv2):
     assert [(each["volume"], each["size_gb"]) for each in find(whole, "volumes")] == [(name, "2") for name in "abc"]
 
 
+def test_an_image_that_is_being_moved_or_cannot_be_opened_blinds_no_pool(ceph):
+    for name in ("moving", "broken", "binned"):
+        ceph.run("rbd", "create", "--size", "8M", f"volumes/volume-{name}")
+    ceph.run("rbd", "migration", "prepare", "volumes/volume-moving", "volumes/volume-moved")
+    ceph.run("rbd", "trash", "move", "volumes/volume-binned")
+    header = "rbd_header." + json.loads(ceph.run("rbd", "info", "--format=json", "volumes/volume-broken"))["id"]
+    ceph.run("rados", "-p", "volumes", "setomapval", header, "size", "x")
+    with RemoteMachine(ceph, "storage", POOL) as machine:
+        volumes = {each["volume"]: each.get("unopened") for each in find(machine.whole(), "volumes")}
+        assert volumes.pop("broken") and volumes == dict.fromkeys(["a", "b", "c", "moved"])
+        assert ("broken", "ceph") in exports(machine)
+    ceph.run("rbd", "migration", "abort", "volumes/volume-moved")
+    ceph.run("rados", "-p", "volumes", "rm", header)
+    for name in ("moving", "broken"):
+        ceph.run("rbd", "rm", f"volumes/volume-{name}")
+
+
+MIRROR = """
+import time, rados, rbd
+with rados.Rados(conffile="/etc/ceph/ceph.conf") as cluster, cluster.open_ioctx("volumes") as pool:
+    watches = pool.watch("rbd_mirroring", lambda *_: None), rbd.Image(pool, "volume-mirrored")
+    time.sleep(1000)
+"""
+
+
+def test_a_mirror_is_no_client_of_an_image_that_it_only_reads(ceph, hv2):
+    image = "volumes/volume-mirrored"
+    ceph.run("rbd", "mirror", "pool", "enable", "volumes", "image")
+    ceph.run("rbd", "create", "--size", "8M", "--image-feature", "exclusive-lock,journaling", image)
+    ceph.run("rbd", "mirror", "image", "enable", image, "journal")
+    hv2.start("mirror", "/usr/bin/python3", "-c", MIRROR)
+    wait_for("the mirror", lambda: "watcher=" in ceph.run("rbd", "status", image))
+    with RemoteMachine(ceph, "storage", POOL) as machine:
+        assert not find(machine.whole(), "exports", volume="mirrored")
+        ceph.run("rbd", "mirror", "image", "demote", image)
+        assert find(machine.whole(), "exports", volume="mirrored")
+    ceph.run("rbd", "mirror", "image", "disable", "--force", image)
+    ceph.run("rbd", "rename", image, "volumes/mirrored")
+    hv2.stop("mirror")
+
+
 def test_cinders_snapshots_are_listed_with_their_sizes(ceph):
     snapshot = "7602c6a3-1ecb-461b-95aa-27e7a0c63db8"
     for name in (f"snapshot-{snapshot}", "volume-e.clone_snap"):

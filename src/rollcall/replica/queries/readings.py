@@ -51,6 +51,7 @@ _MARKS = frozenset(
         "rereading",
         "resizing",
         "default_dns",
+        "unopened",
         "restarting",
         "dhcp_ranges",
         "in_trash",

@@ -12,6 +12,7 @@ import libvirt
 
 from rollcall.agent.machines import processes
 from rollcall.agent.machines.hypervisor import callers, jobs, qemu
+from rollcall.agent.machines.hypervisor.definitions import xml_of
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.model.machine import ActionFailed
 
@@ -53,7 +54,7 @@ def _guests(uri: str) -> list[libvirt.virDomain]:
 
 def _is_novas(handle: libvirt.virDomain) -> bool:
     with contextlib.suppress(libvirt.libvirtError):
-        return parse(handle.XMLDesc(), "").manager == "nova"
+        return parse(xml_of(handle), "").manager == "nova"
     return False
 
 

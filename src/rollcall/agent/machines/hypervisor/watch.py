@@ -13,6 +13,7 @@ import libvirt
 
 from rollcall.agent.machines.hypervisor import home, leases, logbook, overlays, qemu
 from rollcall.agent.machines.hypervisor.balloons import Balloons
+from rollcall.agent.machines.hypervisor.definitions import xml_of
 from rollcall.agent.machines.hypervisor.disks import one_mount_table
 from rollcall.agent.machines.hypervisor.domain import Domain, parse
 from rollcall.agent.machines.hypervisor.file_servers import FileServers
@@ -263,13 +264,13 @@ class Watch:
         """Read the XML at once: by the next scan the domain, or the device, may have gone again."""
         self.history.touched(handle.UUIDString())
         with contextlib.suppress(libvirt.libvirtError):
-            self.history.touched(handle.UUIDString(), self._naming.mark(parse(handle.XMLDesc(), "running")))
+            self.history.touched(handle.UUIDString(), self._naming.mark(parse(xml_of(handle), "running")))
 
 
 def _read(
     handle: libvirt.virDomain, power: str, is_leftover: bool, servers: FileServers, naming: Naming, is_steady: bool
 ) -> Domain:
-    domain = parse(handle.XMLDesc(), power)
+    domain = parse(xml_of(handle), power)
     if is_leftover:
         # The guest runs elsewhere. Called stopped, it would read as at home here if its new host were silent.
         domain.power, domain.fields["leftover"] = "migrating-out", "true"
@@ -285,7 +286,7 @@ def _read(
             domain.further_disks += definition.further_disks
             domain.next_nics += definition.nics
     if domain.is_active and handle.isPersistent():
-        domain.add_next_boot(parse(handle.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE), ""))
+        domain.add_next_boot(parse(xml_of(handle, at_next_boot=True), ""))
     unopened = [disk for disk in domain.further_disks if disk.role == "next-boot"] + (domain.dormant or [])
     for disk in domain.disks + unopened:
         disk.folder = _folder_of(handle.connect(), disk.pool) if disk.pool else ""

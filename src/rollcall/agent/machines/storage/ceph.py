@@ -62,6 +62,7 @@ class Pool(Source):
         self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
         self._urgent: dict[str, float] = {}  # Volume -> until when.
         self._own: set[str] = set()
+        self._closed: dict[str, str] = {}  # Images that cannot be opened, with the reason.
         self._outdated: set[str] = set()  # Images that have not been opened since `reread`.
 
     def stale(self) -> bool:
@@ -69,7 +70,7 @@ class Pool(Source):
         return bool(self._grants)
 
     def reread(self) -> None:
-        self._outdated = set(self._images)
+        self._outdated = {*self._images, *self._closed}
 
     def read(self) -> Reading:
         described, began = self._described, time.monotonic()
@@ -105,8 +106,8 @@ class Pool(Source):
         return reading
 
     def _is_volume(self, image: str, name: str) -> bool:
-        """One that has been put aside still is, while another machine has it open."""
-        if not (name.startswith(_IN_TRASH) or name.endswith(_NOT_VOLUMES)):
+        """One that has been put aside still is, while another machine has it open, or may have."""
+        if image in self._closed or not (name.startswith(_IN_TRASH) or name.endswith(_NOT_VOLUMES)):
             return True
         return image in self._images and not self._own.issuperset(map(watcher_address, self._images[image].watchers))
 
@@ -117,7 +118,8 @@ class Pool(Source):
         """One that is still listed has not just been removed. Its watchers are not known, so it counts as in use."""
         listed = self._listing() if ids else {}
         for volume in sorted(volume for volume, image in ids.items() if image in listed):
-            reading.add("volumes", {"volume": volume, "backend": "rbd", "unseen": "multiattach project size_gb"})
+            about = {"backend": "rbd", "unseen": "multiattach project size_gb"}
+            reading.add("volumes", about | {"volume": volume, "unopened": self._closed.get(ids[volume], "")})
             reading.add("exports", {"volume": volume, "client": self._host, "cannot": "unexport"})
 
     def offers(self, action: Action, rows: Tables) -> bool:
@@ -132,7 +134,7 @@ class Pool(Source):
         except Blind as error:
             raise ActionFailed(str(error)) from error
         if self._ids[volume] not in self._images:
-            raise ActionFailed(f"volume {volume} has been removed")
+            raise ActionFailed(self._closed.get(self._ids[volume], f"volume {volume} has been removed"))
         # The store decided by what was reported, which in a large pool may be minutes old.
         watchers = self._watchers(volume)
         if action == "export" and (unseen := watchers - reported):
@@ -166,9 +168,11 @@ class Pool(Source):
         self._outdated.intersection_update(ids.values())
         listed = set(ids.values())
         self._images = {image: seen for image, seen in self._images.items() if image in listed}
+        self._closed = {image: why for image, why in self._closed.items() if image in listed}
         self._urgent = {volume: until for volume, until in self._urgent.items() if began < until and volume in ids}
         again = {*islice(self._images, REVISITS), *(ids[volume] for volume in self._urgent)}
-        new, portion = list(listed - self._images.keys()), _IMAGES_PER_PART * _MAX_PARTS
+        again.update(islice(self._closed, REVISITS))
+        new, portion = list(listed - self._images.keys() - self._closed.keys()), _IMAGES_PER_PART * _MAX_PARTS
         while len(new) > portion:
             self._open(new[:portion])
             del new[:portion]
@@ -185,10 +189,14 @@ class Pool(Source):
         parts = min(-(-len(images) // _IMAGES_PER_PART), _MAX_PARTS)
         with ThreadPoolExecutor(_MAX_PARTS) as threads:
             for answer in threads.map(lambda part: self._probe(images=images[part::parts]), range(parts)):
-                for image, seen in msgspec.json.decode(answer, type=dict[str, Image | None]).items():
+                for image, seen in msgspec.json.decode(answer, type=dict[str, Image | str | None]).items():
                     self._images.pop(image, None)
                     self._outdated.discard(image)
-                    self._images |= {image: seen} if seen else {}
+                    self._closed.pop(image, None)
+                    if isinstance(seen, Image):
+                        self._images[image] = seen
+                    elif seen:
+                        self._closed[image] = seen[:200]
 
     def _probe(self, **request: object) -> bytes:
         described = self._described

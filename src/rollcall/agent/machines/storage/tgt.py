@@ -16,6 +16,11 @@ from rollcall.model.tables import Tables
 
 _ANYONE = "ALL"
 _MB = 10**6
+# How tgtadm shows a unit's settings, and how it takes them.
+_OF_A_STORE = {"Backing store path": "backing-store", "Backing store type": "bstype"}
+_OF_A_UNIT = {"SCSI ID": "scsi_id", "SCSI SN": "scsi_sn", "Readonly": "readonly"}
+_OF_A_UNIT |= {"Thin-provisioning": "thin_provisioning"}
+_SWITCHES = {"Yes": "1", "No": "0"}
 
 
 @dataclass
@@ -27,6 +32,8 @@ class Target:
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
     accounts: list[str] = field(default_factory=list)  # A client must have the password of one, if there are any.
     megabytes: dict[str, int] = field(default_factory=dict)  # By path: the size of its device when tgt opened that.
+    # What tgtadm says of each unit that has a path, by label.
+    units: list[dict[str, str]] = field(default_factory=list, compare=False)
     is_misnamed: bool = False  # One of its paths no longer leads to the device that it serves.
 
     @property
@@ -51,8 +58,11 @@ def parse_targets(text: str) -> Iterator[Target]:
         target.accounts = [
             line.strip() for line in accounts.splitlines() if len(line.split()) == 1
         ]  # Not outgoing ones.
+        unit: dict[str, str] = {}
         for line in details.splitlines():
             label, _, value = line.strip().partition(": ")
+            unit = {} if label == "LUN" else unit
+            unit[label] = value
             if label == "Initiator":
                 initiator = value.partition(" alias: ")[0]
             elif label == "IP Address":
@@ -61,6 +71,7 @@ def parse_targets(text: str) -> Iterator[Target]:
                 size = value.partition(" MB")[0]
             elif label == "Backing store path" and value != "None":
                 target.paths.append(value)
+                target.units.append(unit)
                 target.megabytes |= {value: int(size)} if size.isdecimal() else {}
         yield target
 
@@ -131,12 +142,30 @@ class Targets(Source):
                 raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
             if own:
                 _check_unshared(own[0])
+                if len(own) == len(own[0].units) == 1 and len(served) > 1 and not (own[0].logins or own[0].allowed):
+                    self._open_anew(own[0], volume)
                 self._forget_last_client(own[0])
             number = own[0].number if own else self._new_target(volume, targets)
             for identity in identities:
                 self._change_access("bind", number, identity)
         else:
             self._unexport(own, client)
+
+    def _open_anew(self, target: Target, volume: str) -> None:
+        """Makes an idle target's unit again. Only that shows whether it served the device that now has its path, since
+        two volumes may have swapped names before the agent started."""
+        (unit,) = target.units
+        which = (f"--tid={target.number}", f"--lun={unit['LUN']}")
+        self._admin("delete", "logicalunit", *which)
+        if self._device(volume) in _opened_by_tgtd():
+            raise ActionFailed(f"tgt serves volume {volume} under a former name; delete that target first")
+        store = [f"--{option}={unit[label]}" for label, option in _OF_A_STORE.items()]
+        store += [f"--bsoflags={':'.join(flags)}"] if (flags := unit.get("Backing store flags", "").split()) else []
+        block = unit.get("Size", "").partition("Block size: ")[2] or "512"
+        self._admin("new", "logicalunit", *which, *store, f"--blocksize={block}")
+        words = {name: unit[label] for label, name in _OF_A_UNIT.items() if unit.get(label)}
+        params = ",".join(f"{name}={_SWITCHES.get(value, value)}" for name, value in words.items())
+        self._admin("update", "logicalunit", *which, f"--params={params}")
 
     def _forget_last_client(self, target: Target) -> None:
         """cinder makes up a password for each target, which no new VM has. One that admits nobody protects nothing."""
