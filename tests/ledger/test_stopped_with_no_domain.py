@@ -7,7 +7,7 @@ from rollcall.replica.queries import diff, drift, queue
 from rollcall.replica.queries.scopes import Scopes
 from tests.handback.compared import findings
 from tests.ledger.desk import Desk, host_row, rows, vm
-from tests.ledger.plain import exported, refusal, states
+from tests.ledger.plain import exported, fields, refusal, states
 from tests.sim.truth import merged
 from tests.standby.nights import SUBNET, Nights
 
@@ -101,6 +101,17 @@ def test_one_that_was_started_since_is_gone_only_if_it_was_seen_deleted(why, sta
     assert states(desk, "vm")["idle"] == states(desk, "port")["idle-port"] == state
 
 
+def test_its_export_says_that_it_is_stopped_so_that_a_reload_and_the_next_store_keep_it():
+    desk = rebuilt(database(idle("")), running := idle("a", "running", vcpus="4"))
+    desk.report("a", removed=running)
+    desk.roll_call()
+    (row,) = (row for row in exported(desk, "vms") if row["vm"] == "idle")
+    assert (row["power"], row["vcpus"], fields(desk, "vm", "idle")["power"]) == ("stopped", "4", "stopped")
+    assert findings(desk, reloaded := database(idle("a", vcpus="4"))) == {}
+    assert "vm idle" in findings(desk, database(idle("a", vcpus="8")))
+    assert all_of_it(rebuilt(reloaded)) == ["reserved"] * 4
+
+
 @pytest.mark.parametrize(
     ("listed", "own"),
     [
@@ -115,12 +126,13 @@ def test_it_is_gone_if_its_host_would_show_it(listed, own):
 
 
 @HOSTS
-def test_a_standby_finds_nothing_wrong_with_one_that_it_saw_powered_off(host):
+@pytest.mark.parametrize("why", ["", "deleted"], ids=["destroyed", "undefined"])
+def test_a_standby_finds_nothing_wrong_with_one_that_it_saw_powered_off(host, why):
     desk = Nights(WEB, DISK, running := idle("a", "running"), hosts=("a", "st"))
     join(desk, running)
-    desk.report("a", removed=running)
+    desk.report("a", removed=running, why=why)
     desk.nights(3, WEB, DISK, idle(host))
     assert drift.find(desk.world) == [] and findings(desk, database(idle(host))) == {}
     desk.rebuild()
     Desk.decide(desk, requests.Release())
-    assert all_of_it(desk) == ["reserved"] * 4
+    assert all_of_it(desk) == ["reserved"] * 4 and findings(desk, database(idle(host))) == {}

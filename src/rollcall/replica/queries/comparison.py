@@ -74,6 +74,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
     reserved -= needs_no_row
     excused = _excused(copy, unproven) | (renumbered & unproven) | (needs_no_row & unproven)
     excused |= unproven_vms & at_rest.keys()
+    may_stay |= {name for name in at_rest if name[0] != "attachments"}
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize, with_reservations=False).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
@@ -289,16 +290,23 @@ def _unlike_stopped_vms(copy: World, on_record: dict[tuple[str, Key], Row]) -> I
     """No machine shows these, so the database must have them as the store does, and no others."""
     listed = _of_stopped_vms(copy)
     for name in sorted(on_record.keys() | listed.keys()):
-        (table, key), old, new = name, on_record.get(name), listed.get(name)
+        (table, key), old, new = name, on_record.get(name), next(iter(copy.backup.find(*name)), None)
         if table == "attachments" or copy.claims.current(table, key):  # The first are among the reserved.
             continue
         if not old:
             yield _doubt(table, key, "only the database has it, as stopped or a stopped VM's, and no machine shows it")
         elif not new:
             yield _doubt(table, key, "the store keeps it, as stopped or a stopped VM's. Add it, or abandon the VM")
-        elif other := [at for at in diff.differing(table, old, new) if COLUMNS[table][at] != "host"]:
+        elif other := _unrecorded(copy, table, old, new):
             values = ", ".join(f"{COLUMNS[table][at]} {old[at]}" for at in other)
             yield _doubt(table, key, f"the store has {values}, which no machine shows")
+
+
+def _unrecorded(copy: World, table: str, old: Row, new: Row) -> list[int]:
+    """Returns the columns in which the new row has neither the backup's value nor the last report's."""
+    told = [claim.row for claim in copy.claims.find(table, old[:1])[-1:]]
+    other = (at for at in diff.differing(table, old, new) if COLUMNS[table][at] != "host")
+    return [at for at in other if COLUMNS[table][at] == "power" or all(row[at] != new[at] for row in told)]
 
 
 def _merged_rows(world: World) -> dict[str, dict[str, Row]]:

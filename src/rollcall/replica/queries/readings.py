@@ -228,6 +228,8 @@ def show(world: World, reading: Reading, row: Row, backup: Row | None, claim: Cl
         reading.fields["multiattach"] = flag
     if table == "vms" and reading.state == "live" and is_leftover(row[-1]):  # No other host has it.
         reading.fields["power"] = "stopped"
+    if table == "vms" and reading.state == "reserved":  # Its last report is from before it lost its domain.
+        reading.fields["power"] = "stopped"
     reading.source = f"agent:{claim.source.host}" if claim else "backup"
     if claim and reading.state == "unknown":
         reading.disputed = sides.disputed(world, table, row)

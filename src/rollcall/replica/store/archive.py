@@ -212,10 +212,11 @@ def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array
         shown = pc.replace_with_mask(shown, renamed, own.take(found.filter(renamed)))
     if table == "volumes" and world.state.operator.volume_kinds:
         shown = _with_declared_kinds(world, shown)
-    if table == "vms" and "leftover" in extras.fields:
+    if table == "vms" and ("leftover" in extras.fields or (part.label == census.RESERVED).any()):
         texts, places = side.values(table, width, rows)
         wanted = np.zeros((len(rows), width), np.bool_)  # As in `readings.show`. The power is the last column.
         wanted[:, -1] = np.array(list(map(is_leftover, texts)), np.bool_)[places] & (part.label == census.LIVE)
+        wanted[:, -1] |= part.label == census.RESERVED
         shown = pc.if_else(wanted.ravel(), pa.scalar("stopped\0", shown.type), shown)
     return cells.fields(shown, width)
 
