@@ -70,7 +70,7 @@ def main():
     for checkout in [*options.checkouts, Path(__file__).parents[1]] * options.rounds:
         with tempfile.TemporaryDirectory() as out:
             writing, memory = write(checkout, options.folder, out)
-            result = {path.name: path.read_text() for path in Path(out).iterdir()}
+            result = {path.name: path.read_text() for path in Path(out).rglob("*.*")}
         script = result.pop(SCRIPT)
         applying, sums = apply(options.folder / "backup.sql.gz", script)
         statements = script.count(";\n")

@@ -22,7 +22,7 @@ def outcome(export, dump, copy, out):
         write_repair(export, [dump], out, northbound=copy)
     except BadInput as error:
         return error.message, error.code, error.next_step
-    return {path.name: path.read_bytes() for path in out.iterdir()}
+    return {path.name: path.read_bytes() for path in out.rglob("*.*")}
 
 
 @pytest.mark.parametrize("cut", ["", "dump", "copy"])

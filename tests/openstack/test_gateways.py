@@ -5,6 +5,7 @@ import pytest
 from tests.openstack.samples import dump_text, locked
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import scene, without_default
+from tests.openstack.test_kept_from_the_dump import listed_ports
 from tests.openstack.test_routers import complaints, with_row
 from tests.openstack.test_understood import port_of, statements
 
@@ -19,7 +20,7 @@ def add_rules(export, port, words, **more):
 @pytest.mark.parametrize("members", ["0.0.0.0/0", "0.0.0.0/0+10.9.9.9"])
 def test_an_unknown_group_with_a_gateway_is_not_written_as_anyone(complete, repair, members):
     add_rules(complete, port_of(complete, "steady"), f"ingress,4,6,22,22,@{members}")
-    assert "no pair for any address" in complaints(repair, complete)
+    assert "no rule admits 0.0.0.0/0" in complaints(repair, complete)
     script, report = repair(complete, isolated=["@unrestored"])
     assert all("'10.9.9.9/32'" in rule for rule in statements(script, RULES))
     assert complete.vm("steady") in locked(report)
@@ -74,8 +75,8 @@ def two_gateways(export, rules, has_second_list):
 def test_one_gateway_does_not_pass_for_another(complete, repair, in_the_dump, on_the_host):
     rules = ["'second','ingress','IPv4','tcp',22,22,NULL,9,NULL"] * in_the_dump
     text, port = two_gateways(complete, rules, on_the_host), port_of(complete, "steady")
-    complete.isolate("@unrestored", when=on_the_host and not in_the_dump)
     script, report = repair(complete, text)
-    assert (complete.vm("steady") in locked(report)) == (on_the_host and not in_the_dump)
+    assert complete.vm("steady") not in locked(report)
+    assert listed_ports(script, port, 22) == ({port_of(complete, "mover")} if on_the_host > in_the_dump else set())
     assert bool(statements(script, "DELETE", port, "'own'")) == (in_the_dump and not on_the_host)
     assert in_the_dump != on_the_host or not statements(script, RULES)

@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model.ids import LEAP
 from rollcall.openstack.repair.work import derived_id
-from tests.openstack.samples import dump_text, locked
+from tests.openstack.samples import dump_text
 from tests.openstack.test_differences import ipv4
 from tests.openstack.test_groups import left
 from tests.openstack.test_kept_from_the_dump import add_rule, tcp_rule, with_rows
@@ -34,7 +34,7 @@ def test_a_rule_that_was_deleted_before_the_loss_does_not_return(complete, repai
 def test_a_stopped_vms_flows_confirm_no_rule_once_neutron_has_written_them_from_the_dump(complete, repair):
     add_rule(complete, "steady", "ingress,4,6,80,80,")
     complete.change("vms", {"name": "steady"}, power="stopped")
-    assert complete.vm("steady") in locked(repair(complete, after_a_repair(complete, LEAP))[1])
+    assert statements(repair(complete, after_a_repair(complete, LEAP))[0], "DELETE", "`securitygrouprules`", "'r80'")
 
 
 @pytest.mark.parametrize("is_member", [False, True])
@@ -61,4 +61,5 @@ def test_a_gone_members_pair_is_not_admitted_again_though_only_such_hosts_list_i
     for number, vm in enumerate(complete.rows("vms", state="live"), 9000):
         lock = f"NULL,NULL,NULL,{number},'{vm['vm']}','rollcall_withheld','active ',0"
         text = with_row(text, "instance_system_metadata", lock)
-    assert [port for port, _ in left(repair(complete, text)[0])] == [gone]
+    script, _ = repair(complete, text)
+    assert statements(script, "DELETE", "`securitygroupportbindings`", gone) and not left(script)

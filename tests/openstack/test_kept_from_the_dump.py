@@ -136,13 +136,13 @@ def test_a_port_leaves_a_group_whose_rule_its_host_does_not_enforce(complete, re
     )
     script, report = repair(complete, text)
     assert statements(script, "DELETE", port, "'desk'") and "3389" in lost(report) and not held(report)
-    assert "'80', '80'" in rules_written(script, port) and "3389" not in script
+    assert "'80', '80'" in rules_written(script, port) and "'3389'" not in script
 
 
-def test_a_deleted_rule_of_a_group_that_rules_name_holds_its_ports(complete, repair):
-    complete.isolate("@unrestored")
-    _, report = repair(complete, with_rows(securitygrouprules=tcp_rule(DEFAULT, 3389, 3389)))
-    assert complete.vm("steady") in locked(report) and port_of(complete, "steady") in held(report)
+def test_a_rule_that_its_groups_listed_members_lack_is_deleted(complete, repair):
+    script, report = repair(complete, with_rows(securitygrouprules=tcp_rule(DEFAULT, 3389, 3389)))
+    assert statements(script, "DELETE", "`securitygrouprules`", "'r3389'") and "r3389" in lost(report)
+    assert complete.vm("steady") not in locked(report) and not statements(script, port_of(complete, "steady"))
 
 
 @pytest.mark.parametrize(("name", "firewall"), [("steady", "ingress,4,6,80,80,"), ("dozer", "")])

@@ -7,8 +7,8 @@ import pytest
 from tests.openstack.samples import Export, dump_text, locked, section
 from tests.openstack.test_as_it_runs import rest_on
 from tests.openstack.test_differences import SPARE, held, ipv4
-from tests.openstack.test_groups import RULES, enforce, left, scene, without_default
-from tests.openstack.test_kept_from_the_dump import add_rule, rules_written
+from tests.openstack.test_groups import RULES, enforce, scene, without_default
+from tests.openstack.test_kept_from_the_dump import add_rule, listed_ports, rules_written
 from tests.openstack.test_understood import port_of, statements
 
 NUMA = """'{"nova_object.name": "InstanceNUMATopology"}'"""
@@ -116,7 +116,8 @@ def test_a_newer_rule_does_not_admit_a_deleted_members_pair(complete, repair, is
         port_of(complete, "doomed"),
     )
     script, _ = repair(complete, with_pair(scene(complete, {"web": "holder doomed"}, [(80, "trusted")]), gone))
-    assert ([gone, "web"] in left(script)) != is_admitted and "'web'" in rules_written(script, port)
+    assert listed_ports(script, port, 22) == {port_of(complete, "holder")}
+    assert (CLIENTS in rules_written(script, port)) == is_admitted and "'web'" not in rules_written(script, port)
 
 
 def test_nor_that_of_a_member_on_a_silent_host(tmp_path, complete, repair):
@@ -125,4 +126,5 @@ def test_nor_that_of_a_member_on_a_silent_host(tmp_path, complete, repair):
     port = add_rule(dark, "steady", f"ingress,4,6,22,22,@{'+'.join(ips)}")
     text = with_pair(scene(dark, {"web": "dozer holder"}, [(80, "trusted")]), port_of(complete, "holder"))
     script, _ = repair(dark, text)
-    assert not statements(script, RULES, "'web'") and all(ip in rules_written(script, port) for ip in ips)
+    assert not statements(script, RULES, "'web'") and ips[1] in rules_written(script, port)
+    assert listed_ports(script, port, 22) == {port_of(complete, "dozer")}

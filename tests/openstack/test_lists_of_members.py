@@ -1,9 +1,11 @@
 """What hosts' lists of a group's members show, and what they cannot."""
 
 import re
+from ipaddress import ip_address
 
 import pytest
 
+from rollcall.openstack.repair.nova.locks import INEXACT
 from rollcall.openstack.repair.work import derived_id
 from tests.open_bugs import bug
 from tests.openstack.samples import Export, dump_text, locked, section
@@ -12,7 +14,6 @@ from tests.openstack.test_kept_from_the_dump import DEFAULT, groups_of
 from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import port_of, statements
 
-LOST = "stopped-members-newer-pair-is-lost"
 PAIR = "10.8.0.0/28"
 
 
@@ -26,9 +27,7 @@ def test_a_stopped_members_pair_stays_only_if_others_admit_it(complete, repair, 
 
 
 @pytest.mark.parametrize("pair", [PAIR, "198.51.100.29"])
-@pytest.mark.parametrize(
-    "case", [bug("listed", LOST), "unlisted", "another port's", "in another project", bug("blind", LOST)]
-)
+@pytest.mark.parametrize("case", ["listed", "unlisted", "another port's", "in another project", "blind"])
 def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complete, repair, pair, case):
     port, other = (complete.one("ports", vm=complete.vm(name)) for name in ("dozer", "steady"))
     if case != "unlisted":
@@ -50,6 +49,16 @@ def test_and_it_gets_a_newer_one_only_if_they_admit_it_for_no_other_port(complet
     is_restored = bool(statements(script, "INTO `neutron`.`allowedaddresspairs`", port["port"], pair))
     assert is_restored == (case in ("listed", "blind")) and port["vm"] in locked(report)
     assert (pair in "".join(section(report, "VMs locked"))) == (case != "listed")
+
+
+@pytest.mark.parametrize("is_refuted", [False, True])
+def test_its_lock_outlasts_later_repairs_unless_hosts_show_that_the_pair_has_gone(complete, repair, is_refuted):
+    port = complete.one("ports", vm=complete.vm("dozer"))
+    if not is_refuted:
+        complete.change("ports", {"owner": ""}, firewall="egress,4,,,, egress,6,,,,")
+    complete.change("ports", {"port": port["port"]}, allowed_ranges=f"{PAIR},{port['mac']}")
+    script, _ = repair(complete)
+    assert bool(statements(script, "INTO `nova`.`instance_system_metadata`", INEXACT, PAIR)) != is_refuted
 
 
 def test_nor_for_a_newer_one_that_is_on_no_host(complete, repair):
@@ -254,18 +263,16 @@ def test_a_newer_rule_returns_however_many_members_its_group_has(complete, repai
 
 
 @pytest.mark.parametrize("is_shown", [False, True])
-def test_a_rule_of_the_dump_for_an_empty_group_is_named_unless_hosts_show_it(complete, repair, is_shown):
+def test_a_rule_of_the_dump_for_an_empty_group_is_withheld_unless_hosts_show_it(complete, repair, is_shown):
     complete.change("ports", {"owner": ""}, memberless="ingress,4,17,53,53,@" * is_shown)
-    _, report = repair(complete, with_rule_for_an_empty_group(complete))
-    assert ("ingress,4,17,53,53,@empty" in "".join(section(report, "Kept as in the dump"))) != is_shown
+    script, report = repair(complete, with_rule_for_an_empty_group(complete))
+    assert bool(statements(script, "DELETE", "'door'")) == bool(section(report, "Security rules withheld")) != is_shown
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deleted-rule-for-an-empty-group-returns.md")
 def test_and_it_does_not_return_if_their_agents_would_show_it(complete, repair):
-    complete.isolate("@unrestored")
     complete.change("ports", {"owner": ""}, memberless="ingress,6,17,53,53,@")
     script, report = repair(complete, with_rule_for_an_empty_group(complete))
-    assert "'door'" in script or "would pass more than now" in report
+    assert statements(script, "DELETE", "'door'") and "door" in report
 
 
 @pytest.mark.parametrize("trait", ["an unlisted pair", "another project", "a rule of its own"])
@@ -279,8 +286,15 @@ def test_a_listed_port_keeps_a_rule_for_its_address_if_a_group_would_admit_other
     assert statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", f"'{ip}/32'")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/group-of-newer-members-is-not-known.md")
-def test_a_member_in_another_project_gets_no_rule_that_would_outlast_it(complete, repair):
-    list_newer_members(complete, "diskless")
+def test_the_address_of_a_member_in_another_project_goes_to_no_later_port(complete, repair):
+    """Its rule outlasts that member. In a group its owner could widen the rule by a pair."""
+    ip = list_newer_members(complete, "diskless")[port_of(complete, "pioneer")]
     complete.change("vms", {"name": "pioneer"}, project="other")
-    assert not statements(repair(complete)[0], "INTO `neutron`.`securitygrouprules`", "/32")
+    script, report = repair(complete)
+    assert statements(script, "INTO `neutron`.`securitygrouprules`", f"'{ip}/32'") and f"{ip} is in no pool" in report
+    for table in ("ipallocationpools", "ipamallocationpools"):
+        pools = {}
+        for line in statements(script, f"`neutron`.`{table}`", ip.rpartition(".")[0]):
+            first, *last = map(ip_address, re.findall(r"'([\d.]+)'", line))
+            pools[first] = last
+        assert pools and not any(first <= ip_address(ip) <= last[0] for first, last in pools.items() if last)

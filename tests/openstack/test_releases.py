@@ -9,7 +9,7 @@ from rollcall.backup.openstack import convert
 from rollcall.model.errors import BadInput
 from tests.openstack.samples import DATA, Export, dump_text, locked, section
 from tests.openstack.test_differences import ipv4
-from tests.openstack.test_routers import complaints, with_row
+from tests.openstack.test_routers import with_row
 from tests.openstack.test_understood import groups_of, port_of, statements
 
 TEXT = gzip.decompress((DATA / "2026.2-ovs.sql.gz").read_bytes()).decode()
@@ -44,24 +44,18 @@ def test_a_host_that_has_forgotten_a_member_holds_nothing_up(newest, repair):
     assert groups_of(script, port_of(newest, "diskless")) == ["e126ddd5-fc5b-44a1-a190-09b41e8de7a9"]
 
 
-def test_unless_no_host_lists_the_whole_group(newest, repair):
-    gone = f"+{ipv4(newest, 'steady')['ip']}+"
-    for port in newest.rows("ports", host="hv2"):
-        newest.change("ports", {"port": port["port"]}, firewall=port["firewall"].replace(gone, "+"))
-    assert "would pass more than now" in complaints(repair, newest, TEXT)
-
-
-def forget_on_both_hosts(export):
-    """hv2 lacks a member too. Returns a dump by which that one was on hv2."""
-    gone, port = f"+{ipv4(export, 'steady')['ip']}+", port_of(export, "steady")
-    for each in export.rows("ports", host="hv2"):
-        export.change("ports", {"port": each["port"]}, firewall=each["firewall"].replace(gone, "+"))
-    return TEXT.replace(f"('{port}','hv1',", f"('{port}','hv2',")
-
-
-def test_even_if_each_lacks_only_a_member_that_has_left_it(newest, repair):
+def test_if_every_host_has_forgotten_one_no_port_gains_or_loses_a_peer(newest, repair):
     """Those lists are the same if an owner has shut one of the two out."""
-    assert "would pass more than now" in complaints(repair, newest, forget_on_both_hosts(newest))
+    steady, mover = port_of(newest, "steady"), port_of(newest, "mover")
+    for port in newest.rows("ports", host="hv2"):
+        firewall = port["firewall"].replace(f"+{ipv4(newest, 'steady')['ip']}+", "+")
+        newest.change("ports", {"port": port["port"]}, firewall=firewall)
+    script, report = repair(newest, TEXT)
+    assert locked(report) == {newest.vm("doomed"), newest.vm("dozer")}
+    (default,) = (row.split("'")[3] for row in statements(script, "DELETE", "`securitygroupportbindings`", mover))
+    left = {row.split("'")[1] for row in statements(script, "DELETE", "`securitygroupportbindings`", default)}
+    assert left >= {mover, port_of(newest, "holder")} and not statements(script, "`securitygrouprules`", "/32")
+    assert steady not in left
 
 
 DESCRIBED = """<domain><metadata><instance xmlns="http://openstack.org/xmlns/libvirt/nova/1.1">
@@ -106,7 +100,7 @@ def test_a_port_on_a_host_that_neutron_lacks_is_bound_like_the_others(newest, re
 def test_what_no_machine_confirms_is_named(newest, repair):
     text = with_row(TEXT, "securitygroups", "'project','idle','idle',900,1")
     named = section(repair(newest, text)[1], "Kept as in the dump")
-    assert named == [f"  port {port_of(newest, 'doomed')}", "  the rules of security group idle"]
+    assert sorted(named) == [f"  port {port_of(newest, 'doomed')}", "  the rules of security group idle"]
 
 
 def test_a_stand_in_that_is_made_anew_rejoins_its_group(complete, repair):

@@ -13,11 +13,11 @@ class FullDisk:
 
 def test_a_failed_write_leaves_the_earlier_repair(repair, complete, tmp_path, monkeypatch):
     repair(complete)
-    earlier = {path: path.read_bytes() for path in (tmp_path / "out").iterdir()}
+    earlier = {path: path.read_bytes() for path in (tmp_path / "out").rglob("*.*")}
     monkeypatch.setattr(sql, "SESSION", [FullDisk()])
     with pytest.raises((BadInput, OSError), match="No space"):
         repair(complete)
-    assert {path: path.read_bytes() for path in (tmp_path / "out").iterdir()} == earlier
+    assert {path: path.read_bytes() for path in (tmp_path / "out").rglob("*.*")} == earlier
 
 
 def test_somebodys_own_report_is_not_overwritten(repair, complete, tmp_path):

@@ -7,7 +7,7 @@ from tests.openstack.samples import Export
 from tests.openstack.test_differences import ipv4, unshow
 from tests.openstack.test_groups import left, scene, without_default
 from tests.openstack.test_kept_from_the_dump import add_rule, lost, tcp_rule
-from tests.openstack.test_understood import port_of, statements
+from tests.openstack.test_understood import groups_of, port_of, statements
 
 NEW = "198.51.100.30"
 COPY = derived_id("withheld", "web")
@@ -96,7 +96,7 @@ def withheld(export, complete):
 def test_a_withheld_port_stays_out_of_a_group_that_has_emptied(complete, repair):
     port = port_of(complete, "mover")
     script, _ = repair(complete, withheld(complete, complete))
-    assert left(script) == [[port, COPY], [port, "web"]]
+    assert statements(script, "`securitygroups`", COPY) and "web" not in groups_of(script, port) and not left(script)
 
 
 def test_it_stays_withheld_while_it_is_unseen(dark, complete, repair):
@@ -107,14 +107,18 @@ def test_it_stays_withheld_while_it_is_unseen(dark, complete, repair):
 def test_it_returns_if_it_was_unlisted_for_having_been_renumbered(complete, repair):
     old = ipv4(complete, "mover")
     complete.change("ips", {"ip": old["ip"]}, ip=NEW)
-    script, _ = repair(complete, withheld(complete, complete))
-    assert [old["port"], "web"] not in left(script)
+    complete.change("ports", {"port": old["port"]}, owned_by="flows")
+    text = withheld(complete, complete)
+    add_rule(complete, "steady", f"ingress,4,6,22,22,@{NEW}")
+    assert "web" in groups_of(repair(complete, text)[0], old["port"])
 
 
 def test_a_renumbered_one_stays_out_if_its_host_lacks_the_groups_rules(complete, repair):
     old = ipv4(complete, "mover")
     complete.change("ips", {"ip": old["ip"]}, ip=NEW)
-    complete.isolate("@unrestored")
+    complete.change("ports", {"port": old["port"]}, owned_by="flows")
     head = "INSERT INTO `securitygrouprules` VALUES\n"
     text = withheld(complete, complete).replace(head, f"{head}{tcp_rule('web', 80, 80)},\n")
-    assert [old["port"], "web"] in left(repair(complete, text)[0])
+    add_rule(complete, "steady", f"ingress,4,6,22,22,@{NEW}")
+    script, _ = repair(complete, text)
+    assert "web" not in groups_of(script, old["port"]) or statements(script, "DELETE", "`securitygrouprules`", "'r80'")

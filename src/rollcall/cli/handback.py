@@ -95,7 +95,7 @@ def handback(
         stands_by = was_open and not progress.in_incident
         if reloaded and was_open:  # A refusal must not have closed provisioning, or fenced every host anew.
             _gate(client, progress, reloaded, accepted, findings, json)
-        progress = _close_and_export(client, out, why, show)
+        progress = _close_and_export(client, out, why, show, repair)
         if repair:  # Again, now that nothing more can be granted.
             _verdict(client, repair)
         if reloaded and not stands_by:
@@ -143,17 +143,18 @@ def _check_terms(signed: Terms, asked: Terms) -> None:
         )
 
 
-def _close_and_export(client: Client, out: Path, why: str, show: procedure.OnProgress) -> HandBack:
+def _close_and_export(client: Client, out: Path, why: str, show: procedure.OnProgress, repair: Path | None) -> HandBack:
     """Once more if a silent host has come back meanwhile, and may have finished a VM."""
     while (progress := procedure.close(client, why, show=show)).in_incident and progress.stage == "closed":
-        _write_records(client, out)
+        _write_records(client, out, repair)
         if client.handback().unsettled == progress.unsettled:
             break
     return progress
 
 
-def _write_records(client: Client, out: Path) -> None:
+def _write_records(client: Client, out: Path, repair: Path | None) -> None:
     """Now, since standby's next backup takes the place of the incident's."""
+    from rollcall.backup.withheld import LISTED, read_withheld
     from rollcall.cli.recovery_report import customers
     from rollcall.export.archive import unpack
     from rollcall.export.staging import staged_file
@@ -165,7 +166,7 @@ def _write_records(client: Client, out: Path) -> None:
     changes, told = diff.diff(copy, "", sys.maxsize).differences, accounts.accounts(copy)
     with staged_file(out / "changes.jsonl", b'{"kind":') as staged:
         staged.write_bytes(msgspec.json.Encoder().encode_lines(changes))
-    customers.write_all(told, out / "customers")
+    customers.write_all(told, out / "customers", read_withheld(repair) if repair and (repair / LISTED).exists() else {})
     say(
         f"Wrote {out}: the export, {len(changes):,} changes and {len(told.accounts):,} customers' reports.", stderr=True
     )

@@ -17,24 +17,32 @@ def report(
     customers: Annotated[
         Path | None, typer.Option(metavar="FOLDER", help="Write one for each customer who is concerned instead.")
     ] = None,
+    repair: Annotated[
+        list[Path] | None,
+        typer.Option(metavar="FOLDER", help="Tell customers of the security rules that this repair withheld."),
+    ] = None,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """Write the recovery report, one HTML file: what was found, what changed, what is unknown, what was decided."""
+    from rollcall.backup.withheld import read_withheld
     from rollcall.cli.recovery_report import customers as pages
     from rollcall.cli.recovery_report import write
 
     if customers and (project or out != DEFAULT_OUT):
         raise BadInput("--customers goes with neither --project nor --out")
+    if repair and not (customers or project):
+        raise BadInput("--repair goes with --customers or --project")
+    withheld = read_withheld(*repair or ())
     if customers:
         from rollcall.cli.compare import copy_of_the_ledger
         from rollcall.replica.queries.accounts import accounts
 
-        pages.write_all(told := accounts(copy_of_the_ledger(connect(config))), customers)
+        pages.write_all(told := accounts(copy_of_the_ledger(connect(config))), customers, withheld)
         out, index = customers, told.index
     elif project:
         told = connect(config).account(project)
-        pages.write(told.accounts[0], bool(told.deeds_dropped), out)
+        pages.write(told.accounts[0], bool(told.deeds_dropped), out, withheld.get(project, ()))
         index = told.index
     else:
         index = write(connect(config), out)

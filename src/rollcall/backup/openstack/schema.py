@@ -388,6 +388,7 @@ class Port(Record, frozen=True):
     device_owner: str = ""
     admin_state_up: str = ""
     status: str = ""
+    standard_attr_id: str = ""
 
 
 class Binding(Record, frozen=True):

@@ -14,6 +14,7 @@ from rollcall.backup.openstack.dump.aside import aside, size_of, uncollected
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.verdict import VERDICT
+from rollcall.backup.withheld import LISTED, WITHHELD, file_stem, listing
 from rollcall.common import disk
 from rollcall.model.errors import BadInput
 from rollcall.openstack.ovn import records
@@ -56,6 +57,10 @@ ENTRIES = "report.json"
 RELEASE = "release-volumes.sql"
 PREMISES = "-- Premises: "
 TITLE = "Rollcall's repair of OpenStack"
+_PUTTING_BACK = (
+    "Puts back a project's security rules. Remove those that its owner has deleted since the dump. "
+    "If a VM has started in one of the groups by now, also set the group's description, so that its host hears of it."
+)
 TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
 
@@ -126,7 +131,10 @@ def write_repair(
     if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
         files[GONE] = gone.lines()
     # Also if they are empty, or an earlier dump's values would pass for this one's.
+    withheld = {f"{WITHHELD}/{file_stem(project)}.sql": each.script for project, each in work.withheld.items()}
+    files[LISTED] = [listing({project: each.lines for project, each in work.withheld.items()})]
     for name, script, caution in (
+        *((name, script, _PUTTING_BACK) for name, script in withheld.items()),
         (UNDO, work.undo, "Puts back the dump's values. Remove those that an owner may have changed since the dump."),
         (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
     ):
@@ -230,6 +238,7 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
         for path in (out / REPORT, out / ENTRIES, out / SCRIPT, out / UNDO, out / RELEASE):
             _check_ours(path)
         with tempfile.TemporaryDirectory(prefix=".rollcall-partial-", dir=out) as scratch:
+            Path(scratch, WITHHELD).mkdir()
             for name, lines in files.items():
                 with Path(scratch, name).open("w", encoding="utf-8", newline="\n") as file:
                     file.writelines(f"{line}\n" for line in lines)
@@ -238,9 +247,11 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
                     shutil.copymode(out / name, file.name)
             if SCRIPT in files:
                 forget_verification(out)
+                _clear_withheld(out / WITHHELD)
             for name in files:
                 Path(scratch, name).replace(out / name)
-        disk.sync(out)
+        for folder in {(out / name).parent for name in files}:
+            disk.sync(folder)
     except OSError as error:
         raise BadInput(f"cannot write {out}: {error}", code="write-failed") from error
 
@@ -248,6 +259,15 @@ def write_files(out: Path, files: dict[str, Iterable[str]]) -> None:
 def forget_verification(out: Path) -> None:
     for name in (VERDICT, VERIFIED):
         (out / name).unlink(missing_ok=True)
+
+
+def _clear_withheld(folder: Path) -> None:
+    """Delete an earlier repair's scripts, which would pass for this one's."""
+    folder.mkdir(exist_ok=True)
+    for path in folder.glob("*.sql"):
+        with path.open("rb") as file:
+            if TITLE.encode() in file.readline():
+                path.unlink()
 
 
 def _check_ours(path: Path) -> None:

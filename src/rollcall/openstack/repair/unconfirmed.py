@@ -3,7 +3,6 @@
 from rollcall.backup.openstack import schema
 from rollcall.model.tables import gathered
 from rollcall.openstack.repair.entries import dumped
-from rollcall.openstack.repair.policy import Driver
 from rollcall.openstack.repair.work import Topic, Work
 
 
@@ -33,13 +32,6 @@ def _of_neutron(work: Work) -> None:
         if floating.floating_ip_address not in routed:
             work.note(
                 Topic.UNCONFIRMED, f"floating IP {floating.id}, which leads nowhere", dumped("floatingip", floating.id)
-            )
-    if Driver.OVS in work.drivers:
-        running = {port for port, fact in seen.items() if evidence.is_in_use(fact)}
-        enforced = {row.security_group_id for row in neutron.rows(schema.GroupBinding) if row.port_id in running}
-        for group in sorted(set(neutron.column(schema.SecurityGroup, "id")) - enforced):
-            work.note(
-                Topic.UNCONFIRMED, f"the rules of security group {group}", dumped("security-group", group, "rules")
             )
 
 

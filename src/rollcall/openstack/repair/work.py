@@ -42,6 +42,7 @@ class Topic(Enum):
     STAND_INS = "Stand-in ports, which keep DHCP serving guests whose own port cannot be written"
     HELD_VOLUMES = "Volumes put in maintenance, because they may be attached unseen, seem gone or are not understood"
     DETACHED = "Detached volumes put in maintenance, because no machine shows their owner (see release-volumes.sql)"
+    HELD_RULES = "Security rules withheld, since no host confirms whom they admit (withheld/PROJECT.sql puts them back)"
     SAFE = "Given a safe value, because no machine shows the true one (restore-flags.sql puts the dump's back)"
     LIFTED = "No longer withheld"
     LOST = "Not recovered: these need your attention"
@@ -79,6 +80,14 @@ class Server:
     was_locked: bool = False  # By an earlier repair. Its host may have been isolated since, and be behind the dump.
 
 
+@dataclass(frozen=True, slots=True)
+class Withheld:
+    """A project's security rules that no host confirms."""
+
+    lines: list[str]  # For its owner.
+    script: Script  # Puts them back.
+
+
 @dataclass
 class Work:
     evidence: Evidence
@@ -89,6 +98,8 @@ class Work:
     # Gives detached volumes back to the projects that the dump names.
     release: Script = field(default_factory=lambda: Script(is_for_editing=True))
     undo: Script = field(default_factory=lambda: Script(is_for_editing=True))  # Takes the safe values back.
+    withheld: dict[str, Withheld] = field(default_factory=dict)  # By project.
+    is_verifying: bool = False  # The databases are a repair's result, so no group is inferred again.
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     entries: dict[tuple[str, str, str], Entry] = field(default_factory=dict)  # By kind, id and field.
     servers: dict[str, Server] = field(default_factory=dict)

@@ -1,6 +1,7 @@
 """neutron's Open vSwitch, DHCP and L3 agents have no dry run. So the repair's own comparisons judge its result.
 
 A second repair must find no reason to keep an agent stopped, and must leave as it is every table that a machine shows.
+It infers no security group: the forward model compares what the repaired rows admit with each running port's flows.
 """
 
 from collections.abc import Iterator, Sequence
@@ -42,7 +43,7 @@ def unlike_the_hosts(work: Work, scratch: Scratch, behind: Sequence[str]) -> Ite
     """It changes the scratch server, so it comes last."""
     Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
     # No service has run on this repair's result, so its locks and its leap say nothing of what a host has missed.
-    hosts_behind, work.leaps = set(behind), 2
+    hosts_behind, work.leaps, work.is_verifying = set(behind), 2, True
     work.servers = {vm: replace(each, was_locked=each.host in hosts_behind) for vm, each in work.servers.items()}
     work.script = sql.Script()
     segments = Segments(work)

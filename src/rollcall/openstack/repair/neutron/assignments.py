@@ -8,12 +8,14 @@ from rollcall.model.tables import ANY_SUBNET, gathered
 from rollcall.openstack.repair.evidence import Address, Fact
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.networks import Subnet
+from rollcall.openstack.repair.neutron.pairs import Pairs
 from rollcall.openstack.repair.work import Doubt, Topic, Work
 
 
 class Assignments:
     def __init__(self, work: Work, addresses: Addresses) -> None:
         self.work, self.addresses, self.sql = work, addresses, addresses.sql
+        self.pairs = Pairs(work, addresses)
         self._pairs: dict[tuple[str, str], set[str]] = {}  # The MACs with which a port may use an address.
         self._paired: set[tuple[str, str]] = set()  # Each port with its pairs' MACs, and `/0` as agents say it.
         for pair in work.databases.one("neutron").rows(schema.AddressPair):
@@ -214,9 +216,17 @@ class Assignments:
         return mac in macs if mac else bool(macs)
 
     def _check_pair(self, row: schema.Port, ip: str, mac: str) -> None:
-        if not self._passes(row, ip, mac):
+        """Give a stopped port a pair that it had, if running ports still admit that as the port's."""
+        if self._passes(row, ip, mac):
+            return
+        fact, is_listed = self.work.evidence.ports.get(row.id, Fact()), self.pairs.is_listed(row, ip)
+        if is_listed:
+            self._allow(row, ip, mac)
+        if is_listed and self.work.evidence.has_blind_spot:
+            self._doubt(row, fact, f"has a pair for {ip}, which may be an unseen port's by now", Doubt.LEFTOVER)
+        elif not is_listed:  # Unless hosts show that it has gone, the lock must last: no later repair sees the pair.
             why = f"has no pair for {ip}, which it could use when its VM stopped"
-            self._doubt(row, self.work.evidence.ports.get(row.id, Fact()), why, Doubt.LEFTOVER)
+            self._doubt(row, fact, why, Doubt.INEXACT if is_listed is None else Doubt.LEFTOVER)
 
     def _allow(self, row: schema.Port, ip: str, mac: str) -> None:
         """The address or range is in use, so the firewall must go on letting it pass."""
@@ -227,10 +237,9 @@ class Assignments:
                 "/0"
             }:  # Its own MAC is only one of those that may be meant.
                 self._lacks_pair(row, fact, ip)
-            pair = {"port_id": row.id, "mac_address": mac or own, "ip_address": ip}
             # neutron refuses every update of a port that has a pair and no port security.
             if fact["owner"] != "dhcp" and fact["firewall"] != "off":
-                self.sql.insert("allowedaddresspairs", pair, unless=pair)
+                self.pairs.add(row.id, mac or own, ip)
             self.work.note(Topic.LOST, f"Port {row.id} may use {ip}, but is not known to own it.")
 
 

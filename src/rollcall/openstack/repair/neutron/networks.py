@@ -12,7 +12,7 @@ from rollcall.backup.openstack import schema
 from rollcall.model import dhcp
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.ids import subnet_id
-from rollcall.openstack.repair.entries import dumped, lost, made_safe, seen
+from rollcall.openstack.repair.entries import dumped, lost, made_safe, seen, withheld
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.sql import NOW, Columns, Raw, Writer
 from rollcall.openstack.repair.work import Doubt, Topic, Work, derived_id
@@ -456,15 +456,32 @@ class Networks:
         self.sql.update("subnets", {"id": subnet.id}, {"gateway_ip": gateway or None})
         siblings = self.subnets[subnet.space]
         siblings[siblings.index(subnet)] = dataclasses.replace(subnet, gateway=gateway)
-        for pool in self._pools.get(subnet.id, ()) if gateway else ():
-            base = int(subnet.range.network_address)
-            first, taken, last = (int(ipaddress.ip_address(ip)) - base for ip in (pool.first_ip, gateway, pool.last_ip))
+        if gateway:
+            self._split_pool(subnet, gateway)
+
+    def take_from_pools(self, subnet: Subnet, ip: str, why: str) -> None:
+        """Keep neutron from choosing an address for another port once the one that has it is deleted."""
+        about = f"{ip} is in no pool of subnet {subnet.id}: {why}"
+        self.work.script.about(about)
+        if not subnet.is_stateless and self._split_pool(subnet, ip):
+            pools = sorted(self._pools[subnet.id], key=lambda pool: ipaddress.ip_address(pool.first_ip))
+            spans = [[pool.first_ip, pool.last_ip] for pool in pools]
+            self.work.note(Topic.HELD_ADDRESSES, about, withheld("subnet", subnet.id, allocation_pools=spans))
+
+    def _split_pool(self, subnet: Subnet, ip: str) -> bool:
+        """Leave the address out of the subnet's pools, and return whether one had it."""
+        base = int(subnet.range.network_address)
+        for pool in self._pools[subnet.id]:
+            first, taken, last = (int(ipaddress.ip_address(each)) - base for each in (pool.first_ip, ip, pool.last_ip))
             if first <= taken <= last:
+                self._pools[subnet.id].remove(pool)
                 self.sql.delete("ipallocationpools", {"subnet_id": subnet.id, "first_ip": pool.first_ip})
                 self.sql.delete("ipamallocationpools", {"ipam_subnet_id": subnet.ipam, "first_ip": pool.first_ip})
                 for low, high in ((first, taken - 1), (taken + 1, last)):
                     if low <= high:
                         self._add_pool(subnet, str(subnet.range[low]), str(subnet.range[high]))
+                return True
+        return False
 
     def _add_subnet(self, subnet: Subnet, ipv6_mode: str, *, has_dhcp: bool) -> None:
         self.subnets[subnet.space].append(subnet)
@@ -498,6 +515,7 @@ class Networks:
 
     def _add_pool(self, subnet: Subnet, first: str, last: str) -> None:
         pool = {"id": derived_id("pool", subnet.id, first), "first_ip": first, "last_ip": last}
+        self._pools[subnet.id].append(schema.Pool(subnet.id, first, last))
         self.sql.insert("ipallocationpools", {**pool, "subnet_id": subnet.id})
         if subnet.ipam:
             self.sql.insert("ipamallocationpools", {**pool, "ipam_subnet_id": subnet.ipam})

@@ -48,8 +48,8 @@ class Ports:
             if (leases := work.evidence.leases_if_unseen(port.id, port.network_id, port.mac_address))
             and port.device_owner.partition(":")[0] in ("", "compute")
         }
-        self.bindings, self.security = Bindings(work, networks), Security(work, networks, addresses, self._leases)
-        self.assignments = Assignments(work, addresses)
+        self.bindings, self.assignments = Bindings(work, networks), Assignments(work, addresses)
+        self.security = Security(work, addresses, self.assignments.pairs)
         self.plugged: dict[str, list[Plugged]] = defaultdict(list)  # By VM.
         self.added: dict[str, schema.Port] = {}
         self._stand_ins: set[str] = set()
@@ -83,7 +83,7 @@ class Ports:
         for port, fact in reported.items():
             self._guard(port, fact)
         self._add_stand_ins([fact for port, fact in reported.items() if port not in self.rows and self._is_novas(fact)])
-        self.security.compare(sorted(self._stand_ins))
+        self.security.compare(self.rows | self.added, self._stand_ins)
         self._keep_networks()
         self._withhold_spare(reported)
 

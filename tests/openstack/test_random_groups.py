@@ -1,0 +1,149 @@
+"""Tenants change their groups at random after the dump. The repair opens nothing, and running ports lose nothing.
+
+`ROLLCALL_SEEDS=FIRST:END` runs other seeds.
+"""
+
+import copy
+import os
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
+from tests.openstack.simulated_repair import Database, export, repair, vm_of
+
+SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
+
+
+class Incident:
+    def __init__(self, seed, folder, calls):
+        self.folder, self.random = folder, Random(seed)
+        self.tenants = Tenants(self.random, Neutron(), lags=calls and seed % 2)
+        self.tenants.begin()
+        self.dumped = copy.deepcopy(self.tenants.cloud)
+        self.database = Database(self.dumped)
+        self.tenants.work(calls)
+        self.lost = self.machines = self.tenants.cloud
+        self.dark = HOSTS[0] if calls and seed % 3 == 0 else ""
+        running = {name: port for name, port in self.lost.ports.items() if port.is_running}
+        self.reports = {name: self.lost.reported(port) for name, port in running.items()}
+        self.flows = {name: self.lost.passed(self.lost.rules(it.groups), it.host) for name, it in running.items()}
+
+    def repair(self):
+        """Apply a repair that neither holds a host nor fails its verification, and return what neutron then has."""
+        evidence = export(self.folder, self.database, self.machines, self.reports, self.dark)
+        self.work = repair(self.database, evidence, self.machines)
+        assert not self.work.stopped
+        self.database.leap()
+        self.database.apply(self.work.script)
+        assert not repair(self.database, evidence, self.machines, is_verifying=True, leaps=2).stopped
+        self.database.locked = set(self.work.doubts)
+        return self.database.cloud(self.machines)
+
+    def check_running_ports(self, now, truth):
+        held = {
+            peer for port in self.machines.ports.values() for it in (*port.ips, *port.pairs) for peer in covered(it)
+        }
+        for name, flows in self.flows.items():
+            if self.machines.ports[name].host != self.dark:
+                passed, meant = (each.passed(each.rules(each.ports[name].groups)) for each in (now, truth(name)))
+                assert not passed - meant - flows, f"{name} gains"
+                assert not {each for each in flows - passed if each[2] in held or each[2] not in POOL}, f"{name} loses"
+                if not self.dark:  # No later port may be admitted just for its address.
+                    free = set(self.database.pool()) - {
+                        ip for port in (*now.ports.values(), *self.machines.ports.values()) for ip in port.ips
+                    }
+                    assert not {each for each in passed - meant if each[2] in free}, f"{name} would admit a stranger"
+
+    def check_what_starts_later(self, now):
+        """A stopped or spare port admits nobody whom the lost database shut out, and a new one no such outsider."""
+        idle = {name for name in now.ports.keys() & self.lost.ports.keys() if name not in self.flows}
+        ports = [(now.ports[it], self.lost.ports[it]) for it in idle if vm_of(it) not in self.work.doubts]
+        cases = [(port.groups, was.groups, {*port.ips, *port.pairs}) for port, was in ports]
+        cases += [({group}, {group}, ()) for group in now.groups.keys() & self.lost.groups.keys()]
+        unseen = {it for name, port in now.ports.items() if self._is_unseen(name) for it in port.groups}
+        for groups, meant, own in cases:
+            for group in groups - unseen:
+                for rule in now.rules([group]):
+                    if rule.direction == "ingress" and (own or rule.remote != f"@{group}"):
+                        more = now.passed([rule]) - self.lost.passed(self.lost.rules(meant))
+                        more = {each for each in more if not any(each[2] in covered(it) for it in own)}
+                        assert not more or self._shows(now, group, rule), f"{group} opens {rule}"
+
+    def _is_unseen(self, name):
+        port = self.lost.ports.get(name)
+        return self.dark and (port is None or port.host == self.dark)
+
+    def _shows(self, now, group, rule):
+        """Whether a running member passes all that, so that no host tells this cloud from one that kept the rule."""
+        members = (name for name, port in now.ports.items() if group in port.groups and name in self.flows)
+        return any(now.passed([rule]) <= self.flows[name] for name in members)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
+    incident = Incident(seed, tmp_path, calls=(3, 8, 8, 20, 20)[seed % 5])
+    now = incident.repair()
+    incident.check_running_ports(now, lambda _: incident.lost)
+    incident.check_what_starts_later(now)
+
+
+@pytest.mark.parametrize("seed", [seed for seed in SEEDS if seed % 3 == 0])
+def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
+    """The other hosts have followed the first repair, and tenants have gone on working."""
+    incident = Incident(seed, tmp_path, calls=12)
+    first, lost, tenants = incident.repair(), incident.lost, incident.tenants
+    isolated = {name: port for name, port in lost.ports.items() if port.host == incident.dark}
+    tenants.cloud, tenants.lags = copy.deepcopy(first), False
+    tenants.frozen = {
+        incident.dark,
+        *isolated,
+        *(name for name in first.ports if not lost.ports.get(name, first.ports[name]).host),
+    }
+    tenants.pool = [ip for ip in incident.database.pool() if all(ip not in it.ips for it in lost.ports.values())]
+    tenants.work(seed % 4)
+    incident.database.follow(first, used := tenants.cloud)
+    spare = {name: port for name, port in lost.ports.items() if not port.host}
+    incident.machines = Neutron(ports={name: it for name, it in used.ports.items() if it.host} | spare | isolated)
+    for name in incident.flows.keys() - isolated.keys():
+        del incident.flows[name], incident.reports[name]
+    for name, port in used.ports.items():
+        if port.is_running and name not in isolated:
+            incident.flows[name], incident.reports[name] = used.passed(used.rules(port.groups)), used.reported(port)
+    incident.database.locked |= {vm_of(name) for name in isolated}
+    incident.dark = ""
+    now = incident.repair()
+    meant = with_additions(lost, first, used)
+    for name, port in isolated.items():
+        for stand_in in (each for each in used.ports.values() if each.ips == port.ips):
+            meant.ports[name].groups |= stand_in.groups - lost.groups.keys()
+        used.ports[f"{name} then"] = replace(port, groups=port.groups & used.groups.keys())
+    incident.check_running_ports(now, lambda name: meant if name in isolated else used)
+
+
+def with_additions(lost, first, used):
+    """What an isolated port is meant to have: the lost database, and all that tenants have added since."""
+    meant = copy.deepcopy(lost)
+    for name, group in used.groups.items():
+        had = first.groups[name].rules if name in first.groups else {}
+        rules = {key: rule for key, rule in group.rules.items() if key not in had}
+        meant.groups.setdefault(name, Group(group.project)).rules |= rules
+    for name, port in used.ports.items():  # Tenants may also name the groups that the first repair made.
+        is_changed = port != first.ports.get(name)
+        meant.ports[f"{name} now"] = port if is_changed else replace(port, groups=port.groups - lost.groups.keys())
+    return meant
+
+
+@pytest.mark.parametrize("seed", SEEDS[::8])
+def test_running_ports_keep_their_groups_if_nothing_has_changed(seed, tmp_path):
+    incident = Incident(seed, tmp_path, calls=0)
+    now = incident.repair()
+    for name in incident.flows:
+        port, was = now.ports[name], incident.lost.ports[name]
+        assert port == was and now.rules(port.groups) == incident.lost.rules(was.groups)
+    for withheld in incident.work.withheld.values():
+        incident.database.apply(withheld.script)
+        incident.database.apply(withheld.script)
+    back = incident.database.cloud(incident.lost)
+    assert back.ports == incident.lost.ports and back.groups.items() >= incident.lost.groups.items()
