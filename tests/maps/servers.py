@@ -34,7 +34,8 @@ def installed(engine):
 class Server:
     """`client` takes a script on its standard input, and `dumper` prints a dump."""
 
-    def __init__(self, url, client, dumper, options):
+    def __init__(self, url, client, dumper, options, environment=None):
+        self.environment = environment
         self.url, self.client, self.dumper, self.options = url, client, dumper, options
 
     def dump(self, path, *options):
@@ -59,7 +60,7 @@ def server(engine, path):
     elif engine == "postgresql":
         with postgres.empty_database() as made:
             url, programs = made.environment["ROLLCALL_DATABASE_URL"], postgres.programs()
-            yield Server(url, [programs / "psql", "-XAt", url], [programs / "pg_dump", url], ["--database", url])
+            yield Server(url, [programs / "psql", "-XAt", url], [programs / "pg_dump", url], ["--database", url], made.environment)
     else:
         with confined.empty_database(getattr(confined, engine)(), "panel") as (made, client):
             client.execute(["CREATE DATABASE panel;"], "creating it")
