@@ -60,7 +60,13 @@ def server(engine, path):
     elif engine == "postgresql":
         with postgres.empty_database() as made:
             url, programs = made.environment["ROLLCALL_DATABASE_URL"], postgres.programs()
-            yield Server(url, [programs / "psql", "-XAt", url], [programs / "pg_dump", url], ["--database", url], made.environment)
+            yield Server(
+                url,
+                [programs / "psql", "-XAt", url],
+                [programs / "pg_dump", url],
+                ["--database", url],
+                made.environment,
+            )
     else:
         with confined.empty_database(getattr(confined, engine)(), "panel") as (made, client):
             client.execute(["CREATE DATABASE panel;"], "creating it")

@@ -82,6 +82,15 @@ def test_a_dump_that_is_cut_off_is_refused(site, tmp_path):
             reading(map, tmp_path / "cut")
 
 
+def test_a_dump_may_lack_the_rows_only_of_tables_that_the_map_does_not_name(site, tmp_path):
+    engine, server, map, plain = site
+    if not (option := {"postgresql": "--exclude-table-data=", "mariadb": "--ignore-table-data=panel."}.get(engine)):
+        pytest.skip("its dumps have no such option")
+    assert reading(map, server.dump(tmp_path / "dump", f"{option}events")) == reading(map, plain)
+    with pytest.raises(BadInput, match="table volumes, but leaves out its rows"):
+        reading(map, server.dump(tmp_path / "dump", f"{option}volumes"))
+
+
 def test_a_dump_can_write_no_file_and_run_no_program(site, tmp_path_factory):
     engine, _, map, plain = site
     (folder := tmp_path_factory.mktemp("open")).chmod(0o777)
@@ -108,7 +117,7 @@ def test_a_dump_can_write_no_file_and_run_no_program(site, tmp_path_factory):
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
 def test_the_server_does_not_run_as_root(site):
     engine, *_, plain = site
-    with ENGINES[engine].restored(plain, "") as scratch:
+    with ENGINES[engine].restored(plain, "", bool) as scratch:
         socket = scratch.environment.get("PGHOST") or scratch.environment.get("MYSQL_UNIX_PORT")
         assert engine == "sqlite" or os.stat(socket).st_uid != 0
 

@@ -11,6 +11,7 @@ from typing import ClassVar, NamedTuple
 
 from rollcall.common.display import one_line
 from rollcall.database.splitting import Lexis
+from rollcall.database.unpacking import NeedsRows
 from rollcall.model.errors import BadInput
 
 Value = str | int | None
@@ -160,7 +161,7 @@ class Scratch(NamedTuple):
 class Engine(NamedTuple):
     lexis: Lexis
     # Takes a dump, and the name of the database if it has several.
-    restored: Callable[[Path, str], AbstractContextManager[Scratch]]
+    restored: Callable[[Path, str, NeedsRows], AbstractContextManager[Scratch]]
     applying: str  # The command that runs `{script}` on `{database}`.
 
 

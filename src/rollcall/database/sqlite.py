@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rollcall.database.session import Cells, Column, Counter, Scratch, Session, SqlError, Table, as_text
 from rollcall.database.splitting import Lexis, up_to
-from rollcall.database.unpacking import cut_off, opened
+from rollcall.database.unpacking import NeedsRows, cut_off, opened
 from rollcall.model.errors import BadInput
 
 LEXIS = Lexis(r"""['"`[]""", {"[": up_to("]")})
@@ -123,7 +123,7 @@ def connected(path: Path, mode: str = "rw") -> Iterator[Sqlite]:
 
 
 @contextmanager
-def restored(dump: Path, database: str) -> Iterator[Scratch]:
+def restored(dump: Path, database: str, needs_rows: NeedsRows) -> Iterator[Scratch]:
     """Yields a copy of a database's file, or what the text of `.dump` makes."""
     with tempfile.TemporaryDirectory(prefix="rollcall-") as folder:
         path = Path(folder, "scratch.db")

@@ -20,6 +20,7 @@ OPENING = "/*!40101 SET @OLD_SQL_MODE="
 FORMS = "plain, compressed with gzip, bzip2, xz or zstd, or in a tar archive"
 DAMAGE = (OSError, zlib.error, lzma.LZMAError, tarfile.TarError)  # A file that is cut off raises EOFError instead.
 _HEAD_BYTES = 1 << 20
+NeedsRows = Callable[[str], bool]  # Whether a dump must have all rows of this table. Many leave out their logs'.
 XBSTREAM = b"XBSTCK01"
 # By their first bytes. Arrow's reader of zstd tells when a file is cut off, and that of `zstandard` does not.
 _DECOMPRESSORS: dict[bytes | tuple[bytes, ...], Callable[[Any], Any]] = {

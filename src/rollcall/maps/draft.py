@@ -44,7 +44,7 @@ _SIMPLE = re.compile(r"[\w.]+", re.ASCII)
 def draft(dump: Path, database: str) -> Iterator[str]:
     """Yields the lines of a map that is yet to be finished."""
     engine = engine_of(dump)
-    with ENGINES[engine].restored(dump, database) as scratch, scratch.connect() as session:
+    with ENGINES[engine].restored(dump, database, lambda table: False) as scratch, scratch.connect() as session:
         tables, counters = session.tables(), session.counters()
         yield f"{MARK} map 1 {engine}"
         yield "-- A draft, guessed from names. Check each line, replace each TODO, and run `rollcall map check`."

@@ -27,7 +27,16 @@ READS = {
 }
 ID = {"subnets": "subnet", "vms": "vm", "ports": "port", "volumes": "volume"}  # Of the rows that may get new ids.
 # What a rehearsal plants, but that some applications cannot have.
-OPTIONAL_KINDS = ("new-host", "new-subnet", "new-project", "second-card", "reused-mac", "second-volume", "detach")
+OPTIONAL_KINDS = (
+    "new-host",
+    "new-subnet",
+    "new-project",
+    "second-card",
+    "moved-card",
+    "reused-mac",
+    "second-volume",
+    "detach",
+)
 _MOST_EVIDENCE = 10
 _HEADING = re.compile(r"\s*--\s*rollcall:\s*(\S*)\s*(.*?)\s*", re.IGNORECASE | re.DOTALL)
 _READ = re.compile(r"(\w+)(?:, *ids from (\S+)\.([^\s.]+))?")
@@ -98,6 +107,9 @@ class Map:
 
     def all(self, kind: str) -> list[Section]:
         return [section for section in self.sections if section.kind == kind]
+
+    def mentions(self, table: str) -> bool:
+        return any(section.mentions(table) for section in self.sections)
 
     def steps_with(self, table: str) -> str:
         """Returns the names of the repair's sections that mention a table, or that there are none."""

@@ -196,8 +196,12 @@ class _Planner:
             return
         recorded = (each.port for each in live or holders if self._row("ports", each.port) and not is_disputed)
         ports, had = sorted(set(recorded)) if self._dump.has("ips", "port") else [], {each.port for each in old}
-        if not ports and old and not any(self._row("ports", port)["vm"] for port in had):
-            return  # No VM has it, on either side.
+        if not ports and old:
+            owners = {self._row("ports", port)["vm"] for port in had} - {""}
+            if not owners or any(self._fact("ports", each.port)["vm"] for each in live):
+                for vm in owners:
+                    self._lock("vms", vm, f"its address {key[1]} is on a card that is left out")
+                return
         is_shared = self._dump.has("ips", "shared") and any(each.shared for each in live)
         if is_shared and old and all(each.shared for each in old):
             for port in (port for port in ports if port not in had):

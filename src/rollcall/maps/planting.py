@@ -23,7 +23,7 @@ _SILENT = {"state": "unknown", "reason": "unreachable"}
 
 def planted(evidence: Evidence, dump: Reading, never: Collection[str]) -> tuple[Evidence, list[str]]:
     """Returns the evidence with the differences, and the kinds for which the cloud has too few running VMs."""
-    garden = _Garden(evidence, dump)
+    garden = _Garden(evidence, dump, never)
     plants = {
         "silent": garden.silence,
         "deleted": garden.delete_and_reuse_its_address,
@@ -39,7 +39,7 @@ def planted(evidence: Evidence, dump: Reading, never: Collection[str]) -> tuple[
     }
     if not garden.spare:
         return garden.evidence, ["new", *plants]
-    garden.add_vms(never)
+    garden.add_vms()
     garden.start()
     lacking = [kind for kind in plants if kind not in never][len(garden.spare) :]
     # Each takes a VM of its own. The one that has most to show goes to the detach.
@@ -49,10 +49,10 @@ def planted(evidence: Evidence, dump: Reading, never: Collection[str]) -> tuple[
 
 
 class _Garden:
-    def __init__(self, evidence: Evidence, dump: Reading) -> None:
+    def __init__(self, evidence: Evidence, dump: Reading, never: Collection[str]) -> None:
         rows = {table: dict(each) for table, each in evidence.rows.items()}
         self.evidence = replace(evidence, rows=rows, ips=dict(evidence.ips), attachments=dict(evidence.attachments))
-        self._dump, self._rows, self._serial = dump, rows, count(1)
+        self._dump, self._rows, self._never, self._serial = dump, rows, never, count(1)
         self._ports = grouped((port for port in rows["ports"].values() if port["port"] in dump.rows["ports"]), "vm")
         self._disks = grouped((row for key, row in evidence.attachments.items() if key in dump.attachments), "vm")
         self._addresses: dict[str, list[Pair]] = {}
@@ -138,12 +138,16 @@ class _Garden:
             self._new_disk(vm, disk)
         return vm
 
-    def add_vms(self, never: Collection[str]) -> None:
-        model = self._model
+    def add_vms(self) -> None:
+        model, never = self._model, self._never
         self._new_vm(name=AWKWARD)
         self._new_vm(name=self._dump.rows["vms"][model["vm"]]["name"] or "twin", power="stopped")
         self._new_vm(project="", power="paused")
         self._new_vm(state="unknown", reason="unreachable")
+        for subnet, _ in self._keys(model)[: self._dump.has("ips", "shared")]:
+            cards = [self._new_card(self._new_vm(has_card=False), self._ports[model["vm"]][0]) for _ in range(2)]
+            for ip in islice(self._free(subnet), 1):
+                self.evidence.ips[subnet, ip] = tuple(Holder(card["port"], True, "live") for card in cards)
         if "new-project" not in never:
             self._new_vm(project=self._like(model["project"] or "project"))
         if "new-host" not in never:
@@ -183,10 +187,13 @@ class _Garden:
 
     def delete_and_reuse_its_address(self, vm: Row) -> None:
         self._set_standing(vm, "reserved", state="absent")
+        heir = self._new_vm(has_card=False)
         for port in self._ports[vm["vm"]][:1]:
-            card = self._new_card(self._new_vm(has_card=False), port, is_addressed=False)
+            card = self._new_card(heir, port, is_addressed=False)
             for key in self._addresses.get(port["port"], ()):
                 self.evidence.ips[key] = (Holder(card["port"], state="live"),)
+        for disk in self._disks[vm["vm"]][: "detach" not in self._never]:
+            self.evidence.attachments[disk["volume"], heir["vm"]] = disk.but(vm=heir["vm"])
 
     def delete_and_reuse_its_mac(self, vm: Row) -> None:
         self._set_standing(vm, "reserved", state="absent")
@@ -211,8 +218,14 @@ class _Garden:
         self._change(vm, power="stopped")
 
     def rename(self, vm: Row) -> None:
-        if "name" in reported("vms", vm, self._dump):
-            self._change(vm, name=f"2 {AWKWARD}")
+        """It also gets another owner if machines tell of those, and its card another network."""
+        others = (each["project"] for each in self._running if each["project"] not in ("", vm["project"]))
+        values = {"name": f"2 {AWKWARD}", "project": next(others, vm["project"])}
+        self._change(vm, **{column: values[column] for column in values.keys() & reported("vms", vm, self._dump)})
+        for port in self._ports[vm["vm"]][: "moved-card" not in self._never]:
+            networks = (row["network"] for row in self._dump.rows["subnets"].values())
+            network = next((each for each in networks if each not in ("", port["network"])), port["network"])
+            self._rows["ports"][port["port"]] = port.but(network=network, from_backup="")
 
     def detach(self, vm: Row) -> None:
         for disk in self._disks[vm["vm"]][-1:]:

@@ -62,7 +62,8 @@ def test_from_a_stale_dump_to_the_panels_next_vm(hv1, hv2):
             new.must(folder / "repair/verified.sql")
             site.run("handback", "--repair", folder / "repair", "--watch", 0, "--out", folder / "back", *new.options)
         finally:
-            site.__exit__()
+            hv1.stop("agent")
+            site.controller.halt()
 
         states = dict((repaired := Panel(new.url)).run(STATES))
         expected = {1: "running", 2: "stopped", 3: "stopped", 4: "held", 5: "running", 6: "stopped"}

@@ -15,6 +15,7 @@ from rollcall.database.mysql.parts import Parts
 from rollcall.database.mysql.session import connected, require_driver
 from rollcall.database.processes import OWNER, serving, set_up, unprivileged_folder
 from rollcall.database.session import Scratch, several_databases
+from rollcall.database.unpacking import NeedsRows
 from rollcall.model.errors import RollcallError
 
 _DEFINER = re.compile(r"\bDEFINER=`(?:[^`]|``)*`(?:@`(?:[^`]|``)*`)?")
@@ -60,12 +61,12 @@ def empty_database(make: Make, name: str, dump_bytes: int = 0) -> Iterator[tuple
 
 
 @contextmanager
-def restored(find_make: Callable[[], Make], dump: Path, database: str) -> Iterator[Scratch]:
+def restored(find_make: Callable[[], Make], dump: Path, database: str, needs_rows: NeedsRows) -> Iterator[Scratch]:
     """Yields the dump's only database, or the one that is named."""
     make = find_make()
     with tempfile.TemporaryFile() as spool:
         parts = Parts(spool, [database] if database else ())
-        parts.add(dump)
+        parts.add(dump, needs_rows=needs_rows)
         if len(parts.databases) != 1:
             raise several_databases(dump, parts.databases or sorted(parts.left_out))
         parts.rewrite(partial(_DEFINER.sub, ""))

@@ -12,6 +12,7 @@ import zstandard
 from rollcall.common.display import one_line
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.statements import SERVERS_OWN, Piece, SeemsLimited, never, read_pieces
+from rollcall.database.unpacking import NeedsRows
 from rollcall.model.errors import BadInput
 
 PORTION_BYTES = 16 << 20
@@ -61,10 +62,12 @@ class Parts:
         self.routines: dict[Path, list[str]] = {}  # A trigger must not fire for the dump's rows.
         self._spool, self._only, self._prefix = spool, only, prefix
 
-    def add(self, dump: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never) -> None:
+    def add(
+        self, dump: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never, needs_rows: NeedsRows = bool
+    ) -> None:
         session: list[str] = []
         used, compressor = None, zstandard.ZstdCompressor(1)
-        for piece in read_pieces(dump, unchecked=unchecked, seems_limited=seems_limited):
+        for piece in read_pieces(dump, unchecked=unchecked, seems_limited=seems_limited, needs_rows=needs_rows):
             text = f"{piece.text};\n"
             scripts = self.definitions.setdefault(piece.path, []), self.routines.setdefault(piece.path, [])
             if not piece.in_routine and (_OF_SESSION.match(text) or _SETTING.match(text)):

@@ -15,7 +15,7 @@ from operator import itemgetter
 from pathlib import Path
 
 from rollcall.database.files import NEEDS_A_MAP
-from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, cut_off, texts
+from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, NeedsRows, cut_off, texts
 from rollcall.model.errors import BadInput
 
 CHUNK = 1 << 20
@@ -151,19 +151,24 @@ def read_dump(
     return (each for each in _read(path, wanted, unchecked, seems_limited) if isinstance(each, Statement))
 
 
-def read_pieces(path: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never) -> Iterator[Piece]:
+def read_pieces(
+    path: Path, *, unchecked: bool = False, seems_limited: SeemsLimited = never, needs_rows: NeedsRows = bool
+) -> Iterator[Piece]:
     """Yield every statement. As above, only the end shows that the dump is whole."""
-    return (
-        each for each in _read(path, {}, unchecked, seems_limited, wants_all=not unchecked) if isinstance(each, Piece)
-    )
+    pieces = _read(path, {}, unchecked, seems_limited, None if unchecked else needs_rows)
+    return (each for each in pieces if isinstance(each, Piece))
 
 
 def _read(
-    path: Path, wanted: Mapping[str, Wanted], unchecked: bool, seems_limited: SeemsLimited, wants_all: bool = False
+    path: Path,
+    wanted: Mapping[str, Wanted],
+    unchecked: bool,
+    seems_limited: SeemsLimited,
+    needs_rows: NeedsRows | None = None,
 ) -> Iterator[Statement | Piece]:
     try:
         for name, text in texts(path):
-            yield from _Reader(name, wanted, unchecked, seems_limited, wants_all).read(text)
+            yield from _Reader(name, wanted, unchecked, seems_limited, needs_rows).read(text)
     except EOFError:
         raise _cut_off(path) from None
     except DAMAGE as error:
@@ -176,13 +181,18 @@ def _cut_off(path: Path) -> BadInput:
 
 class _Reader:
     def __init__(
-        self, path: Path, wanted: Mapping[str, Wanted], unchecked: bool, seems_limited: SeemsLimited, wants_all: bool
+        self,
+        path: Path,
+        wanted: Mapping[str, Wanted],
+        unchecked: bool,
+        seems_limited: SeemsLimited,
+        needs_rows: NeedsRows | None,
     ) -> None:
         self.path = path
         self.wanted = wanted
         self.unchecked = unchecked
         self.seems_limited = seems_limited
-        self.wants_all = wants_all  # Every table must have all of its rows.
+        self.needs_rows = needs_rows  # Only if every statement is wanted.
         self.database = ""
         self.columns: dict[tuple[str, str], list[str]] = {}
         self.line = 1
@@ -214,9 +224,8 @@ class _Reader:
         if self._after_comments(rest) < len(rest) or self.is_open or self.awaits_last_comment:
             raise _cut_off(self.path)
 
-    @property
-    def _needs_every_row(self) -> bool:
-        return self.wants_all and self.database not in SERVERS_OWN
+    def _needs_every_row(self, table: str) -> bool:
+        return bool(self.needs_rows and self.needs_rows(table)) and self.database not in SERVERS_OWN
 
     def _after_comments(self, piece: str) -> int:
         comments = match.group() if (match := _COMMENTS.match(piece)) else ""
@@ -229,7 +238,7 @@ class _Reader:
         if named := _BANNER_DATABASE.search(comments):
             self.database = named[1]
         filtered = _FILTERED.findall(comments)
-        if filtered and (self._needs_every_row or (not self.unchecked and self.wanted.keys() & filtered)):
+        if any(map(self._needs_every_row, filtered)) or (not self.unchecked and self.wanted.keys() & filtered):
             raise self._partial("was made with --where, so it may lack rows")
         for table in _ANNOUNCED.findall(comments):
             self._announce(table)
@@ -245,7 +254,7 @@ class _Reader:
         elif create := _CREATE.match(piece, start):
             self._fill("")
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
-            if self._needs_every_row and _HAS_OWN_ROWS.search(piece):
+            if self._needs_every_row(create[1]) and _HAS_OWN_ROWS.search(piece):
                 self.unfilled.add((self.database, create[1]))
             if self._is_wanted(create[1], columns):
                 self.unfilled.add((self.database, create[1]))
@@ -290,7 +299,7 @@ class _Reader:
 
     def _close(self) -> None:
         self._fill("")
-        if self.wants_all and self.unfilled and (self.announces or not self.counts):
+        if self.needs_rows and self.unfilled and (self.announces or not self.counts):
             raise self._partial(f"defines the table {min(self.unfilled)[1]}, but leaves out its rows")
         if self.announces and self.unfilled:
             raise BadInput(
@@ -309,7 +318,7 @@ class _Reader:
             raise self._partial(f"seems to have been made with a LIMIT: {len(longest)} tables end after {most:,} rows")
 
     def _partial(self, problem: str) -> BadInput:
-        way = "If you meant that" if self.wants_all else "As a backup only"
+        way = "If you meant that" if self.needs_rows else "As a backup only"
         next_step = f"Give a dump of every row. {way}, this one can be taken with --unchecked."
         return BadInput(f"{self.path} {problem}", next_step=next_step)
 

@@ -14,12 +14,13 @@ from rollcall.common.display import one_line
 from rollcall.database.postgres.session import Postgres
 from rollcall.database.session import SqlError, several_databases
 from rollcall.database.splitting import Lexis, Splitter, up_to
-from rollcall.database.unpacking import cut_off, opened
+from rollcall.database.unpacking import NeedsRows, cut_off, opened
 from rollcall.model.errors import BadInput
 
 LEXIS = Lexis(r"""(?<![\w$])[eE]'|['"]|(?<![\w$])\$(?:[^\W\d]\w*)?\$""", {"E'": up_to("'", escapes=True)})
 BANNER = re.compile(rb"^-- PostgreSQL database (?:cluster )?dump\r?$", re.MULTILINE)
 _COMPLETE = re.compile(rb"-- PostgreSQL database (?:cluster )?dump complete")
+_TABLE = re.compile(r'(?:CREATE (?:UNLOGGED )?TABLE|COPY) ((?:"[^"]*"|[^\s"])+)')
 _PORTION_BYTES = 1 << 17
 # Accounts, rights and places of the old server, and what only a superuser may do. None changes what a repair does.
 _LEFT_OUT = re.compile(
@@ -39,7 +40,7 @@ def is_archive(dump: Path) -> bool:
         return stream.peek().startswith((b"PGDMP", b"toc.dat\0"))
 
 
-def load(dump: Path, database: str, session: Postgres, programs: Path) -> str:
+def load(dump: Path, database: str, needs_rows: NeedsRows, session: Postgres, programs: Path) -> str:
     """Loads the dump's only database, or the one that is named, and returns its name if the dump gives that."""
     with _as_sql(dump, programs) if is_archive(dump) else opened(dump) as stream:
         loader = _Loader(dump, database, session, stream)
@@ -50,6 +51,9 @@ def load(dump: Path, database: str, session: Postgres, programs: Path) -> str:
         if database and loader.with_tables:
             raise several_databases(dump, loader.with_tables)
         raise BadInput(f"{dump} has no rows", next_step="Give a dump that was made without --schema-only.")
+    for table in filter(needs_rows, loader.uncopied if loader.copies else ()):
+        next_step = "Give a dump that was made without --exclude-table-data."
+        raise BadInput(one_line(f"{dump} defines the table {table}, but leaves out its rows"), next_step=next_step)
     return loader.loaded
 
 
@@ -81,7 +85,8 @@ def _as_sql(archive: Path, programs: Path) -> Iterator[IO[bytes]]:
 
 class _Loader:
     def __init__(self, dump: Path, wanted: str, session: Postgres, lines: Iterable[bytes]) -> None:
-        self.is_complete = self.has_rows = False
+        self.is_complete = self.has_rows = self.copies = False
+        self.uncopied: dict[str, None] = {}  # pg_dump writes a COPY even for an empty table.
         self.loaded = ""
         self.with_tables: dict[str, None] = {}
         self._dump, self._wanted, self._session, self._lines = dump, wanted, session, enumerate(lines, 1)
@@ -115,7 +120,9 @@ class _Loader:
 
     def _statement(self, text: str) -> None:
         is_wanted = not (self._wanted and self._current) or self._wanted == self._current
-        if text.startswith(("CREATE TABLE ", "CREATE UNLOGGED TABLE ")):
+        table = found[1].replace('"', "").removeprefix("public.") if (found := _TABLE.match(text)) else ""
+        if table and text.startswith("CREATE"):
+            self.uncopied |= {table: None} if is_wanted and "\nPARTITION BY " not in text else {}
             self.with_tables[self._current] = None
             self.loaded = self._current if is_wanted else self.loaded
             if not self._wanted and len(self.with_tables) > 1:
@@ -123,7 +130,8 @@ class _Loader:
         if text.startswith("COPY ") and text.endswith(" FROM stdin"):
             data = self._data()
             if is_wanted:
-                self.has_rows = True
+                self.has_rows = self.copies = True
+                self.uncopied.pop(table, None)
                 self._session.execute(text, data)
             for _ in data:
                 pass

@@ -12,6 +12,7 @@ from rollcall.database.postgres import dumps
 from rollcall.database.postgres.session import connected, require_driver
 from rollcall.database.processes import OWNER, serving, set_up, unprivileged_folder
 from rollcall.database.session import Scratch
+from rollcall.database.unpacking import NeedsRows
 from rollcall.model.errors import RollcallError
 
 _SETTINGS = (
@@ -51,10 +52,10 @@ def empty_database() -> Iterator[Scratch]:
 
 
 @contextmanager
-def restored(dump: Path, database: str) -> Iterator[Scratch]:
+def restored(dump: Path, database: str, needs_rows: NeedsRows) -> Iterator[Scratch]:
     """Yields the dump's database."""
     with empty_database() as scratch:
         with connected(scratch.environment["ROLLCALL_DATABASE_URL"]) as session:
-            name = dumps.load(dump, database, session, programs())
+            name = dumps.load(dump, database, needs_rows, session, programs())
             session.execute("ANALYZE")
         yield scratch._replace(database=name or database)
