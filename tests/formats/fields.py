@@ -4,6 +4,9 @@ import functools
 
 import msgspec
 
+from rollcall.replica.columns.column import view
+from rollcall.replica.facts.rows.reported import FORGOTTEN
+
 
 def _default(field):
     return field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
@@ -43,3 +46,24 @@ def declared(*kinds):
         waiting += (getattr(kind, name) for name in ("item_type", "value_type") if hasattr(kind, name))
         waiting += (*getattr(kind, "types", ()), *getattr(kind, "item_types", ()))
     return found
+
+
+def _only(value, known):
+    if isinstance(value, msgspec.Struct):
+        kind = type(value).__name__
+        return {
+            name: _only(getattr(value, name), known) for name in value.__struct_fields__ if f"{kind}.{name}" in known
+        }
+    if hasattr(value, "items"):
+        return {key: _only(each, known) for key, each in value.items()}
+    return [_only(each, known) for each in value] if isinstance(value, list | tuple) else value
+
+
+def stored(world, known):
+    """Returns a ledger's rows and state as plain values, with only the `known` fields, which an earlier release had."""
+    claims = world.claims
+    kept = {table: (view(status) != FORGOTTEN).nonzero()[0].tolist() for table, status in claims.status.items()}
+    rows = {
+        table: [(*row[1:], claims.provenance(table, row)) for row in claims.at(table, kept[table])] for table in kept
+    }
+    return _only({"state": world.state, "rows": rows}, known)

@@ -11,7 +11,7 @@ from rollcall.replica.facts import entries
 from rollcall.replica.formats import snapshot, upgrade
 from rollcall.replica.formats.snapshot import MAGIC
 from rollcall.replica.formats.upgrade import PROPOSE_AGAIN_S, Handover, Upgrade
-from tests.formats.test_last_release import HISTORIES
+from tests.formats import histories
 
 (SNAPSHOT,) = Path(__file__).parent.glob("0.4.0/store-snapshot/log/*.snapshot")
 COLD = 97  # The next entry.
@@ -74,25 +74,31 @@ def agreed(replicas, index):
     return handover
 
 
+@pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
 @pytest.mark.parametrize("leader", [0, -1])
-def test_replicas_of_0_5_0_agree_wherever_their_snapshots_are(tmp_path, leader):
-    history, replicas = max(HISTORIES, key=lambda each: len(each.snapshots)), []
+def test_replicas_of_a_recent_release_agree_wherever_their_snapshots_are(tmp_path, release, leader):
+    history, replicas = max(histories.load(Path(__file__).parent / release), key=lambda each: len(each.snapshots)), []
     for start in (0, *history.snapshots):
         replicas.append(replica := Upgrade())
         if start:
             (tmp_path / str(start)).write_bytes(history.snapshots[start])
             assert replica.takes_snapshot(tmp_path / str(start))
-        for entry in history.entries[start:]:
-            replica.take(log.Entry(*entry))
+        for index, term, kind, data in history.entries[start:]:
+            replica.take(log.Entry(index, term, kind, memoryview(bytearray(data))))  # As a large one comes.
     assert agreed([replicas.pop(leader), *replicas], len(history.entries)).startswith(MAGIC)
 
 
-def test_a_log_may_still_have_the_upgrade_to_0_5_0(tmp_path):
+@pytest.mark.parametrize(
+    ("entry_format", "prefix", "magic"),
+    [(b"\x03", b"converted 1", snapshot.MAGIC_OF_5), (b"\x04", b"converted 2", snapshot.MAGIC_OF_6)],
+    ids=["0.5.0", "0.6.0"],
+)
+def test_a_log_may_still_have_the_upgrade_to_a_recent_release(tmp_path, entry_format, prefix, magic):
     """One replica has a snapshot from after that. A part of it was logged twice.
 
-    A leader that has replayed only so far proposes nothing, or its state would replace all that 0.5.0 did later."""
+    A leader that has replayed only so far proposes nothing, or its state would replace all that it did later."""
     first, second, released = Upgrade(), Upgrade(), Upgrade()
-    for each, number in ((first, b"\x03"), (second, b"\x03"), (released, entries.FORMAT)):
+    for each, number in ((first, entry_format), (second, entry_format), (released, entries.FORMAT)):
         assert each.takes_snapshot(SNAPSHOT) and each.take(log.Entry(COLD, 2, "cold", b"one"))
         each.take(log.Entry(COLD + 1, 2, "data", number + entries.encode(entries.Migrated(), 0)[1:]))
     assert first.replays and not first.proposals(0)
@@ -104,7 +110,7 @@ def test_a_log_may_still_have_the_upgrade_to_0_5_0(tmp_path):
     snapshot.write(world, saved := io.BytesIO())
 
     def as_released(data):
-        return data.replace(b"converted 2", b"converted 1").replace(MAGIC, b"rollcall ledger 5\n")
+        return data.replace(b"converted 3", prefix).replace(MAGIC, magic)
 
     (tmp_path / "later").write_bytes(as_released(saved.getvalue()))
     assert second.takes_snapshot(tmp_path / "later")
@@ -112,3 +118,19 @@ def test_a_log_may_still_have_the_upgrade_to_0_5_0(tmp_path):
     for each in (first, second):
         assert each.take(log.Entry(COLD + 3, 2, "data", as_released(part))) == Handover() and each.replays
     assert snapshot.read(io.BytesIO(agreed([first, second], COLD + 3))).state.index == COLD + 4
+
+
+def test_0_6_0s_entries_wait_for_its_own_conversion_of_0_5_0s_log():
+    """They rest on what its leader made of that log, which need not be what this replica would make of it."""
+    (start,) = Path(__file__).parent.glob("0.5.0/store-snapshot/log/*.snapshot")
+    replica, released = Upgrade(), Upgrade()
+    for each, number in ((replica, b"\x04"), (released, entries.FORMAT)):
+        assert each.takes_snapshot(start)
+        cold = each.index + 1
+        each.take(log.Entry(cold, 2, "cold", number))
+        each.take(log.Entry(cold + 1, 2, "data", number + entries.encode(entries.Migrated(), 0)[1:]))
+    (part,) = released.proposals(0)
+    part = part.replace(b"converted 3", b"converted 2").replace(MAGIC, snapshot.MAGIC_OF_6)
+    assert replica.take(log.Entry(cold + 2, 2, "data", part)) == Handover() and replica.replays
+    state = snapshot.read(io.BytesIO(agreed([replica], cold + 2))).state
+    assert (cold, 2, entries.FORMAT) in state.terms and state.index == cold + 3
