@@ -43,7 +43,7 @@ def desk(monkeypatch, tmp_path):
         (folder / "manifest.json").write_text(json.dumps({"generation": desk.state.epoch.generation}))
 
     def run(*options, database=RIGHT):
-        backup = SimpleNamespace(blocks=blocks.encode(merged(desk.base, *database)))
+        backup = SimpleNamespace(blocks=blocks.encode(merged(desk.base, *database)), is_a_dump=False)
         monkeypatch.setattr(command.compare, "read", lambda *_: backup)
         result = CliRunner().invoke(app, ["--out", str(tmp_path), *options])
         return getattr(result.exception, "code", result.exception) or 0

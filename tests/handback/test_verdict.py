@@ -17,10 +17,11 @@ OPEN = Verdict(7, "", [], [], {"a router": ["net1"], "any host": ["@unlisted"]},
 @pytest.fixture
 def hand_back(tmp_path, monkeypatch):
     """Returns the hosts kept and whether the store stays, or else the code of the refusal."""
-    progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, unsettled=[], left={}), []
+    progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, left={}, terms=None), []
     client = SimpleNamespace(config=None, handback=lambda: progress, status=lambda **_: SimpleNamespace(generation=7))
     client.hosts = lambda: [SimpleNamespace(host=host) for host in ("hv1", "net1")]
     monkeypatch.setattr(command, "connect", lambda config: client)
+    monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)
     monkeypatch.setattr(command, "_close_and_export", lambda *_: progress)
     monkeypatch.setattr(command.procedure, "release", lambda _, kept, stay, **more: released.append(([*kept], stay)))
     monkeypatch.setattr("rollcall.client.rebuild.operator_key", lambda config: KEY)

@@ -22,6 +22,12 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     waiting: dict[str, list[str]]  # The other differences, each with the hosts whose daemons would act on it.
     index: int = 0  # The log position of the export that the repair was written from.
     stamp: Stamp | None = None  # 0.5.0 left none.
+    verified_at: int = 0  # The log position of the export that the repaired databases were compared with.
+
+    @property
+    def matched_at(self) -> int:
+        """The log position until which the repair is known to match the machines."""
+        return self.verified_at or self.index
 
     @property
     def held(self) -> dict[str, list[str]]:

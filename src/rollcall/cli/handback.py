@@ -2,13 +2,16 @@
 
 import math
 import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from rollcall.cli import compare, differences
+from rollcall.cli import compare, control_plane, differences
 from rollcall.cli.backup import DefaultsFileOption
 from rollcall.cli.common import (
     ConfigOption,
@@ -22,8 +25,10 @@ from rollcall.cli.common import (
     print_problem,
     say,
 )
+from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOption
 from rollcall.client import Client
 from rollcall.client import handback as procedure
+from rollcall.client.control_plane import ControlPlane, Liaison
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.handback import HandBack, Terms
@@ -54,6 +59,8 @@ def handback(
     accept: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Sign for these lines of the findings that `compare` writes.")
     ] = None,
+    script: ControlPlaneOption = "",
+    neutron: NeutronOption = "",
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
     watch: Annotated[
         float, typer.Option(min=0, max=requests.MAX_WATCH_S, metavar="SECONDS", help="How long to watch each batch.")
@@ -71,15 +78,16 @@ def handback(
 ) -> None:
     """Close provisioning, drain it and export. With --backup, also release the held daemons and return to standby.
 
-    It goes in growing batches of hosts, and holds a batch again at its first change. Safe to run again."""
+    It goes in growing batches of hosts, and holds a batch again at its first harm. Safe to run again."""
     if (accept and not backup) or math.isnan(watch):
         raise BadInput("give --accept only with --backup, and --watch a number")
     findings = out / differences.FILE
     accepted = differences.read_accepted(accept, findings) if accept else set()
     client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
     progress, releases, show = client.handback(), bool(backup or repair), _Lines()
+    kind = progress.terms.control_plane if progress.terms else ""
     if cancel:
-        client.decide(requests.Reopen(), why)
+        _cancel(client, why, partial(control_plane.choose, script, kind, defaults_file, neutron))
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
         return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
@@ -90,16 +98,21 @@ def handback(
         require_applied(verdict.stamp, database, defaults_file)
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
+    if has_work and releases:
+        kind = kind or OPENSTACK * bool(repair or (reloaded and reloaded.is_a_dump))
+    is_needed = progress.stage == "releasing" or (has_work and releases)
+    plane = control_plane.choose(script, kind, defaults_file, neutron) if is_needed else None
     if has_work:
         was_open = progress.stage == "open"
         stands_by = was_open and not progress.in_incident
         if reloaded and was_open:  # A refusal must not have closed provisioning, or fenced every host anew.
             _gate(client, progress, reloaded, accepted, findings, json)
         progress = _close_and_export(client, out, why, show, repair)
+        matched_at = progress.index
         if repair:  # Again, now that nothing more can be granted.
-            _verdict(client, repair)
+            matched_at = _verdict(client, repair).matched_at
         if reloaded and not stands_by:
-            _gate(client, progress, reloaded, accepted, findings, json, has_closed=was_open)
+            matched_at = _gate(client, progress, reloaded, accepted, findings, json, has_closed=was_open)
         if releases:
             despite = progress.stop.index if progress.stop else 0
             procedure.release(
@@ -111,16 +124,45 @@ def handback(
                 despite=despite,
                 why=why,
                 compared_at=progress.index,
+                matched_at=matched_at,
+                control_plane=plane.kind if plane else "",
             )
     elif progress.stage == "releasing" and progress.terms:
-        _check_terms(progress.terms, Terms(kept=kept or [], resumes=resume, stays=stay, watch_s=watch))
+        asked = Terms(kept=kept or [], resumes=resume, stays=stay, watch_s=watch, control_plane=script)
+        _check_terms(progress.terms, asked)
         say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
-    progress = procedure.wait(client, lambda each: each.stage != "releasing", math.inf, show)
+    progress = _follow(client, plane, show)
     if progress.stop:
         progress = procedure.wait(client, lambda each: bool(each.to_hold) or not each.unheld, HOLDING_S)
     if json:
         print_json(progress)
     return _conclude(progress, releases, stderr=json)
+
+
+def _cancel(client: Client, why: str, choose: Callable[[], ControlPlane | None]) -> None:
+    """Puts the hosts back first, since only the release says which control plane has them."""
+    try:
+        if plane := choose():
+            plane.open_all([each.host for each in client.hosts()])
+    except RollcallError as error:
+        client.decide(requests.Reopen(), why)
+        message = f"The hand-back is cancelled, but the scheduler may still leave out its hosts: {error.message}"
+        next_step = f"Run this again with --control-plane SCRIPT, or --control-plane {OPENSTACK}."
+        raise RollcallError(message, code="hosts-not-opened", next_step=next_step) from error
+    client.decide(requests.Reopen(), why)
+
+
+def _follow(client: Client, plane: ControlPlane | None, show: procedure.OnProgress) -> HandBack:
+    """Waits for the release's end, and meanwhile speaks for the control plane."""
+    with ThreadPoolExecutor(1) as pool:
+        liaison = plane and Liaison(client, plane, pool, partial(say, stderr=True))
+
+        def attend(progress: HandBack) -> None:
+            show(progress)
+            if liaison and progress.duties:
+                liaison.serve(progress.duties)
+
+        return procedure.wait(client, lambda each: each.stage != "releasing", math.inf, attend)
 
 
 def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -> bool:
@@ -134,6 +176,7 @@ def _check_terms(signed: Terms, asked: Terms) -> None:
     unmet = [f"--except {host}" for host in asked.kept if host not in signed.kept]
     unmet += ["--resume"] * (asked.resumes > signed.resumes) + ["--stay"] * (asked.stays > signed.stays)
     unmet += [f"--watch {asked.watch_s:g}"] * (asked.watch_s not in (signed.watch_s, requests.WATCH_S))
+    unmet += [f"--control-plane {asked.control_plane}"] * bool(asked.control_plane and not signed.control_plane)
     if unmet:
         raise Refused(
             "A release is under way that was signed without these options. It goes on as it was signed.",
@@ -224,18 +267,18 @@ def _gate(
     findings: Path,
     json: bool,
     has_closed: bool = False,
-) -> None:
-    """Refuses a database with any finding that the operator has not signed for."""
+) -> int:
+    """Refuses a database with a finding that the operator has not signed for. Returns the log position compared."""
     from rollcall.replica.queries import comparison
 
-    found = comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks).differences
-    if not (unsigned := differences.unsigned(found, accepted)):
-        return
+    found = comparison.compare(compare.copy_of_the_ledger(client), reloaded.blocks)
+    if not (unsigned := differences.unsigned(found.differences, accepted)):
+        return found.index
     if not json:
         compare.show(unsigned, _MOST_NAMED)
     if not progress.in_incident and progress.stage == "closed":  # It came from standby only for this.
         client.decide(requests.Reopen(), "the database does not match")
-    differences.write(found, findings)
+    differences.write(found.differences, findings)
     done = "Provisioning is now closed, but nothing was released." if has_closed else "Nothing was released."
     raise (RollcallError if has_closed else Refused)(
         f"{len(unsigned):,} things are not shown to be as the database has them. {done}",

@@ -4,6 +4,7 @@ import contextlib
 import secrets
 import time
 from collections.abc import Callable, Iterator, Sequence
+from typing import Literal
 
 from rollcall.client import Client
 from rollcall.client.rebuild import new_generation, operator_key, wait_settled
@@ -85,15 +86,20 @@ def release(
     despite: int = 0,
     why: str = "",
     compared_at: int = 0,
+    matched_at: int = 0,
+    control_plane: Literal["", "openstack", "script"] = "",
 ) -> None:
-    """Sign the release. From here on the store needs nobody, unless a batch goes wrong.
+    """Sign the release. The store carries it out.
 
-    It is refused if anyone has cancelled the hand-back since the log position `compared_at`.
+    It is refused if anyone has cancelled the hand-back since the log position `compared_at`. A host that has changed
+    since `matched_at` stays held. With a `control_plane`, the release goes on only while a `Liaison` serves it.
     """
     status, expires_at = client.status(allow_stale=False), time.time() + PERMIT_S
     permit = Permit(
         secrets.token_hex(16), status.store, status.generation, "unhold" if resume else "restart", expires_at, [*kept]
     )
     signed = sign(permit, operator_key(client.config))
-    what = requests.HandBack(permit=signed, watch_s=watch_s, despite=despite, stay=stay)
+    what = requests.HandBack(
+        permit=signed, watch_s=watch_s, despite=despite, stay=stay, compared=matched_at, control_plane=control_plane
+    )
     client.decide(what, why, after=compared_at or status.index)

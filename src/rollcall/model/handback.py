@@ -24,6 +24,40 @@ class Terms(View, kw_only=True):
     resumes: bool
     stays: bool
     watch_s: float
+    control_plane: str = ""  # The kind that the operator's command speaks for, if any.
+
+
+class Question(View, kw_only=True):
+    """Did a customer ask for this change?"""
+
+    id: str
+    index: int  # The log position of the thing's last change.
+    host: str
+    table: str
+    row: dict[str, str]  # Its columns as they are now, or as they were if it has gone.
+    vms: list[str]  # Those that have the thing, or have had it.
+    change: Literal["created", "changed", "gone"]  # gone: also if only for a while.
+    fields: list[str]  # The columns and attributes that have differed.
+    members: list[str]  # The addresses that have joined or left a group that its firewall names.
+    words: str
+
+
+class Duties(View, kw_only=True):
+    """What a release needs of the control plane now."""
+
+    release: int  # The log position at which it was signed.
+    to_close: list[str]  # Hosts that no scheduler may use from now on.
+    to_open: list[str]  # Hosts that it may use again.
+    questions: list[Question]
+    changes_age_s: float  # No change that they ask about is older.
+    is_released: bool  # False: they are about hosts that are still held.
+    # While a batch's daemons run: the log position since which they have, and by host their names.
+    attempt: int
+    daemons: dict[str, list[str]]
+    has_server: bool  # The batch has a host of neutron's server.
+    at_work: bool  # The control plane has said that all are, in this attempt.
+    is_ending: bool  # The watch is over, and awaits the word that they have been throughout.
+    aliases: dict[str, list[str]]  # For the hosts above: further names that the control plane may know them by.
 
 
 class HandBack(View, kw_only=True):
@@ -43,6 +77,7 @@ class HandBack(View, kw_only=True):
     terms: Terms | None = None
     uncertain: tuple[str, ...] = ()  # Other changes that may yet take effect, in words.
     acted: int = 0  # The log position of the incident's last grant, or order on a guest's things.
+    duties: Duties | None = None
 
 
 class Change(View, kw_only=True):

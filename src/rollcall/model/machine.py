@@ -28,6 +28,8 @@ MACHINE = "machine"  # Likewise: the same for the agents that share their proces
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
 # Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or the second word.
 DEFAULT_DNS, NO_DNS = "default_dns", "none"
+# In a stopped VM's row: its guest shut down, with nothing having asked it to. Or it may have been asked.
+STOPPED_BY, BY_ITSELF, ORDERLY = "stopped_by", "guest", "shutdown"
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

@@ -295,6 +295,22 @@ class HandBack(Act, frozen=True, kw_only=True):
     watch_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_S)] = WATCH_S  # For each batch.
     despite: After = 0  # The `index` of the stop that the operator has seen, if it has stopped.
     stay: bool = False  # Do not return to standby.
+    compared: After = 0  # The log position at which the database matched. A host that has changed since stays held.
+    control_plane: Literal["", "openstack", "script"] = ""  # With one, the release goes on only by `ControlPlaneSays`.
+
+
+class ControlPlaneSays(Act, frozen=True, kw_only=True):
+    """What the control plane has done of a release's `Duties`, and what it knows."""
+
+    release: After
+    closed: bool = False
+    opened: list[Id] = []
+    # By a question's id, its index.
+    asked_for: dict[Known, After] = {}
+    denied: dict[Known, After] = {}
+    attempt: After = 0
+    # at-work: every daemon of the batch has reported. lapsed: that is not known to have held. steady: it has.
+    daemons: Literal["", "at-work", "lapsed", "steady"] = ""
 
 
 class Reopen(Act, frozen=True, kw_only=True):
@@ -320,6 +336,7 @@ class Decision(Request, frozen=True, kw_only=True):
         | Close
         | HandBack
         | Reopen
+        | ControlPlaneSays
         | Assign
         | SetAside
         | TakeBack

@@ -15,6 +15,8 @@ from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 
 ROLLCALL = Path(sys.executable).with_name("rollcall")
+_PROGRESS = """import pathlib, sys, msgspec, rollcall.client
+print(msgspec.json.encode(rollcall.client.Client.from_file(pathlib.Path(sys.argv[1])).handback()).decode())"""
 
 
 class Operator:
@@ -111,16 +113,26 @@ class Operator:
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
         )
 
-    def hand_back(self, *options, repair=None, without=()):
+    def hand_back(self, *options, repair=None, without=(), meanwhile=lambda: None):
         arguments = "handback", *[f"--repair={repair}"] * bool(repair), "--out", self.folder / "handback", *options
-        with ThreadPoolExecutor(1) as pool:
-            command, marks = pool.submit(self.ask, *arguments), {}
+        with ThreadPoolExecutor(2) as pool:
+            command, others, marks = pool.submit(self.ask, *arguments), pool.submit(meanwhile), {}
             while wait([command], 0.2).not_done:
                 marks |= self.cloud.start_killed_daemons()
-        answer = command.result()
+                if others.done() and others.exception():
+                    self.run("handback", "--cancel")
+                    others.result()
+            answer = command.result()
+        others.result()
         assert marks.keys() == {(node, program) for node, program in self.cloud.daemons if node.name not in without}
         self.cloud.wait_until_at_work(marks)
         return answer
+
+    def progress(self):
+        """Of the hand-back. No command only shows it."""
+        return json.loads(
+            self.cloud.controller.run(sys.executable, "-c", _PROGRESS, self.site / "clients/operate/client.toml")
+        )
 
     def signed_dump(self):
         """The options that hand back to the databases as they are now, despite what `compare` finds."""

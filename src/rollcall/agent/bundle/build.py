@@ -26,7 +26,7 @@ PYTHON = sysconfig.get_python_version()
 OWN = "__init__.py agent client model"
 OWN += " common/__init__.py common/config.py common/disk.py common/display.py common/logs.py common/net"
 LIBRARIES = "_cffi_backend cryptography msgspec psutil structlog tomli_w uvloop xxhash zstandard"
-LIBVIRT = "libvirt libvirtmod"
+LIBVIRT = "libvirt libvirtmod libvirt_qemu libvirtmod_qemu"
 UNUSED = ("_cffi.",)  # zstandard's second backend, for PyPy: 12 MB.
 MAIN = b"from rollcall.agent.bundle.run import main\n\nmain()\n"
 

@@ -41,9 +41,10 @@ class Server:
                 raise BadInput(f"{what} fails on {self._title}: {one_line(said[:500])}", code="sql-failed")
             return output.read().decode(errors="replace")
 
-    def select(self, columns: Sequence[str], source: str) -> list[tuple[str, ...]]:
+    def select(self, columns: Sequence[str], source: str, database: str = "") -> list[tuple[str, ...]]:
         """For columns of text that are never NULL. They travel in hex, so the client escapes nothing."""
-        query = f"SELECT {', '.join(f'HEX({column})' for column in columns)} FROM {source};"
+        query = f"USE {sql.name(database)};\n" * bool(database)
+        query += f"SELECT {', '.join(f'HEX({column})' for column in columns)} FROM {source};"
         lines = self.execute([*sql.SESSION, query], "listing the tables").splitlines()[1:]
         return [tuple(bytes.fromhex(value).decode() for value in line.split("\t")) for line in lines]
 

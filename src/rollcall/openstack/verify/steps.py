@@ -114,7 +114,10 @@ def verify_on(
     generation, digest = msgspec.convert(evidence.manifest["generation"], int), hashlib.sha256(script.encode())
     waiting = {line: list(each.hosts) for line, each in found.items()}
     stamp = applied.stamp_for(work.databases.one("placement").name, [head, *locks])
-    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index, stamp).accepting(agreed)
+    index = msgspec.convert(evidence.manifest["index"], int)
+    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index, stamp, index).accepting(
+        agreed
+    )
     if not key:
         return verdict
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]

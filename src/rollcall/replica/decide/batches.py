@@ -2,33 +2,47 @@
 
 The leader does this, so no batch goes unwatched for want of the operator's command. A batch passes once its daemons
 have run for the whole watch, and each of its hosts has then answered a roll call. Silence is never taken for calm.
+
+With a control plane, the watch counts from its word that the daemons are at work, and no batch begins until it has
+taken the held hosts from its scheduler and put back those that have passed.
 """
 
 from collections.abc import Iterable
 
 from rollcall.model.machine import RESTARTING
+from rollcall.replica.decide import causes
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
-from rollcall.replica.rules.batch_watch import Watch
+from rollcall.replica.rules.batch_watch import OF_GUESTS, Watch
 from rollcall.replica.rules.handing_back import obedient
 from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
 
 GROWTH, LARGEST = 4, 1024
 PATIENCE_S = 120.0  # For a daemon to start, and for a host to answer.
+START_S = 1800.0  # For a control plane to start, which takes neutron minutes, and to hear from the daemons.
 HOLD_AGAIN_S = 5.0
 MOST_RESTARTS = 3  # Of one batch's watch.
 _TICK_S = 1.0  # A watch may have begun this long after the time that the clock then showed.
 MAX_EVIDENCE = 50
 # In a container, dnsmasq and keepalived may end with these. So only one network node's go at a time.
 _SERVING = frozenset({"neutron-dhcp-agent", "neutron-l3-agent"})
-_KINDS = ("switch", "storage", "hypervisor")  # A hypervisor's daemons need the others'.
+_KINDS = ("server", "switch", "storage", "hypervisor")  # The daemons of each need those of the ones before.
+
+
+class Watches:
+    """What the leader has found so far, of the batch, and of all hosts since the database was compared."""
+
+    def __init__(self) -> None:
+        self.batch, self.held = Watch(), Watch(OF_GUESTS)
 
 
 def _kind(world: World, host: str) -> str:
+    if handing_back.has_server(world, host):
+        return "server"
     return known.kind if (known := world.topology.hosts.get(host)) and known.kind in _KINDS else _KINDS[-1]
 
 
@@ -36,7 +50,7 @@ def in_order(world: World, hosts: Iterable[str]) -> list[str]:
     return sorted(hosts, key=lambda host: (_KINDS.index(_kind(world, host)), host))
 
 
-def advance(world: World, watch: Watch) -> Ruling | None:
+def advance(world: World, watches: Watches) -> Ruling | None:
     release = world.state.handback.release
     if not release or release.is_over:
         return None
@@ -45,31 +59,52 @@ def advance(world: World, watch: Watch) -> Ruling | None:
         return _hold_again(world, release.batch) if release.batch and is_signed else None
     if not is_signed:
         return _stop(world, "the store was restored, or has a new generation", ["So the signature can hold nothing."])
-    return _watch(world, release, release.batch, watch) if release.batch else _next_batch(world, release)
+    return (
+        _watch(world, release, release.batch, watches.batch)
+        if release.batch
+        else _next_batch(world, release, watches.held)
+    )
 
 
-def _next_batch(world: World, release: Release) -> Ruling | None:
+def _next_batch(world: World, release: Release, watch: Watch) -> Ruling | None:
+    if release.to_close or release.to_open:
+        return None
     machines = Machines(world)
     if ready := [host for host in release.waiting if handing_back.is_ready(world, machines, host)]:
-        return Ruling([_batch_from(world, release, machines, ready)])
+        return _unless_changed(world, release, machines, _batch_from(world, release, machines, ready), watch)
     if release.waiting and clock.now(world.state) < release.since + PATIENCE_S:
         return None
     return Ruling([effects.ReleaseEnded()] if release.stays else to_standby(world))
 
 
+def _unless_changed(
+    world: World, release: Release, machines: Machines, batch: effects.BatchBegan, watch: Watch
+) -> Ruling | None:
+    """Begins the batch, unless the database may be wrong by now about a host that its daemons can change."""
+    if not release.compared:
+        return Ruling([batch])
+    watch.follow(world, None, release.compared)
+    if not (changes := watch.net(world, set(batch.watched), release.causes.asked_for)):
+        return Ruling([batch])
+    what = {each.thing.host: each.words for each in reversed(causes.unasked_for(release, changes))}
+    kept = {host: what[each] for host in batch.daemons for each in sorted(machines.affected(host) & what.keys())}
+    return Ruling([effects.HostsKept(kept)]) if kept else causes.ask(world, release, watch, changes)
+
+
 def _batch_from(world: World, release: Release, machines: Machines, ready: list[str]) -> effects.BatchBegan:
-    """A machine with several roles has the turn of the first."""
+    """A machine with several roles has the turn of the first. neutron's servers that nothing holds are all at work."""
     kind, owed = _kind(world, ready[0]), handing_back.owed(world)
     size = min(GROWTH * release.sizes.get(kind, 0), LARGEST) or 1
     daemons, count, has_serving = dict[str, list[str]](), 0, False
     for host in ready:
-        if count < size and _kind(world, host) == kind and host not in daemons:
+        is_free = kind == "server" and not handing_back.held(world, host)
+        if (count < size or is_free) and _kind(world, host) == kind and host not in daemons:
             own = {each: owed.get(each, []) for each in machines.sharing(host)}
-            serves = kind == "switch" and any(not _SERVING.isdisjoint(names) for names in own.values())
+            serves = kind in ("server", "switch") and any(not _SERVING.isdisjoint(names) for names in own.values())
             if not (serves and has_serving):
-                daemons, count, has_serving = daemons | own, count + 1, has_serving or serves
+                daemons, count, has_serving = daemons | own, count + (not is_free), has_serving or serves
     watched = {each for host in daemons for each in machines.affected(host)}
-    return effects.BatchBegan(kind, daemons, tuple(sorted(watched)), count)
+    return effects.BatchBegan(kind, daemons, tuple(sorted(watched)), count or 1, world.state.index)
 
 
 def to_standby(world: World) -> list[Effect]:
@@ -84,8 +119,14 @@ def to_standby(world: World) -> list[Effect]:
 def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling | None:
     watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
     watch.follow(world, watched, batch.began)
-    if changes := watch.final(world):
-        return _stop(world, "something changed while the batch was watched", changes)
+    final = watch.final(world, release.causes.asked_for)
+    if harm := [each.words for each in causes.unasked_for(release, final)]:
+        return _stop(world, "something changed while the batch was watched", harm)
+    if final and causes.is_overdue(world, release):
+        return _stop(world, "something changed, and the control plane has not said why", [each.words for each in final])
+    changes = watch.every(world, release.causes.asked_for) if batch.called else final
+    if asking := causes.ask(world, release, watch, changes):
+        return asking
     if batch.failed:
         return _stop(world, "a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
     if not batch.is_running:
@@ -96,6 +137,9 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
         if batch.restarts >= MOST_RESTARTS:
             return _stop(world, "the batch's daemons keep ending", ended)
         return Ruling([effects.BatchInterrupted()])
+    if _awaits_word(release, batch):
+        why = ["Its daemons have not reported to it, or `rollcall handback` no longer runs."]
+        return _stop(world, "the control plane has not vouched for the batch", why) if waited_s > START_S else None
     if not batch.called:
         return Ruling([effects.BatchCalled(watched)]) if waited_s >= release.watch_s + _TICK_S else None
     asked = batch.watched or batch.hosts
@@ -103,7 +147,13 @@ def _watch(world: World, release: Release, batch: Batch, watch: Watch) -> Ruling
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
-    return _once(world, silent or watch.passing(), waited_s, effects.BatchPassed(), record)
+    return _once(world, silent or [each.words for each in changes], waited_s, effects.BatchPassed(), record)
+
+
+def _awaits_word(release: Release, batch: Batch) -> bool:
+    """Returns whether the control plane has yet to vouch for the watch's beginning or its end."""
+    is_vouched = batch.is_steady if batch.called else batch.at_work
+    return bool(release.control_plane and release.watch_s and not is_vouched)
 
 
 def _once(world: World, lacking: list[str], waited_s: float, *then: Effect) -> Ruling | None:

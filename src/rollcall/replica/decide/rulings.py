@@ -8,7 +8,6 @@ from rollcall.replica.decide.provision import jobs
 from rollcall.replica.facts import effects, entries, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.rules.batch_watch import Watch
 from rollcall.replica.rules.world import World
 
 
@@ -35,7 +34,7 @@ class Rulings:
     def __init__(self) -> None:
         self._last_calls: dict[str, LastCall] = {}
         self._stand_ins_at = 0
-        self._watch = Watch()
+        self._watches = batches.Watches()
         self._looked_at: object = None
 
     def routine(self, world: World) -> list[Ruling]:
@@ -52,7 +51,7 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world) or batches.advance(world, self._watch) or self._in_standby(world)
+        return chores.urgent(world) or batches.advance(world, self._watches) or self._in_standby(world)
 
     def _in_standby(self, world: World) -> Ruling | None:
         """Once for each backup and reading."""

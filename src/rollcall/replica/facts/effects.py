@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from rollcall.model.handback import Question
 from rollcall.model.protocol.agent import Message, Order
 from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Signed
@@ -406,6 +407,42 @@ class ReleaseBegan(Message, frozen=True):
     watch_s: float
     hosts: list[str]
     stays: bool
+    compared: int = 0
+
+
+class HostsKept(Message, frozen=True):
+    """They have changed since the database was compared, so this release passes them over."""
+
+    changes: dict[str, str]
+
+
+class ControlPlaneJoined(Message, frozen=True):
+    """The release that has just begun goes on only by its word."""
+
+    kind: str
+    to_close: list[str]
+    to_open: list[str]
+    aliases: dict[str, list[str]]
+
+
+class SchedulingSet(Message, frozen=True):
+    closed: bool
+    opened: list[str]
+
+
+class CausesAsked(Message, frozen=True):
+    questions: list[Question]
+
+
+class CausesAnswered(Message, frozen=True):
+    asked_for: dict[str, int]
+    denied: dict[str, int]
+
+
+class DaemonsVouched(Message, frozen=True):
+    """The control plane has said how the batch's daemons are doing."""
+
+    word: str
 
 
 class BatchBegan(Message, frozen=True):
@@ -413,6 +450,7 @@ class BatchBegan(Message, frozen=True):
     daemons: dict[str, list[str]]  # By host.
     watched: tuple[str, ...] = ()  # With the other hosts on their machines.
     machines: int = 0
+    unchanged_at: int = 0  # The log position until which its hosts were as the database has them.
 
 
 class DaemonsOrdered(Message, frozen=True):
@@ -458,9 +496,10 @@ class IncidentEnded(Message, frozen=True):
 
 
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
-OfReleases = ReleaseBegan | ReleaseStopped | ReleaseEnded
+OfReleases = ReleaseBegan | HostsKept | ReleaseStopped | ReleaseEnded
+OfControlPlanes = ControlPlaneJoined | SchedulingSet | CausesAsked | CausesAnswered | DaemonsVouched
 OfReturns = HandedBack | JobsEnded | IncidentEnded
-OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfReturns
+OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfControlPlanes | OfReturns
 
 
 # History.

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from rollcall.model.handback import Stop
+from rollcall.model.handback import Question, Stop
 from rollcall.model.signed import Signed
 
 
@@ -17,6 +17,19 @@ class Batch(msgspec.Struct):
     held_at: dict[str, float] = {}  # When each was last ordered to hold again.
     watched: list[str] = []  # With the other hosts on their machines.
     restarts: int = 0  # Of its watch.
+    began_at: float = 0
+    attempt: int = 0  # The log position since which its daemons have run, with no lapse.
+    at_work: bool = False  # By the control plane's word, in this attempt.
+    is_steady: bool = False  # Likewise, until the end of its watch.
+
+
+class Causes(msgspec.Struct):
+    """The control plane's answers. Each is by a question's id, and has its index."""
+
+    questions: list[Question] = []
+    asked_at: float = 0
+    asked_for: dict[str, int] = {}
+    denied: dict[str, int] = {}
 
 
 class Release(msgspec.Struct):
@@ -31,6 +44,14 @@ class Release(msgspec.Struct):
     stop: Stop | None = None
     stays: bool = False  # The store does not return to standby at the end.
     is_over: bool = False
+    began: int = 0
+    compared: int = 0  # The log position at which the database matched the machines.
+    changed: dict[str, str] = {}  # By host: what has changed since, so that it stays held.
+    control_plane: str = ""
+    to_close: list[str] = []
+    to_open: list[str] = []
+    aliases: dict[str, list[str]] = {}
+    causes: Causes = msgspec.field(default_factory=Causes)
 
 
 class HandBack(msgspec.Struct):
@@ -42,3 +63,4 @@ class HandBack(msgspec.Struct):
     left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.
     scripted: dict[str, list[str]] = {}  # By host: the daemons that its scripts reported when it was told to hold.
     acted: int = 0  # When the store last granted something, or sent or heard the end of an order on a guest's things.
+    closed_at: float = 0

@@ -18,11 +18,12 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
     state, back = facts.state, facts.state.handback
     match effect:
         case effects.ProvisioningClosed(is_late):
-            back.closed, back.is_late = state.index, is_late
+            back.closed, back.closed_at, back.is_late = state.index, clock.now(state), is_late
         case effects.ProvisioningReopened():
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted)
-        case effects.ReleaseBegan(permit, watch_s, hosts, stays):
-            back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays)
+        case effects.ReleaseBegan(permit, watch_s, hosts, stays, compared):
+            back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays, compared=compared)
+            back.release.began = state.index
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
             resources.outdate_subnets(facts)
         case effects.HandedBack(left):
@@ -52,8 +53,8 @@ def _end_incident(facts: Facts) -> None:
 def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
     state, back, batch, now = facts.state, facts.state.handback, release.batch, clock.now(facts.state)
     match effect:
-        case effects.BatchBegan(kind, daemons, watched, machines):
-            release.batch = Batch(list(daemons), state.index, now, watched=list(watched))
+        case effects.BatchBegan(kind, daemons, watched, machines, unchanged_at):
+            release.batch = Batch(list(daemons), unchanged_at or state.index, now, watched=list(watched), began_at=now)
             release.sizes[kind] = machines or len(daemons)
             release.waiting = [host for host in release.waiting if host not in daemons]
             back.owed |= daemons
@@ -62,20 +63,56 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
                 _send(facts, release, source, holds)
                 batch.held_at |= {source.host: now} if holds else {}
         case effects.BatchRan() if batch:
-            batch.is_running, batch.since = True, now
+            batch.is_running = True
+            _watch_anew(facts, batch)
         case effects.BatchInterrupted() if batch:
             batch.is_running, batch.called, batch.since, batch.restarts = False, 0, now, batch.restarts + 1
         case effects.BatchCalled(watched) if batch:
             batch.called, batch.since = state.index, now
             sessions.call(facts, watched)
         case effects.BatchPassed() if batch:
+            release.causes.questions = []
             release.batch, release.since, back.released = None, now, back.released.union(batch.hosts)
+            release.to_open += batch.hosts if release.control_plane else ()
             for host in batch.hosts:
                 _forget_daemons(back, host)
         case effects.ReleaseStopped(why, evidence):
             release.stop = Stop(index=state.index, why=why, evidence=evidence)
         case effects.ReleaseEnded():
             release.is_over, release.waiting = True, []
+        case effects.HostsKept(changes):
+            release.waiting = [host for host in release.waiting if host not in changes]
+            release.changed |= changes
+        case _:
+            _of_the_control_plane(facts, release, effect)
+
+
+def _of_the_control_plane(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
+    causes, batch, now = release.causes, release.batch, clock.now(facts.state)
+    match effect:
+        case effects.ControlPlaneJoined(kind, to_close, to_open, aliases):
+            release.control_plane, release.aliases = kind, aliases
+            release.to_close, release.to_open = [*to_close], [*to_open]
+        case effects.SchedulingSet(closed, opened):
+            release.to_close, release.to_open = release.to_close * (not closed), sorted({*release.to_open} - {*opened})
+            release.since = now
+        case effects.CausesAsked(questions):
+            causes.questions, causes.asked_at = questions, now
+        case effects.CausesAnswered(asked_for, denied):
+            causes.asked_for |= asked_for
+            causes.denied |= denied
+            causes.questions = [each for each in causes.questions if not (each.id in asked_for or each.id in denied)]
+        case effects.DaemonsVouched("at-work") if batch:
+            batch.at_work, batch.since = True, now
+        case effects.DaemonsVouched("lapsed") if batch:
+            _watch_anew(facts, batch)
+        case effects.DaemonsVouched("steady") if batch:
+            batch.is_steady = True
+
+
+def _watch_anew(facts: Facts, batch: Batch) -> None:
+    batch.attempt, batch.since = facts.state.index, clock.now(facts.state)
+    batch.called, batch.at_work, batch.is_steady = 0, False, False
 
 
 def _send(facts: Facts, release: Release, source: Source, holds: bool) -> None:

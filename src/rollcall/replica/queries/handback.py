@@ -1,7 +1,7 @@
 """How far a hand-back has come."""
 
 from rollcall.model.commands import command
-from rollcall.model.handback import HandBack, Stage, Terms
+from rollcall.model.handback import Duties, HandBack, Stage, Terms
 from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.handback import Release
@@ -27,7 +27,35 @@ def stage(world: World) -> Stage:
 
 def _terms(release: Release) -> Terms:
     permit = contents(release.permit, Permit)
-    return Terms(kept=permit.kept, resumes=permit.action == "unhold", stays=release.stays, watch_s=release.watch_s)
+    return Terms(
+        kept=permit.kept,
+        resumes=permit.action == "unhold",
+        stays=release.stays,
+        watch_s=release.watch_s,
+        control_plane=release.control_plane,
+    )
+
+
+def _duties(world: World, release: Release) -> Duties:
+    back, batch = world.state.handback, release.batch
+    running = batch if batch and batch.is_running and release.watch_s and not release.stop else None
+    daemons = {host: back.owed.get(host, []) for host in running.hosts} if running else {}
+    questions = [] if release.stop else release.causes.questions
+    hosts = (*release.to_close, *release.to_open, *daemons)
+    return Duties(
+        release=release.began,
+        to_close=release.to_close,
+        to_open=release.to_open,
+        questions=questions,
+        changes_age_s=clock.now(world.state) - (batch.began_at if batch else back.closed_at),
+        is_released=bool(batch),
+        attempt=running.attempt if running else 0,
+        daemons=daemons,
+        has_server=any(handing_back.has_server(world, host) for host in daemons),
+        at_work=bool(running and running.at_work),
+        is_ending=bool(running and running.called and not running.is_steady),
+        aliases={host: release.aliases[host] for host in hosts if host in release.aliases},
+    )
 
 
 def _is_held(world: World, release: Release, host: str, is_signed: bool) -> bool:
@@ -62,7 +90,7 @@ def to_hold(world: World) -> list[str]:
 def progress(world: World) -> HandBack:
     state, back, release = world.state, world.state.handback, world.state.handback.release
     batch, stop, left_s = release.batch if release else None, release.stop if release else None, None
-    if release and batch and batch.is_running and not stop:
+    if release and batch and batch.is_running and not stop and (batch.at_work or not release.control_plane):
         left_s = 0 if batch.called else max(batch.since + release.watch_s - clock.now(state), 0)
     return HandBack(
         index=state.index,
@@ -81,6 +109,7 @@ def progress(world: World) -> HandBack:
         to_hold=to_hold(world),
         acted=back.acted,
         terms=_terms(release) if release else None,
+        duties=_duties(world, release) if release and release.control_plane else None,
     )
 
 

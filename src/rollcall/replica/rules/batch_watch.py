@@ -1,142 +1,221 @@
-"""What a released batch of hosts has changed.
+"""What has changed on some hosts since a position in the log, and has no known cause.
 
 A guest's own things count at once, even if they have changed back. But a starting daemon takes DHCP, firewalls and
 exports down and builds them again, and holding it half way would do the harm. So those count once they have lasted.
 
-A careful reload keeps the addresses of VMs that are gone, so DHCP and security groups get those back. That is no
-change, since no guest has them.
+A cause is the machine's word that a guest shut itself down, or the control plane's that a customer asked.
 """
 
-from collections.abc import Collection, Iterator
-from functools import lru_cache
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from itertools import takewhile
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from rollcall.model.actions import LINK_DOWN
+from rollcall.model.actions import once_stopped
+from rollcall.model.handback import Question
+from rollcall.model.machine import BY_ITSELF, STOPPED_BY
 from rollcall.model.made_up import attribute, without_balloon
-from rollcall.model.members import listed_members
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
 from rollcall.replica.columns.column import view
-from rollcall.replica.columns.hashing import among, hash_text
 from rollcall.replica.facts import clock, news
 from rollcall.replica.facts.rows.claim import Claim
-from rollcall.replica.facts.rows.reported import BINDING, CURRENT
+from rollcall.replica.rules.row_changes import FIREWALL, Comparer, columns, is_overheard, only_reserves
 from rollcall.replica.rules.world import World
 
 LASTING_S = 60.0
-_OF_GUESTS = ("vms", "ports", "volumes", "attachments")
+OF_GUESTS = ("vms", "ports", "volumes", "attachments")
 # A host's own row changes with every release. Its cables are no daemon's doing.
 _WATCHED = [table for table in COLUMNS if table not in ("hosts", "links")]
 _IDENTIFYING = KEY_WIDTH | {"ips": 3, "exports": 3}
-_Thing = tuple[str, str, Row]  # Its host, table and key.
+_MAX_WORDS = 600
 
 
-class _Difference(NamedTuple):
+class Thing(NamedTuple):
+    host: str
+    table: str
+    key: Row
+
+    @property
+    def id(self) -> str:
+        return msgspec.json.encode([self.host, self.table, *self.key]).decode()
+
+
+class _State(NamedTuple):
+    position: int  # In the log.
+    row: Row | None
+
+
+@dataclass
+class Change:
+    """A thing's states since the last one that has a cause."""
+
+    thing: Thing
     old: Row | None
-    words: str
-    since: int  # The log position from which it has differed.
+    states: list[_State]
+    words: str = ""
+
+    @property
+    def since(self) -> int:
+        return self.states[0].position
+
+    @property
+    def new(self) -> Row | None:
+        return self.states[-1].row
+
+    def rebase(self, count: int) -> None:
+        """Takes its first states for harmless."""
+        if count:
+            self.old, self.states = self.states[count - 1].row, self.states[count:]
 
 
 class Watch:
-    """It goes through each row once. A new leader's begins again from the batch's beginning, and finds the same."""
+    """It goes through each row once. A new leader's begins again from the same position, and finds the same."""
 
-    def __init__(self) -> None:
+    def __init__(self, tables: Collection[str] = _WATCHED) -> None:
+        self._tables = tables
         self._begin(0)
 
     def _begin(self, began: int) -> None:
         self._began = self._checked = began
-        self._final: list[str] = []
-        self._differing: dict[_Thing, _Difference] = {}  # Oldest first.
-        self._in_use: dict[str, bool] = {}
-
-    def final(self, world: World) -> list[str]:
-        first = next(iter(self._differing.values()), None)
-        return self._final or (self.passing() if first and clock.age_s(world.state, first.since) >= LASTING_S else [])
-
-    def passing(self) -> list[str]:
-        """A daemon that is starting may yet put these back."""
-        return [each.words for each in self._differing.values()]
+        self._at_once: dict[Thing, Change] = {}
+        self._lasting: dict[Thing, Change] = {}  # Oldest first.
+        self._comparer = Comparer()
 
     def follow(self, world: World, hosts: Collection[str] | None, began: int) -> None:
+        """Takes in what has been logged since the last call."""
         if began != self._began:
             self._begin(began)
         since, self._checked = self._checked, world.state.index
-        for table in _WATCHED if world.state.fleet.changed_index > since else ():
+        for table in self._tables if world.state.fleet.changed_index > since else ():
             for thing, claims in _histories(world, table, hosts, since).items():
-                was_there = world.claims.provenance(table, claims[0]).log_index <= since
-                self._note(world, thing, claims[0].row if was_there else None, claims)
+                states = _states(world, table, claims)
+                earlier = [state for state in states if state.position <= since]
+                change = self._at_once.get(thing) or self._lasting.get(thing)
+                change = change or Change(thing, earlier[0].row if earlier else None, [])
+                change.states += states[len(earlier) :]
+                self._judge(world, change)
 
-    def _note(self, world: World, thing: _Thing, previous: Row | None, claims: list[Claim]) -> None:
-        (host, table, key), new = thing, next((claim.row for claim in claims if not claim.ending), None)
-        old, _, index = self._differing.get(thing) or _Difference(previous, "", world.state.index)
-        others = [row for row in _states(claims) if _columns(row) != _columns(old)] if table in _OF_GUESTS else []
-        what = self._in_words(world, table, old, [*others, new][0])
-        words = f"{host}: {table.removesuffix('s')} {' '.join(key).strip()}: {what}"[:600]
-        if others:
-            self._final.append(words)
-        elif what:
-            self._differing[thing] = _Difference(old, words, index)
-        else:
-            self._differing.pop(thing, None)
+    def final(self, world: World, asked_for: Mapping[str, int]) -> list[Change]:
+        """Returns the changes that no starting daemon will put back. `asked_for` says up to where each has a cause."""
+        lasted = takewhile(lambda each: clock.age_s(world.state, each.since) >= LASTING_S, self._lasting.values())
+        due = self._without_cause(world, [*self._at_once.values(), *lasted], asked_for)
+        return [
+            each for each in due if each.thing in self._at_once or clock.age_s(world.state, each.since) >= LASTING_S
+        ]
+
+    def every(self, world: World, asked_for: Mapping[str, int]) -> list[Change]:
+        """Returns those too that one may yet put back."""
+        return self._without_cause(world, [*self._at_once.values(), *self._lasting.values()], asked_for)
+
+    def net(self, world: World, hosts: Collection[str], asked_for: Mapping[str, int]) -> list[Change]:
+        """Returns the guests' things on these hosts that are now otherwise. A blank column says nothing."""
+        changes = [each for each in self._at_once.values() if each.thing.host in hosts]
+        return [
+            each
+            for each in self._without_cause(world, changes, asked_for)
+            if bool(each.old) != bool(each.new)
+            or any(a and b and a != b for a, b in zip((each.old or ())[:-1], each.new or (), strict=False))
+        ]
+
+    def _without_cause(self, world: World, changes: list[Change], asked_for: Mapping[str, int]) -> list[Change]:
+        for change in changes:
+            if (position := asked_for.get(change.thing.id, 0)) >= change.since:
+                change.rebase(sum(state.position <= position for state in change.states))
+                self._lasting.pop(change.thing, None)  # What is left of it is younger.
+                self._judge(world, change)
+            if change.thing in self._lasting and _follows_a_guests_end(world, change):
+                del self._lasting[change.thing]
+        return [each for each in changes if each.thing in self._at_once or each.thing in self._lasting]
+
+    def _judge(self, world: World, change: Change) -> None:
+        """Puts it among the changes that count at once or once they have lasted, or forgets it."""
+        host, table, key = thing = change.thing
+        others = _others(change)
+        if table == "vms" and others and _shut_itself_down(change.old, others[0].row):
+            change.rebase(change.states.index(others[0]) + 1)
+            return self._judge(world, change)
+        what = self._in_words(world, table, change.old, [*others, change.states[-1]][0].row) if change.states else ""
+        change.words = f"{host}: {table.removesuffix('s')} {' '.join(key).strip()}: {what}"[:_MAX_WORDS]
+        for kept, belongs in ((self._at_once, others), (self._lasting, what and not others)):
+            if belongs:
+                kept[thing] = change
+            else:
+                kept.pop(thing, None)
+        return None
 
     def _in_words(self, world: World, table: str, old: Row | None, new: Row | None) -> str:
-        """Empty if it is no change."""
-        if not (old and new):
-            return "is gone" if old else "is new" if new and not (table == "ips" and _only_reserves(world, new)) else ""
-        before, after = row_fields(table, old), row_fields(table, new)
-        rules = _rules_changed(before.pop("firewall", ""), after.pop("firewall", ""))
-        self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
-        changed = (name for name in before | after if before.get(name) != after.get(name))
-        names = (name for name in changed if name != "memberless")  # Those rules pass nothing.
-        return ", ".join(
-            [
-                *(f"{name} {before.get(name) or '(none)'} -> {after.get(name) or '(none)'}" for name in names),
-                *(f"firewall {rule}" for rule, address in rules if not address or self._in_use[address]),
-            ]
+        """Returns the difference, or nothing if it is none."""
+        if old and new:
+            return self._comparer.differing(world, table, old, new).in_words()
+        return "is gone" if old else "is new" if new and not (table == "ips" and only_reserves(world, new)) else ""
+
+    def question(self, world: World, change: Change) -> Question:
+        """Returns the change as the control plane is asked about it."""
+        (host, table, _), old = change.thing, change.old
+        rows = [state.row for state in _others(change)] + [change.new]
+        differing = [self._comparer.differing(world, table, old, row) for row in rows if old and row]
+        rules = [address for each in differing for _, address in each.rules]
+        fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
+        return Question(
+            id=change.thing.id,
+            index=change.states[-1].position,
+            host=host,
+            table=table,
+            row={name: fields[name] for name in (*COLUMNS[table], STOPPED_BY) if fields.get(name)},
+            vms=_vms(world, table, fields),
+            change="changed" if old and all(rows) else "created" if change.new and not old else "gone",
+            fields=sorted(
+                {name for each in differing for name in each.fields} | ({FIREWALL} if "" in rules else set())
+            ),
+            members=sorted(set(rules) - {""}),
+            words=change.words,
         )
 
-    def _look_up(self, world: World, addresses: set[str]) -> None:
-        """In any subnet, since a firewall names none."""
-        if addresses:
-            claims = world.claims
-            rows = np.flatnonzero((view(claims.status["ips"]) == CURRENT) & (view(claims.role) < BINDING))
-            rows = rows[among(claims.columns.hashes("ips", 1, rows), set(map(hash_text, addresses)))]
-            used = {claim.row.ip for claim in claims.at("ips", rows.tolist())}
-            self._in_use |= {address: address in used for address in addresses}
+
+def _others(change: Change) -> list[_State]:
+    """Returns the states that count at once."""
+    states = change.states if change.thing.table in OF_GUESTS else ()
+    return [state for state in states if columns(state.row) != columns(change.old)]
 
 
-def _only_reserves(world: World, address: Row) -> bool:
-    in_use = any(claim.role == "claim" for claim in world.claims.current("ips", address[:2]))
-    return not (in_use or (address[2] and world.claims.current("ports", address[2:3])))
+def _shut_itself_down(old: Row | None, new: Row | None) -> bool:
+    if not (old and new and attribute(new, STOPPED_BY) == BY_ITSELF):
+        return False
+    return once_stopped({"vms": [old]})["vms"][0][:-1] == new[:-1]
 
 
-@lru_cache(maxsize=256)
-def _rules_changed(old: str, new: str) -> list[tuple[str, str]]:
-    """Each in words, and with its address if it is about one member of a group."""
-    before, after = _rules(old), _rules(new)
-    sides = (("no longer has", before - after), ("now has", after - before))
-    return [(f"{verb} {rule}", address) for verb, rules in sides for rule, address in sorted(rules)]
+def _vms(world: World, table: str, fields: Mapping[str, str]) -> list[str]:
+    """Returns the VMs that have the thing, or have had it."""
+    if table in ("volumes", "exports"):
+        found: Iterable[str] = (claim.row.vm for claim in world.claims.find("attachments", (fields["volume"],)))
+    elif table == "ips" and fields["port"]:
+        found = (claim.row.vm for claim in world.claims.find("ports", (fields["port"],)))
+    else:
+        found = [fields.get("vm", "")]
+    return sorted(set(found) - {""})
 
 
-def _rules(firewall: str) -> set[tuple[str, str]]:
-    """See `machines.network.firewall`. One whose members cannot be read stays whole."""
-    found = set()
-    for rule in firewall.split():
-        start, _, remote = rule.rpartition(",")
-        try:
-            listed = listed_members(remote, start.split(",")[1])
-        except (ValueError, IndexError):
-            listed = ()
-        for each in listed:
-            found.add((f"{start},@{each}", "" if "/" in each or each.isalpha() else each))
-        found |= set() if listed else {(rule, "")}
-    return found
+def _follows_a_guests_end(world: World, change: Change) -> bool:
+    """Returns whether it is only that a machine shows less of a guest that has shut itself down."""
+    table, old = change.thing.table, change.old
+    if not (old and (table in ("vms", "ports", "attachments") or (not change.new and _goes_with_a_guest(table, old)))):
+        return False
+    copies = (
+        claim.row for vm in _vms(world, table, row_fields(table, old)) for claim in world.claims.current("vms", (vm,))
+    )
+    return any(row.power == "stopped" and attribute(row, STOPPED_BY) == BY_ITSELF for row in copies)
 
 
-def _histories(world: World, table: str, hosts: Collection[str] | None, since: int) -> dict[_Thing, list[Claim]]:
-    """The rows that have come or ended, oldest first."""
-    claims, found = world.claims, dict[_Thing, list[Claim]]()
+def _goes_with_a_guest(table: str, row: Row) -> bool:
+    return table == "exports" or (table == "ips" and attribute(row, "seen") == "flows")
+
+
+def _histories(world: World, table: str, hosts: Collection[str] | None, since: int) -> dict[Thing, list[Claim]]:
+    """Returns the rows that have come or ended, oldest first."""
+    claims, found = world.claims, dict[Thing, list[Claim]]()
     rows = news.changed_since(world, table, since)
     if hosts is not None and len(rows):
         ids = [source.id for host in hosts for source in world.topology.sources.get(host, ())]
@@ -144,17 +223,19 @@ def _histories(world: World, table: str, hosts: Collection[str] | None, since: i
     for claim in claims.at(table, np.unique(rows).tolist()):
         if table == "vms":  # A balloon may move at any time.
             claim = claim._replace(row=without_balloon(claim.row))
-        found.setdefault((claim.source.host, table, claim.row[: _IDENTIFYING[table]]), []).append(claim)
+        if not (table == "ips" and is_overheard(claim.row)):
+            found.setdefault(Thing(claim.source.host, table, claim.row[: _IDENTIFYING[table]]), []).append(claim)
     return found
 
 
-def _states(claims: list[Claim]) -> Iterator[Row | None]:
+def _states(world: World, table: str, claims: list[Claim]) -> list[_State]:
+    """Returns them in the log's order. The last is what the host has now."""
+    found = []
     for claim in claims:
-        yield claim.row
+        found.append(_State(world.claims.provenance(table, claim).log_index, claim.row))
         if claim.ending and claim.ending.why != "changed":
-            yield None
-
-
-def _columns(row: Row | None) -> Row | None:
-    """What counts at once. No starting daemon has reason to pull a card's cable."""
-    return row and (*row[:-1], attribute(row, LINK_DOWN))
+            found.append(_State(claim.ending.log_index, None))
+    found.sort(key=lambda state: state.position)
+    now = next((claim.row for claim in claims if not claim.ending), None)
+    last = max([found[-1].position, *(claim.ending.log_index for claim in claims if claim.ending)])
+    return found + [_State(last, now)] * (found[-1].row != now)

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 
 from rollcall.model.machine import NEUTRON_SERVERS, SCRIPT_HOLDS
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import Permit, contents
 from rollcall.replica.facts.fleet import pending
 from rollcall.replica.facts.fleet.state import Source
@@ -12,6 +13,7 @@ from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
 
 _HELD = "its daemons are held"
+_CHANGED = "it has changed since the database was compared"
 
 
 def _is_stuck(world: World, job: Job) -> bool:
@@ -91,11 +93,32 @@ def left(world: World) -> dict[str, str]:
         last = source.last_report if source and (source.obeys or source.unfit) else None
         if not (last and last.generation == state.epoch.generation) and (host in back.left or not back.is_late):
             found[host] = back.left[host] if back.is_late else "it was never fenced"
-    return dict(sorted((found | dict.fromkeys(owed(world), _HELD)).items()))
+    changed = back.release.changed if back.release else {}
+    found |= {host: f"{_CHANGED} ({changed[host]})" if host in changed else _HELD for host in owed(world)}
+    return dict(sorted(found.items()))
+
+
+def has_server(world: World, host: str) -> bool:
+    """Returns whether neutron's server is there: held, running, or stopped and on the backup's list."""
+    names = held(world, host).union(world.state.handback.owed.get(host, ()))
+    names.update(name for source in world.topology.sources.get(host, ()) for name in source.legacy)
+    return host in world.topology.listed_servers() or not names.isdisjoint(NEUTRON_SERVERS)
+
+
+def unwatched_servers(world: World) -> list[str]:
+    """Returns the hosts of neutron's server that have passed no watch. One that was stopped was never held."""
+    back = world.state.handback
+    due = (host for host in (back.left if back.is_late else world.topology.sources) if host not in back.released)
+    return [host for host in due if has_server(world, host)]
+
+
+def aliases(world: World, machines: Machines, host: str) -> list[str]:
+    """Returns the other names that a control plane may have for the host's machine."""
+    own = machines.sharing(host)
+    listed = (attribute(row, "openstack_host") for each in own for row in world.state.map.listed(each))
+    return sorted({*own, *listed, *(name for each in own for name in words(world, each, "node"))} - {host, ""})
 
 
 def watched(world: World, batch: Batch) -> list[str] | None:
     """None: every host, since neutron's server changes their networks from afar."""
-    owing = world.state.handback.owed
-    has_server = any(name in NEUTRON_SERVERS for host in batch.hosts for name in owing.get(host, ()))
-    return None if has_server else batch.watched or batch.hosts
+    return None if any(has_server(world, host) for host in batch.hosts) else batch.watched or batch.hosts

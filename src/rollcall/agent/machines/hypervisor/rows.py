@@ -14,6 +14,7 @@ from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
+from rollcall.model.machine import STOPPED_BY
 from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 from rollcall.model.unfiltered import only_ipv6
@@ -350,7 +351,8 @@ def _as_attributes(doubts: Fields) -> Fields:
 def _add_created_vm(reading: Reading, domain: Domain, doubts: Fields) -> None:
     """With no further attributes: the agent recognises a repeated order by finding exactly its rows.
     The name and project only stand in, since the cloud's database may have changed them."""
-    live = {name: domain.fields.get(name, "") for name in ("vcpus", "ram_mb", "leftover", "saved", "starts_at_boot")}
+    names = "vcpus", "ram_mb", "leftover", "saved", "starts_at_boot", STOPPED_BY
+    live = {name: domain.fields.get(name, "") for name in names}
     reading.add("vms", domain.created["vms"][0] | live | doubts | {"power": domain.power, "unseen": "name project"})
 
 

@@ -162,6 +162,8 @@ class Hypervisor(Source):
         return sorted(self._bases_until)
 
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
+        if self._watch and not free:
+            self._watch.shutdowns.no_daemon_runs()
         if nova.DAEMON in free and not held:
             self._resizes.forget()
             return

@@ -23,8 +23,9 @@ from rollcall.agent.machines.hypervisor.jobs import Jobs
 from rollcall.agent.machines.hypervisor.leftovers import Leftovers
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import Layout
+from rollcall.agent.machines.hypervisor.shutdowns import Shutdowns
 from rollcall.agent.machines.source import Fields
-from rollcall.model.machine import UNSTARTED, Blind
+from rollcall.model.machine import STOPPED_BY, UNSTARTED, Blind
 
 _AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
 _KEEPALIVE = (2, 2)  # Seconds and tries, after which a call to a hung daemon fails.
@@ -78,6 +79,7 @@ class Watch:
         self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
         self._connection = connection = libvirt.openReadOnly(uri)
         home.follow(uri)
+        self.shutdowns = Shutdowns(uri)
         self._callbacks: list[int] = []
         try:
             self._runs_qemu = connection.getType() == "QEMU"
@@ -95,6 +97,7 @@ class Watch:
 
     def close(self) -> None:
         self.servers.close()
+        self.shutdowns.close()
         for callback in self._callbacks:
             with contextlib.suppress(libvirt.libvirtError):
                 self._connection.domainEventDeregisterAny(callback)
@@ -162,6 +165,7 @@ class Watch:
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
+                domain.fields[STOPPED_BY] = self.shutdowns.cause(domain)
                 domains.append(domain)
             except libvirt.libvirtError as error:
                 if error.get_error_code() != libvirt.VIR_ERR_NO_DOMAIN:

@@ -15,6 +15,7 @@ from rollcall.openstack.repair.work import REASON, Topic, Work, derived_id
 # No later repair lifts this one: it could not tell whether the VM's record has been mended.
 CROWDED = "Withheld by Rollcall: a VM here may hold cores, pages or cards that nova does not count"
 NEWER = "Withheld by Rollcall: run `nova-manage placement heal_allocations` before enabling it"
+UNTIL_IT_PASSES = "Held by Rollcall until it has passed the hand-back"  # Only a hand-back sets and lifts this.
 # The columns of a compute node that may not be null, and that nova-compute fills in.
 _MEASURED = ("vcpus", "memory_mb", "local_gb", "vcpus_used", "memory_mb_used", "local_gb_used", "hypervisor_version")
 
@@ -110,7 +111,7 @@ class Hypervisors:
         where = {"host": service.host, "binary": service.binary, "deleted": "0"}
         state = self.state(service.host)
         # libvirt's driver lifts its own AUTO marks, so they would not hold. An operator's mark stays as it is.
-        is_enabled = service.disabled != "1" or service.disabled_reason.startswith("AUTO:")
+        is_enabled = service.disabled != "1" or service.disabled_reason.startswith(("AUTO:", UNTIL_IT_PASSES))
         disabled = withheld("service", service.host, status="disabled")
         if service.host in self.work.crowded and (is_enabled or service.disabled_reason == REASON):
             self.work.change(Topic.DISABLED, f"{service.host} ({self.work.crowded[service.host]})", disabled)

@@ -85,6 +85,8 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
             return handback.close(world, what, pending.secret, ruling)
         case requests.HandBack():
             return handback.release(world, what, ruling)
+        case requests.ControlPlaneSays():
+            return handback.hear(world, what, ruling)
         case requests.Reopen():
             return handback.reopen(world, ruling)
         case requests.Assign():

@@ -8,6 +8,7 @@ from rollcall.replica.decide.operator import order
 from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.handback import Batch
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.machines import Machines
 from rollcall.replica.rules.world import World
@@ -42,13 +43,44 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
     if unknown := [host for host in permit.kept if host not in world.topology.hosts]:
         raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
     machines = Machines(world)
-    ready = (host for host in handing_back.owed(world) if handing_back.is_ready(world, machines, host, permit.kept))
-    hosts = batches.in_order(world, ready)
+    due = {*handing_back.owed(world), *handing_back.unwatched_servers(world)}
+    hosts = batches.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, permit.kept)))
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
-    ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay))
+    ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, what.compared))
+    if what.control_plane:
+        closed, known = {*hosts, *handing_back.left(world)}, sorted(world.topology.hosts)
+        aliases = {host: names for host in known if (names := handing_back.aliases(world, machines, host))}
+        opened = [host for host in known if host not in closed]  # An earlier release may have been cut short.
+        ruling.effects.append(effects.ControlPlaneJoined(what.control_plane, sorted(closed), opened, aliases))
     kept = f", but not of {', '.join(permit.kept)}" * bool(permit.kept)
     return f"Signed the hand-back: {permit.action} the held daemons of {len(hosts):,} hosts{kept}", len(hosts)
+
+
+def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Result:
+    """Records the control plane's word, without whatever is about an earlier attempt or question."""
+    release = world.state.handback.release
+    if not (release and release.control_plane and release.began == what.release):
+        raise Refused("That release is over.", code="overtaken", next_step="Run `rollcall handback`.")
+    said, batch = [], release.batch
+    if what.closed or what.opened:
+        ruling.effects.append(effects.SchedulingSet(what.closed, what.opened))
+        said += [f"its scheduler leaves out {name_some(release.to_close)}"] * bool(what.closed and release.to_close)
+        said += [f"its scheduler may use {name_some(what.opened)}"] * bool(what.opened)
+    asked_for = [each for each in release.causes.questions if what.asked_for.get(each.id) == each.index]
+    denied = [each for each in release.causes.questions if what.denied.get(each.id) == each.index]
+    if asked_for or denied:
+        ruling.effects.append(effects.CausesAnswered(*({q.id: q.index for q in each} for each in (asked_for, denied))))
+        said += [f"it knows the cause of {name_some([each.words for each in asked_for])}"] * bool(asked_for)
+        said += [f"nobody asked for {name_some([each.words for each in denied])}"] * bool(denied)
+    if batch and batch.is_running and batch.attempt == what.attempt and what.daemons in _words_awaited(batch):
+        ruling.effects.append(effects.DaemonsVouched(what.daemons))
+        said.append(f"the batch's daemons are {what.daemons.replace('-', ' ')}")
+    return f"The control plane says: {'; '.join(said) or 'nothing new'}", len(said)
+
+
+def _words_awaited(batch: Batch) -> tuple[str, ...]:
+    return ("at-work",) if not batch.at_work else ("lapsed", "steady") if batch.called else ("lapsed",)
 
 
 def reopen(world: World, ruling: Ruling) -> Result:

@@ -15,7 +15,7 @@ from rollcall.replica.rules.world import World
 
 ORDER, EPOCH, _ROSTER, _RETIREMENT = "order", "epoch", "roster", "retirement"
 # A late one of these is refused by its own checks, or undoes nothing.
-_TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddSubnet
+_TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddSubnet | requests.ControlPlaneSays
 
 
 def check(state: State, after: int, subjects: list[str]) -> None:

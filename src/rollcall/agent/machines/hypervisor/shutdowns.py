@@ -1,0 +1,69 @@
+"""Which guests shut down by themselves.
+
+libvirt says that a guest shut down from inside also when it only obeyed its power button. QEMU tells of the button,
+but libvirt passes that on only to a connection that may write. Nothing tells of a request to QEMU's guest agent.
+"""
+
+import contextlib
+from collections.abc import Callable
+
+import libvirt
+import libvirt_qemu
+
+from rollcall.agent.machines.hypervisor.domain import Domain
+from rollcall.model.machine import BY_ITSELF, ORDERLY
+
+_FROM_INSIDE = (libvirt.VIR_DOMAIN_EVENT_SHUTDOWN, libvirt.VIR_DOMAIN_EVENT_SHUTDOWN_GUEST)
+_PANIC = (libvirt.VIR_DOMAIN_EVENT_STOPPED, libvirt.VIR_DOMAIN_EVENT_STOPPED_CRASHED)  # A killed QEMU has "failed".
+_UNDEFINED = libvirt.VIR_DOMAIN_EVENT_UNDEFINED
+
+
+class Shutdowns:
+    """It is good for one connection, and changes nothing. Each set has domains' UUIDs, since their last starts."""
+
+    def __init__(self, uri: str) -> None:
+        self._from_inside: set[str] = set()
+        self._pressed: set[str] = set()
+        self._unheard: set[str] = set()  # They ran before the connection was made, so they may have been asked then.
+        self._undo: list[Callable[[], object]] = []
+        self._connection: libvirt.virConnect | None = None
+        with contextlib.suppress(libvirt.libvirtError):  # Then no guest is known to have shut itself down.
+            self._listen(libvirt.open(uri))
+
+    def _listen(self, connection: libvirt.virConnect) -> None:
+        self._undo.append(connection.close)
+        button = libvirt_qemu.qemuMonitorEventRegister(connection, None, "POWERDOWN", self._on_button, None)
+        self._undo.append(lambda: libvirt_qemu.qemuMonitorEventDeregister(connection, button))
+        event = libvirt.VIR_DOMAIN_EVENT_ID_LIFECYCLE
+        lifecycle = connection.domainEventRegisterAny(None, event, self._on_lifecycle, None)
+        self._undo.append(lambda: connection.domainEventDeregisterAny(lifecycle))
+        running = connection.listAllDomains(libvirt.VIR_CONNECT_LIST_DOMAINS_ACTIVE)
+        self._unheard, self._connection = {each.UUIDString() for each in running}, connection
+
+    def close(self) -> None:
+        while self._undo:
+            with contextlib.suppress(libvirt.libvirtError):
+                self._undo.pop()()
+
+    def no_daemon_runs(self) -> None:
+        """Notes that whatever a daemon asks of a guest from now on will be heard."""
+        self._unheard &= self._from_inside
+
+    def cause(self, domain: Domain) -> str:
+        """Returns `stopped_by` for its row."""
+        is_listening = self._connection is not None and self._connection.isAlive()
+        if not (domain.power == "stopped" and domain.uuid in self._from_inside and is_listening):
+            return ""
+        may_be_asked = domain.uuid in self._pressed | self._unheard or domain.fields.get("guest_agent")
+        return ORDERLY if may_be_asked else BY_ITSELF
+
+    def _on_button(self, _: object, handle: libvirt.virDomain, *details: object) -> None:
+        self._pressed.add(handle.UUIDString())
+
+    def _on_lifecycle(self, _: object, handle: libvirt.virDomain, event: int, detail: int, opaque: object) -> None:
+        uuid = handle.UUIDString()
+        if (event, detail) in (_FROM_INSIDE, _PANIC):
+            self._from_inside.add(uuid)
+        elif event == libvirt.VIR_DOMAIN_EVENT_STARTED or (event == _UNDEFINED and uuid in self._from_inside):
+            for each in (self._from_inside, self._pressed, self._unheard):
+                each.discard(uuid)

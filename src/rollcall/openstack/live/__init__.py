@@ -1,0 +1,1 @@
+"""OpenStack as it runs during a hand-back, read and steered through its databases."""

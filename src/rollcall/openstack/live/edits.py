@@ -1,0 +1,101 @@
+"""Which of neutron's and cinder's records a customer has edited during the hand-back.
+
+Neither keeps a list of requests, and their daemons touch each record's time and revision as they start. So this
+compares checksums of the columns that only a request changes. A record that was wrong from the start is not edited.
+"""
+
+from collections.abc import Collection
+from typing import Literal, NamedTuple
+
+from rollcall.openstack.live.databases import LiveDatabases, among
+
+Family = Literal["port", "rules", "address", "member", "network", "volume"]
+
+
+class _Part(NamedTuple):
+    """Rows that count towards a checksum."""
+
+    key: str  # An indexed column.
+    content: str
+    source: str
+    within: str = "''"  # For an address, its network.
+
+
+# neutron's agents make and remove these themselves.
+_OF_CUSTOMERS = (
+    "p.device_owner NOT IN ('network:dhcp', 'network:distributed', 'network:floatingip_agent_gateway', "
+    "'network:router_ha_interface')"
+)
+_ALLOCATED = f"ipallocations a JOIN ports p ON p.id = a.port_id AND {_OF_CUSTOMERS}"
+_GROUPS = "JOIN securitygroupportbindings b ON b.port_id = a.port_id"
+_OF_ROUTERS = "ipallocations a JOIN routerports r ON r.port_id = a.port_id"
+_RULES = "(SELECT SUM(CRC32(r.id)) FROM securitygrouprules r WHERE r.security_group_id = b.security_group_id)"
+_IS_GONE = "(deleted OR status IN ('deleting', 'deleted', 'error_deleting'))"
+_PARTS: dict[Family, list[_Part]] = {
+    "port": [
+        _Part("p.id", "mac_address, admin_state_up, device_id", f"(SELECT * FROM ports p WHERE {_OF_CUSTOMERS}) p"),
+        _Part("a.port_id", "a.ip_address", _ALLOCATED),
+        _Part("port_id", "mac_address, ip_address", "allowedaddresspairs"),
+        _Part("port_id", "policy_id", "qos_port_policy_bindings"),
+        _Part("port_id", "trunk_id, segmentation_id", "subports"),
+    ],
+    "rules": [
+        _Part("b.port_id", f"b.security_group_id, {_RULES}", "securitygroupportbindings b"),
+        _Part("port_id", "port_security_enabled", "portsecuritybindings"),
+    ],
+    "address": [
+        _Part("a.ip_address", "p.id, p.mac_address, p.admin_state_up", _ALLOCATED, "a.network_id"),
+        _Part("a.ip_address", "p.id", "allowedaddresspairs a JOIN ports p ON p.id = a.port_id", "p.network_id"),
+        _Part("floating_ip_address", "fixed_port_id, fixed_ip_address", "floatingips", "floating_network_id"),
+        _Part(
+            "a.ip_address",
+            "f.id, f.fixed_ip_address",
+            f"{_OF_ROUTERS} JOIN floatingips f ON f.router_id = r.router_id",
+            "a.network_id",
+        ),
+        _Part(
+            "a.ip_address",
+            "t.destination, t.nexthop",
+            f"{_OF_ROUTERS} JOIN routerroutes t ON t.router_id = r.router_id",
+            "a.network_id",
+        ),
+    ],
+    "member": [
+        _Part("a.ip_address", "a.port_id, b.security_group_id", f"{table} a {_GROUPS}")
+        for table in ("ipallocations", "allowedaddresspairs")
+    ],
+    "network": [
+        _Part("id", "mtu, admin_state_up", "networks"),
+        _Part("network_id", "id, cidr, gateway_ip, enable_dhcp", "subnets"),
+        _Part("s.network_id", "d.address", "subnets s JOIN dnsnameservers d ON d.subnet_id = s.id"),
+        _Part("s.network_id", "t.destination, t.nexthop", "subnets s JOIN subnetroutes t ON t.subnet_id = s.id"),
+    ],
+    "volume": [
+        _Part("id", f"size, {_IS_GONE}, status = 'extending', multiattach", "volumes"),
+        _Part("volume_id", f"id, {_IS_GONE}", "snapshots"),
+    ],
+}
+
+
+class Edits:
+    def __init__(self, databases: LiveDatabases) -> None:
+        self._databases = databases
+        self._before = {family: self._checksums(family, None) for family in _PARTS}
+        self._edited: dict[Family, set[tuple[str, str]]] = {family: set() for family in _PARTS}
+
+    def among(self, family: Family, names: Collection[tuple[str, str]]) -> set[tuple[str, str]]:
+        """Returns the edited ones of these, each a network or nothing, and a key. One that is put back stays edited."""
+        if due := set(names) - self._edited[family]:
+            before, now = self._before[family], self._checksums(family, {key for _, key in due})
+            self._edited[family] |= {name for name in due if before.get(" ".join(name)) != now.get(" ".join(name))}
+        return self._edited[family].intersection(names)
+
+    def _checksums(self, family: Family, keys: Collection[str] | None) -> dict[str, int]:
+        parts = (
+            f"SELECT CONCAT({each.within}, ' ', {each.key}) AS name, CRC32(CONCAT_WS(' ', {each.content})) AS sum"
+            f" FROM {each.source} WHERE {'TRUE' if keys is None else among(each.key, keys)}"
+            for each in _PARTS[family]
+        )
+        source = f"({' UNION ALL '.join(parts)}) parts GROUP BY name"
+        rows = self._databases.select("cinder" if family == "volume" else "neutron", ["name", "SUM(sum)"], source)
+        return {name: int(checksum) for name, checksum in rows}

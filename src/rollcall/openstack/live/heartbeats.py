@@ -1,0 +1,95 @@
+"""Whether a batch's daemons are at work. A heartbeat of nova-compute's goes through the conductor, so it shows both.
+
+No clock of OpenStack's is read: a heartbeat is a change of the daemon's row.
+"""
+
+import time
+import warnings
+from collections.abc import Collection
+from dataclasses import dataclass
+
+import urllib3
+
+from rollcall.model.errors import BadInput
+from rollcall.model.handback import Duties
+from rollcall.openstack.live.databases import CINDERS_HOST, LiveDatabases, among
+
+_COMPUTE = "nova-compute"
+_OUTAGE_S = 50.0  # A call to the conductor waits for a minute, so a shorter outage fails no task.
+_LONGEST_INTERVAL_S = 120.0
+# By service: the expression for a daemon's host, what changes at each heartbeat, and the table.
+_ROWS = {
+    "nova": ("host", "report_count", "services WHERE deleted = 0 AND"),
+    "cinder": (CINDERS_HOST, "report_count", "services WHERE NOT deleted AND"),
+    "neutron": ("host", "heartbeat_timestamp", "agents WHERE"),
+}
+
+
+@dataclass
+class _Pulse:
+    last: list[str]  # What its rows had.
+    at: float | None = None  # When that changed.
+    interval_s: float = _LONGEST_INTERVAL_S
+
+    def beats(self, seen: list[str], now: float) -> bool:
+        """Takes in what its rows have, and returns whether it has reported lately."""
+        if seen != self.last:
+            self.interval_s = self.interval_s if self.at is None else min(self.interval_s, now - self.at)
+            self.last, self.at = seen, now
+        return self.at is not None and now < self.at + self.interval_s + _OUTAGE_S
+
+
+class Heartbeats:
+    def __init__(self, databases: LiveDatabases, neutron: str) -> None:
+        """`neutron` is its API's URL, or empty for those of keystone's catalog."""
+        self._databases, self._urls = databases, [neutron] * bool(neutron)
+        self._attempt, self._pulses = 0, dict[tuple[str, str], _Pulse]()
+        # It sends no credential, and reads only the status.
+        self._http = urllib3.PoolManager(cert_reqs="CERT_NONE", timeout=10, retries=urllib3.Retry(1, redirect=False))
+        warnings.simplefilter("ignore", urllib3.exceptions.InsecureRequestWarning)
+
+    def idle(self, duties: Duties) -> list[str]:
+        """Returns what has not reported since this attempt was first seen, or has fallen silent."""
+        if duties.attempt != self._attempt:
+            self._attempt, self._pulses = duties.attempt, {}
+        names = {host: {host, *duties.aliases.get(host, ())} for host in duties.daemons}
+        rows, now, found = self._read(set[str]().union(*names.values())), time.monotonic(), []
+        for host, daemons in duties.daemons.items():
+            for daemon in daemons:
+                seen = sorted(value for name in names[host] for value in rows.get((name, daemon), ()))
+                pulse = self._pulses.setdefault((host, daemon), _Pulse(seen))
+                if (seen or daemon == _COMPUTE) and not pulse.beats(seen, now):
+                    found.append(f"{daemon} on {host} has not reported to OpenStack")
+        if duties.has_server or any(_COMPUTE in daemons for daemons in duties.daemons.values()):
+            found = self._without_neutron() + found
+        return found
+
+    def _read(self, hosts: Collection[str]) -> dict[tuple[str, str], list[str]]:
+        found: dict[tuple[str, str], list[str]] = {}
+        for service, (host, beat, table) in _ROWS.items():
+            columns = host, "`binary`", beat
+            for name, daemon, value in self._databases.select(service, columns, f"{table} {among(host, hosts)}"):
+                if value != "0":  # It has only registered.
+                    found.setdefault((name, daemon), []).append(value)
+        return found
+
+    def _without_neutron(self) -> list[str]:
+        """Returns why not, unless its API answers. nova puts off the destruction of a guest while it does not."""
+        self._urls = self._urls or self._catalog()
+        if url := next(filter(self._answers, self._urls), None):
+            self._urls.sort(key=url.__ne__)
+            return []
+        return [f"neutron does not answer at {' or '.join(self._urls)}. Start the control plane, or add --neutron URL"]
+
+    def _answers(self, url: str) -> bool:
+        try:
+            return self._http.request("GET", url, redirect=False).status < 500
+        except urllib3.exceptions.HTTPError:
+            return False
+
+    def _catalog(self) -> list[str]:
+        source = "endpoint e JOIN service s ON s.id = e.service_id WHERE s.type = 'network' AND e.enabled"
+        rows = self._databases.select("keystone", ["e.region_id", "e.url"], source)
+        if len({region for region, _ in rows}) != 1:
+            raise BadInput("keystone's catalog does not say which neutron is this cloud's. Add --neutron URL")
+        return sorted({url for _, url in rows})

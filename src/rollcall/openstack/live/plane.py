@@ -1,0 +1,96 @@
+"""OpenStack as a hand-back's control plane."""
+
+from collections.abc import Collection, Iterator
+from typing import Literal
+
+from rollcall.client.control_plane import Hosts
+from rollcall.database.mysql.client import Server as DatabaseServer
+from rollcall.model.errors import Refused
+from rollcall.model.handback import Duties, Question
+from rollcall.model.machine import ORDERLY, STOPPED_BY
+from rollcall.openstack.live import requests, scheduling
+from rollcall.openstack.live.databases import LiveDatabases
+from rollcall.openstack.live.edits import Edits, Family
+from rollcall.openstack.live.heartbeats import Heartbeats
+
+_STATES = {"running": "active", "stopped": "stopped", "paused": "paused"}
+_OF_RULES = {"firewall", "security_groups"}
+_Record = tuple[Family, tuple[str, str]]
+
+
+class OpenStack:
+    kind: Literal["openstack", "script"] = "openstack"
+
+    def __init__(self, server: DatabaseServer, neutron: str = "") -> None:
+        self._databases = LiveDatabases(server)
+        self._heartbeats = Heartbeats(self._databases, neutron)
+        self._ended: set[str] = set()  # VMs whose guests shut down while nova had asked for nothing.
+        if not self._databases.of("nova"):
+            next_step = "--defaults-file says how to reach the server that OpenStack uses."
+            raise Refused("the database server has no database of nova's", code="database-differs", next_step=next_step)
+
+    def begin(self) -> None:
+        self._edits = Edits(self._databases)
+
+    def close(self, hosts: Hosts) -> None:
+        scheduling.disable(self._databases, _names(hosts))
+
+    def open(self, hosts: Hosts) -> None:
+        scheduling.enable(self._databases, _names(hosts))
+
+    def open_all(self, hosts: Collection[str]) -> None:
+        scheduling.enable(self._databases, None)
+
+    def idle(self, duties: Duties) -> list[str]:
+        return self._heartbeats.idle(duties)
+
+    def asked_for(self, duties: Duties) -> set[str]:
+        vms = {vm for question in duties.questions for vm in question.vms}
+        servers = requests.read_servers(self._databases, vms, duties.changes_age_s)
+        self._ended -= {vm for vm in vms if servers[vm].requests}
+        found = {each.id for each in duties.questions if self._is_novas_answer(each, servers, duties.is_released)}
+        needs = {each.id: list(_needs(each)) for each in duties.questions if each.id not in found}
+        records = {record for wanted in needs.values() for choice in wanted for record in choice}
+        edited = {
+            (family, name)
+            for family in {family for family, _ in records}
+            for name in self._edits.among(family, [name for own, name in records if own == family])
+        }
+        return found | {id for id, wanted in needs.items() if wanted and all(map(edited.intersection, wanted))}
+
+    def _is_novas_answer(self, question: Question, servers: dict[str, requests.Server], is_released: bool) -> bool:
+        """Returns whether nova was asked for it, had no part in it, or will find the held VM as it has it."""
+        if question.table == "vms" and question.change == "changed" and requests.columns_changed(question) == {"power"}:
+            server = servers[vm := question.row["vm"]]
+            if not is_released and server.state == _STATES.get(question.row["power"]):
+                return True
+            if question.row.get(STOPPED_BY) == ORDERLY and server.state == "active" and server.is_untouched:
+                self._ended.add(vm)
+                return True
+        ended = ["stop"] * (not self._ended.isdisjoint(question.vms) and "power" not in question.fields)
+        actions = (*ended, *(action for vm in question.vms for action in servers[vm].requests))
+        return any(requests.explains(action, question) for action in actions)
+
+
+def _names(hosts: Hosts) -> set[str]:
+    return set(hosts).union(*hosts.values())
+
+
+def _needs(question: Question) -> Iterator[list[_Record]]:
+    """Yields lists of records. A customer has asked for the change if one of each list has been edited."""
+    row, fields = question.row, set(question.fields)
+    network = row.get("network") or row.get("subnet", "").rpartition("-")[0]
+    own: list[_Record] = [("port", ("", row["port"]))] if "port" in row else []
+    if question.table == "ports":
+        if question.change != "changed" or fields - _OF_RULES:
+            yield own + [("network", ("", network))] * ("vm" not in row)
+        if fields & _OF_RULES:
+            yield [("rules", ("", row["port"]))]
+        for address in question.members:
+            yield [("rules", ("", row["port"])), ("member", ("", address))]
+    elif question.table == "ips":
+        yield [*own, ("address", (network, row["ip"])), ("network", ("", network))]
+    elif question.table == "subnets":
+        yield [("network", ("", network))]
+    elif question.table in ("volumes", "exports"):
+        yield [("volume", ("", row["volume"]))]

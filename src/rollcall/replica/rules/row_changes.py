@@ -1,0 +1,110 @@
+"""How one thing's rows differ, without what no daemon can have done.
+
+A careful reload keeps the addresses of VMs that are gone, so DHCP and security groups get those back. That is no
+change, since no guest has them. Nor is what a host has overheard, as in its neighbour cache.
+"""
+
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from rollcall.model.actions import LINK_DOWN
+from rollcall.model.machine import STOPPED_BY
+from rollcall.model.made_up import attribute
+from rollcall.model.members import listed_members
+from rollcall.model.tables import Row, first_part, gathered, row_fields
+from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import among, hash_text
+from rollcall.replica.facts.rows.reported import BINDING, CURRENT
+from rollcall.replica.rules.world import World
+
+FIREWALL = "firewall"
+_OVERHEARD = "neighbours"
+
+
+class Differing(NamedTuple):
+    """Of two rows of one thing."""
+
+    fields: dict[str, tuple[str, str]]  # But for the firewall.
+    rules: list[tuple[str, str]]  # The firewall's, in words. Each has its address if it is about one member of a group.
+
+    def in_words(self) -> str:
+        fields = (f"{name} {old or '(none)'} -> {new or '(none)'}" for name, (old, new) in self.fields.items())
+        return ", ".join([*fields, *(f"{FIREWALL} {rule}" for rule, _ in self.rules)])
+
+
+class Comparer:
+    """It remembers which addresses some guest has."""
+
+    def __init__(self) -> None:
+        self._in_use: dict[str, bool] = {}
+
+    def differing(self, world: World, table: str, old: Row, new: Row) -> Differing:
+        """Returns the fields and the firewall's rules that count."""
+        before, after = row_fields(table, old), row_fields(table, new)
+        rules = _rules_changed(before.pop(FIREWALL, ""), after.pop(FIREWALL, ""))
+        self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
+        ignored = {"memberless", STOPPED_BY}  # Those rules pass nothing.
+        if any([_drop_overheard(before), _drop_overheard(after)]):
+            ignored.add("addresses")  # It says whether anything names one.
+        sides = ((name, (before.get(name, ""), after.get(name, ""))) for name in before | after if name not in ignored)
+        fields = {name: values for name, values in sides if values[0] != values[1]}
+        return Differing(fields, [(rule, address) for rule, address in rules if not address or self._in_use[address]])
+
+    def _look_up(self, world: World, addresses: set[str]) -> None:
+        """Looks in any subnet, since a firewall names none."""
+        if addresses:
+            claims = world.claims
+            rows = np.flatnonzero((view(claims.status["ips"]) == CURRENT) & (view(claims.role) < BINDING))
+            rows = rows[among(claims.columns.hashes("ips", 1, rows), set(map(hash_text, addresses)))]
+            used = {claim.row.ip for claim in claims.at("ips", rows.tolist())}
+            self._in_use |= {address: address in used for address in addresses}
+
+
+def columns(row: Row | None) -> Row | None:
+    """Returns what counts at once. No starting daemon has reason to pull a card's cable."""
+    return row and (*row[:-1], attribute(row, LINK_DOWN))
+
+
+def is_overheard(address: Row) -> bool:
+    """Returns whether a host holds it only because a guest, or another machine, was heard to use it."""
+    return attribute(address, "seen") == _OVERHEARD or attribute(address, "role") == "neighbour"
+
+
+def only_reserves(world: World, address: Row) -> bool:
+    """Returns whether no guest has the address, or its port."""
+    in_use = any(claim.role == "claim" for claim in world.claims.current("ips", address[:2]))
+    return not (in_use or (address[2] and world.claims.current("ports", address[2:3])))
+
+
+def _drop_overheard(port: dict[str, str]) -> bool:
+    """Takes such addresses out of its fields, and returns whether there were any."""
+    listed = gathered(port, "unclaimed")
+    if listed:
+        for name in [name for name in port if first_part(name) == "unclaimed"]:
+            del port[name]
+        port["unclaimed"] = " ".join(each for each in listed if not each.endswith(f",{_OVERHEARD}"))
+    return any(each.endswith(f",{_OVERHEARD}") for each in listed)
+
+
+@lru_cache(maxsize=256)
+def _rules_changed(old: str, new: str) -> list[tuple[str, str]]:
+    before, after = _rules(old), _rules(new)
+    sides = (("no longer has", before - after), ("now has", after - before))
+    return [(f"{verb} {rule}", address) for verb, rules in sides for rule, address in sorted(rules)]
+
+
+def _rules(firewall: str) -> set[tuple[str, str]]:
+    """See `machines.network.firewall`. One whose members cannot be read stays whole."""
+    found = set()
+    for rule in firewall.split():
+        start, _, remote = rule.rpartition(",")
+        try:
+            listed = listed_members(remote, start.split(",")[1])
+        except (ValueError, IndexError):
+            listed = ()
+        for each in listed:
+            found.add((f"{start},@{each}", "" if "/" in each or each.isalpha() else each))
+        found |= set() if listed else {(rule, "")}
+    return found

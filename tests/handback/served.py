@@ -1,0 +1,65 @@
+"""An incident whose hand-back a command serves, for a control plane that does what each test says."""
+
+from concurrent.futures import Future
+from types import SimpleNamespace
+
+from rollcall.client.control_plane import Liaison
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.views import Problem
+from tests.handback.incident import Incident
+
+
+class Plane:
+    kind = "script"
+
+    def __init__(self):
+        self.closed, self.silent, self.requested, self.questions = set(), set(), set(), []
+        self.is_down = False
+
+    def _reach(self):
+        if self.is_down:
+            raise BadInput("it is down")
+
+    def begin(self):
+        self._reach()
+
+    def close(self, hosts):
+        self._reach()
+        self.closed |= set(hosts)
+
+    def open(self, hosts):
+        self._reach()
+        self.closed -= set(hosts)
+
+    def idle(self, duties):
+        self._reach()
+        return sorted(self.silent.intersection(duties.daemons))
+
+    def asked_for(self, duties):
+        self._reach()
+        self.questions += duties.questions
+        return {each.id for each in duties.questions if self.requested.intersection(each.vms)}
+
+
+class Served(Incident):
+    """The liaison must be given the desk's clock."""
+
+    liaison = None
+
+    def start_command(self, plane):
+        def submit(function, *arguments):
+            (done := Future()).set_result(function(*arguments))
+            return done
+
+        def decide(what):
+            if isinstance(answer := self.decide(what), Problem):
+                raise Refused(answer.message)
+
+        self.plane, self.said = plane, []
+        self.liaison = Liaison(SimpleNamespace(decide=decide), plane, SimpleNamespace(submit=submit), self.said.append)
+
+    def work(self, seconds):
+        for _ in range(seconds):
+            super().work(1)
+            if self.liaison and self.progress.stage == "releasing":
+                self.liaison.serve(self.progress.duties)

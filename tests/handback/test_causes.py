@@ -1,0 +1,106 @@
+"""What the machines alone say of a change's cause, and what changes before a host's turn."""
+
+import pytest
+
+from rollcall.model.machine import SERVER_ROLE
+from tests.handback.incident import Incident
+from tests.ledger.desk import rows
+
+
+def guest(power="running", host="hv00", **more):
+    return rows(vms=[{"vm": "guest", "host": host, "vcpus": "1", "power": power} | more])
+
+
+def port(**more):
+    return rows(ports=[{"port": "p", "host": "hv00", "vm": "guest"} | more])
+
+
+def watched(*tables):
+    desk = Incident(1)
+    for each in tables:
+        desk.tell("hv00", each)
+    desk.hand_back(watch_s=70)
+    desk.work_until(lambda progress: progress.watch_left_s)
+    return desk
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("more", "stage"),
+    [
+        ({"stopped_by": "guest"}, "open"),
+        ({"stopped_by": "shutdown"}, "stopped"),
+        ({}, "stopped"),
+        ({"stopped_by": "guest", "vcpus": "2"}, "stopped"),
+    ],
+)
+def test_only_a_guests_own_shutdown_is_no_harm(more, stage, restarts):
+    desk = watched(guest(), port(bridge="br-int"))
+    desk.tell("hv00", guest("stopped", **more) | port(), guest() | port(bridge="br-int"))
+    if restarts:
+        desk.restart()
+    assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize("then", ["started", "deleted", "unplugged"])
+def test_that_excuses_nothing_that_a_daemon_does_to_it_afterwards(then):
+    desk, off = watched(guest(), port()), guest("stopped", stopped_by="guest")
+    desk.tell("hv00", off, guest())
+    desk.tell("hv00", guest() if then == "started" else {}, port() if then == "unplugged" else off)
+    assert desk.finish().stop
+
+
+@pytest.mark.parametrize(("mark", "stage"), [({"seen": "neighbours"}, "open"), ({"seen": "flows"}, "stopped")])
+@pytest.mark.parametrize("comes", [True, False])
+def test_a_neighbour_cache_may_change(mark, stage, comes):
+    held = rows(ips=[{"subnet": "s", "ip": "10.0.0.7", "host": "hv00", "port": "p", "witness": "true"} | mark])
+    sides = [held | port(unclaimed=f"10.0.0.7,02:00:00:00:00:01,{mark['seen']}"), port(addresses="unknown")]
+    new, old = sides if comes else reversed(sides)
+    desk = watched(guest(), old)
+    desk.tell("hv00", new, old)
+    assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize("when", ["before the signature", "during an earlier batch"])
+def test_a_host_that_has_changed_since_the_comparison_stays_held(when):
+    desk = Incident(3)
+    desk.tell("hv01", off := guest("stopped", "hv01"))
+    compared = desk.state.index
+    if when == "during an earlier batch":
+        desk.hand_back(compared=compared)
+        desk.work_until(lambda progress: progress.watch_left_s)
+    desk.tell("hv01", guest(host="hv01"), off)
+    if when == "before the signature":
+        desk.hand_back(compared=compared)
+    assert "vm guest: power stopped -> running" in desk.finish().left["hv01"] and desk.held == {"hv01"}
+
+
+@pytest.mark.parametrize("change", ["undone", "the guest's own", "a column that is no longer seen"])
+def test_but_not_for_what_leaves_the_database_right(change):
+    desk = Incident(1)
+    desk.tell("hv00", guest())
+    compared = desk.state.index
+    now = {"undone": guest("paused"), "the guest's own": guest("stopped", stopped_by="guest")}.get(
+        change, guest(vcpus="")
+    )
+    desk.tell("hv00", now, guest())
+    if change == "undone":
+        desk.tell("hv00", guest(), now)
+    desk.hand_back(compared=compared)
+    assert not desk.finish().left and not desk.held
+
+
+@pytest.mark.parametrize("starts", ["before", "during"])
+def test_a_neutron_server_that_was_stopped_is_watched_first_and_held_at_its_harm(starts):
+    desk = Incident(1, {"sw1": "neutron-dhcp-agent", "sw2": ""}, listed={"sw2": {"roles": SERVER_ROLE}})
+    desk.held.remove("sw2")
+    if starts == "during":
+        desk.hand_back()
+        desk.work(2)
+    desk.daemons["sw2"] = "neutron-ovn-maintenance-worker"
+    desk.tell("sw2")
+    if starts == "before":
+        desk.hand_back()
+        desk.work(2)
+    desk.stop_vm("hv00")
+    assert desk.finish().batch == ["sw2"] and desk.held == {"hv00", "sw1", "sw2"}

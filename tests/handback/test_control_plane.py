@@ -1,0 +1,169 @@
+"""A hand-back with a control plane: its scheduler, its word on the daemons, and its word on each change."""
+
+import json
+import random
+from types import SimpleNamespace
+
+import pytest
+
+from rollcall.client import control_plane
+from rollcall.client.scripted_plane import ScriptedPlane
+from rollcall.replica.decide import batches, causes
+from tests.handback.served import Plane, Served
+from tests.ledger.desk import rows, vm
+
+WATCH_S = 20
+
+
+@pytest.fixture
+def desk(monkeypatch):
+    desk = Served(3)
+    monkeypatch.setattr(control_plane, "time", SimpleNamespace(monotonic=lambda: desk.now))
+    desk.start_command(Plane())
+    return desk
+
+
+def begin(desk, **terms):
+    desk.hand_back(control_plane="script", **{"watch_s": WATCH_S} | terms)
+
+
+def watching(desk):
+    begin(desk)
+    return desk.work_until(lambda progress: progress.watch_left_s).batch[0]
+
+
+def start_vm(desk, host):
+    desk.tell(host, *({"vms": vm(f"on-{host}", host, power)["vms"]} for power in ("running", "stopped")))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_scheduler_uses_a_host_before_it_has_passed_whatever_dies(desk, seed):
+    faults, plane = random.Random(seed), desk.plane
+    begin(desk, kept=["hv02"], watch_s=5)
+    while desk.progress.stage == "releasing":
+        fault = faults.choices(["none", "command", "plane", "store"], [25, 1, 1, 1])[0]
+        if fault == "store":
+            desk.restart()
+        plane.is_down, desk.liaison = fault == "plane", None if fault == "command" else desk.liaison
+        desk.work(1 if fault == "none" else 4)
+        if not desk.liaison:
+            desk.start_command(plane)
+        if desk.acts and desk.progress.in_incident:
+            assert plane.closed >= desk.daemons.keys() - desk.state.handback.released
+    assert (desk.progress.stage, plane.closed, desk.held) == ("open", {"hv02"}, {"hv02"})
+
+
+def test_a_host_is_put_back_before_the_next_batch_begins(desk):
+    begin(desk)
+    desk.work_until(lambda progress: "hv01" in progress.batch)
+    assert desk.plane.closed == {"hv01", "hv02"}
+
+
+def test_the_watch_counts_from_the_first_heartbeat(desk):
+    desk.plane.silent = {"hv00"}
+    begin(desk)
+    desk.work(3 * WATCH_S)
+    desk.plane.silent = set()
+    desk.work(WATCH_S - 1)
+    assert not desk.progress.released and "hv00" in desk.said[-1]
+    assert desk.finish().stage == "open"
+
+
+@pytest.mark.parametrize("lapse", ["silence", "outage", "new command", "paused command"])
+def test_a_lapse_begins_the_watch_anew(desk, lapse):
+    watching(desk)
+    desk.work(WATCH_S - 8)
+    plane, liaison = desk.plane, desk.liaison
+    plane.silent, plane.is_down = {"hv00"} if lapse == "silence" else set(), lapse == "outage"
+    desk.liaison = None if "command" in lapse else liaison
+    desk.work(70 if lapse == "paused command" else 4)
+    plane.silent, plane.is_down, desk.liaison = set(), False, liaison
+    if lapse == "new command":
+        desk.start_command(plane)
+    desk.work(WATCH_S - 1)
+    assert not desk.progress.released
+    assert desk.finish().stage == "open"
+
+
+def test_a_batch_that_nobody_vouches_for_is_held_again(desk):
+    host, desk.liaison = watching(desk), None
+    desk.work(int(batches.START_S) + 2 * WATCH_S)
+    assert "has not vouched" in desk.progress.stop.why and host in desk.held
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_request_excuses_its_own_change_and_no_later_one(desk, restarts):
+    host = watching(desk)
+    desk.plane.requested = {f"on-{host}"}
+    for change in (desk.stop_vm, lambda host: start_vm(desk, host)):
+        change(host)
+        desk.work(3)
+    if restarts:
+        desk.restart()
+        desk.work(3)
+    assert desk.progress.stage == "releasing" and len(desk.plane.questions) == 2
+    desk.plane.requested = set()
+    desk.stop_vm(host)
+    assert desk.finish().stop.evidence == [f"{host}: vm on-{host}: power running -> stopped"]
+
+
+def test_a_request_excuses_nothing_of_another_vm(desk):
+    host = watching(desk)
+    desk.plane.requested = {"new"}
+    desk.tell(host, vm("new", host, ip="10.0.0.7"))
+    desk.stop_vm(host)
+    assert desk.finish().stop.evidence == [f"{host}: vm on-{host}: power running -> stopped"]
+
+
+def test_a_batch_passes_with_what_a_deletion_takes_along(desk):
+    desk.tell("hv00", doomed := vm("doomed", "hv00", ip="10.0.0.7", volume="data"))
+    desk.plane.requested = {"doomed"}
+    desk.tell(watching(desk), removed=doomed, why="deleted")
+    assert desk.finish().stage == "open"
+    assert {each.table for each in desk.plane.questions} == {"vms", "ports", "ips", "attachments"}
+
+
+@pytest.mark.parametrize("fault", ["command", "plane"])
+def test_with_no_answer_a_change_stops_the_batch(desk, fault):
+    host = watching(desk)
+    desk.plane.requested, desk.plane.is_down = {f"on-{host}"}, True
+    desk.liaison = None if fault == "command" else desk.liaison
+    desk.stop_vm(host)
+    desk.work(int(causes.ANSWER_S) + 5)
+    assert "has not said why" in desk.progress.stop.why and host in desk.held
+
+
+def test_a_firewalls_new_member_is_asked_about_by_its_address(desk):
+    def port(rules):
+        return rows(ports=[{"port": "p", "host": "hv00", "firewall": f"ingress,4,,,,@self{rules}"}])
+
+    desk.tell("hv00", port(""))
+    watching(desk)
+    desk.tell("hv01", vm("new", "hv01", ip="10.0.0.5"))
+    desk.tell("hv00", port("+10.0.0.5"), port(""))
+    assert desk.finish().stop
+    assert [(each.members, each.fields) for each in desk.plane.questions] == [(["10.0.0.5"], [])]
+
+
+SCRIPT = """#!/bin/sh
+cd "$(dirname "$0")"
+case $1 in
+close) xargs touch ;;
+open) xargs rm -f ;;
+at-work) cat ;;
+asked) tee -a asked | grep '"vms":\\["on-hv00"\\]' | cut -d'"' -f4 ;;
+esac
+"""
+
+
+def test_a_script_speaks_for_any_other_control_plane(desk, tmp_path):
+    (script := tmp_path / "plane").write_text(SCRIPT)
+    script.chmod(0o700)
+    desk.start_command(ScriptedPlane(script))
+    desk.stop_vm(watching(desk))
+    desk.work_until(lambda progress: "hv01" in progress.batch and progress.watch_left_s)
+    assert sorted(path.name for path in tmp_path.glob("hv*")) == ["hv01", "hv02"]
+    desk.stop_vm("hv01")
+    assert desk.finish().stop.evidence == ["hv01: vm on-hv01: power running -> stopped"]
+    question = json.loads((tmp_path / "asked").read_text().splitlines()[0])
+    assert (question["change"], question["fields"], question["row"]["power"]) == ("changed", ["power"], "stopped")
