@@ -10,13 +10,12 @@ from pathlib import Path
 
 import tomli_w
 
+from rollcall.client import Client
 from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from tests.real.lab.nodes import CommandFailed, lab_folder, wait_for
 from tests.real.machines.cluster import seal_if_asked
 
 ROLLCALL = Path(sys.executable).with_name("rollcall")
-_PROGRESS = """import pathlib, sys, msgspec, rollcall.client
-print(msgspec.json.encode(rollcall.client.Client.from_file(pathlib.Path(sys.argv[1])).handback()).decode())"""
 
 
 class Operator:
@@ -130,9 +129,8 @@ class Operator:
 
     def progress(self):
         """Of the hand-back. No command only shows it."""
-        return json.loads(
-            self.cloud.controller.run(sys.executable, "-c", _PROGRESS, self.site / "clients/operate/client.toml")
-        )
+        with Client.from_file(self.site / "clients/operate/client.toml") as client:
+            return client.handback()
 
     def signed_dump(self):
         """The options that hand back to the databases as they are now, despite what `compare` finds."""

@@ -60,7 +60,7 @@ def disabled(cloud):
 
 
 def wait_for_batch(operator, host):
-    wait_for(f"the batch of {host}", lambda: (now := operator.progress())["batch"] == [host] and not now["stop"])
+    wait_for(f"the batch of {host}", lambda: (now := operator.progress()).batch == [host] and not now.stop)
 
 
 def wait_until_up(cloud, host):
@@ -89,7 +89,7 @@ def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene,
         wait_for("the held hosts to be disabled", lambda: disabled(cloud) == {"hv1", "hv2", "ceph1"})
         cloud.start_control_plane()
         if cloud.driver.name == "ovn":
-            assert operator.progress()["batch"] == ["controller"]
+            assert operator.progress().batch == ["controller"]
         cloud.api.call("DELETE", "network", f"/ports/{scene.spare}")
         scene.create_network("green", "203.0.113.0/28")
         wait_for_batch(operator, "ceph1")
@@ -119,7 +119,7 @@ def test_a_watched_host_takes_no_build_and_one_that_has_changed_stays_held(cloud
         scene.wait_for_server("early", "ERROR")
         assert "No valid host" in scene.server("early")["fault"]["message"]
         together(lambda: scene.act("stop1", "os-stop", None, "SHUTOFF"), lambda: scene.delete("delete1"))
-        assert operator.progress()["batch"] == ["hv1"]
+        assert operator.progress().batch == ["hv1"]
         answer_for_neutron(cloud)
 
     others = {node.name for node, _ in cloud.daemons} - {"hv1"}
@@ -145,7 +145,7 @@ def test_it_passes_while_customers_create_stop_and_delete_servers(cloud, scene, 
             lambda: scene.delete("delete2"),
             lambda: scene.act("sleeper", "os-start", None),
         )
-        assert operator.progress()["batch"] == ["hv2"]
+        assert operator.progress().batch == ["hv2"]
         answer_for_neutron(cloud)
 
     others = {node.name for node, _ in cloud.daemons} - {"hv2"}
