@@ -30,7 +30,7 @@ OF_GUESTS = ("vms", "ports", "volumes", "attachments")
 # A host's own row changes with every release. Its cables are no daemon's doing.
 _WATCHED = [table for table in COLUMNS if table not in ("hosts", "links")]
 _IDENTIFYING = KEY_WIDTH | {"ips": 3, "exports": 3}
-_MAX_WORDS = 600
+_MAX_WORDS, _MAX_MEMBERS = 600, 200
 
 
 class Thing(NamedTuple):
@@ -157,7 +157,8 @@ class Watch:
         (host, table, _), old = change.thing, change.old
         rows = [state.row for state in _others(change)] + [change.new]
         differing = [self._comparer.differing(world, table, old, row) for row in rows if old and row]
-        rules = [address for each in differing for _, address in each.rules]
+        rules = {address for each in differing for _, address in each.rules}
+        rules = rules if len(rules) <= _MAX_MEMBERS else {""}  # So many are a change of the firewall itself.
         fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
         return Question(
             id=change.thing.id,
@@ -170,7 +171,7 @@ class Watch:
             fields=sorted(
                 {name for each in differing for name in each.fields} | ({FIREWALL} if "" in rules else set())
             ),
-            members=sorted(set(rules) - {""}),
+            members=sorted(rules - {""}),
             words=change.words,
         )
 

@@ -100,7 +100,8 @@ def left(world: World) -> dict[str, str]:
 
 def has_server(world: World, host: str) -> bool:
     """Returns whether neutron's server is there: held, running, or stopped and on the backup's list."""
-    names = held(world, host).union(world.state.handback.owed.get(host, ()))
+    owing = world.state.handback.owed
+    names = set(owing[host]) if host in owing else held(world, host)  # A batch's are asked about at every turn.
     names.update(name for source in world.topology.sources.get(host, ()) for name in source.legacy)
     return host in world.topology.listed_servers() or not names.isdisjoint(NEUTRON_SERVERS)
 
