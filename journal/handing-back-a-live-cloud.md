@@ -27,6 +27,9 @@ All held hosts are disabled at the signature, and not a batch at a time. That ne
 InstanceHA passes over a service that is disabled. Putting that into `verified.sql` was ruled out, since whoever applies a repair and restarts the daemons by hand would be left with no hypervisor.
 Instead the hand-back can start before the control plane.
 
+The first run of that order on a real cloud passed a batch too early. The DHCP agent had started before neutron's server, so its first call was lost, and it waited 180 s for the answer.
+Its heartbeats came all the while, and the watch of 20 s ended before it had done anything. So now no such daemon is released until neutron answers.
+
 What was there is kept in the row itself, after the mark. A file or the store could be lost or restored between the two writes, and a mark also shows that an operator has not disabled the host since.
 nova-compute copies the flag to a trait in placement, and takes it off only at its next pass, up to 60 s later. So enabling deletes the trait too.
 neutron's agents are not disabled: an L3 or DHCP agent that is down by order removes its routers and servers.

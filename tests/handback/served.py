@@ -14,7 +14,7 @@ class Plane:
 
     def __init__(self):
         self.closed, self.silent, self.requested, self.questions = set(), set(), set(), []
-        self.is_down = False
+        self.is_down, self.has_started = False, True
 
     def _reach(self):
         if self.is_down:
@@ -30,6 +30,9 @@ class Plane:
     def open(self, hosts):
         self._reach()
         self.closed -= set(hosts)
+
+    def unstarted(self):
+        return ["it has not started"] * (not self.has_started)
 
     def idle(self, duties):
         self._reach()

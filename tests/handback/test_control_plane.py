@@ -59,6 +59,15 @@ def test_a_host_is_put_back_before_the_next_batch_begins(desk):
     assert desk.plane.closed == {"hv01", "hv02"}
 
 
+def test_the_hosts_are_closed_at_once_and_released_only_to_a_control_plane_that_is_up(desk):
+    desk.plane.has_started = False
+    begin(desk)
+    desk.work(200)
+    assert desk.plane.closed == desk.held == set(desk.daemons)
+    desk.plane.has_started = True
+    assert desk.finish().stage == "open" and not desk.held
+
+
 def test_the_watch_counts_from_the_first_heartbeat(desk):
     desk.plane.silent = {"hv00"}
     begin(desk)

@@ -38,6 +38,9 @@ class ControlPlane(Protocol):
     def open_all(self, hosts: Collection[str]) -> None:
         """Does the same for every host of the store, by whatever name."""
 
+    def unstarted(self) -> list[str]:
+        """Returns why a daemon that started now would find no control plane."""
+
     def idle(self, duties: Duties) -> list[str]:
         """Returns why the batch's daemons are not all at work, in this attempt."""
 
@@ -62,7 +65,7 @@ class Liaison:
         """`pool` looks at the daemons, so that no question waits for a slow answer about them."""
         self._client, self._plane, self._pool, self._say = client, plane, pool, say
         self._attempt = _Attempt(0, False, 0, 0)
-        self._has_begun = False
+        self._has_begun, self._closed_for, self._next_try = False, 0, 0.0
         self._said = ""
 
     def serve(self, duties: Duties) -> None:
@@ -83,16 +86,22 @@ class Liaison:
             self._client.decide(word)
 
     def _schedule(self, duties: Duties) -> None:
+        if time.monotonic() < self._next_try:
+            return
+        self._next_try = time.monotonic() + PULSE_S
         to_close, to_open = (_named(duties, hosts) for hosts in (duties.to_close, duties.to_open))
-        if to_close:
+        if to_close and self._closed_for != duties.release:
             self._plane.close(to_close)
+            self._closed_for = duties.release
             self._say(f"Hosts that the scheduler leaves out until they pass: {len(to_close):,}.")
-        if to_open:
-            self._plane.open(to_open)
         if not self._has_begun:
             self._plane.begin()
             self._has_begun = True
-        if to_close or to_open:
+        if duties.needs_start and (why := self._plane.unstarted()):
+            self._tell(f"No daemon is released yet: {why[0]}")
+        elif to_close or to_open:
+            if to_open:
+                self._plane.open(to_open)
             self._send(requests.ControlPlaneSays(release=duties.release, closed=bool(to_close), opened=[*to_open]))
 
     def _answer(self, duties: Duties) -> None:

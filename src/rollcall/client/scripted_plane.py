@@ -33,6 +33,10 @@ class ScriptedPlane:
     def open_all(self, hosts: Collection[str]) -> None:
         self._run("open", hosts)
 
+    def unstarted(self) -> list[str]:
+        """Returns nothing. A script whose daemons cannot wait for their control plane fails `close` until it is up."""
+        return []
+
     def idle(self, duties: Duties) -> list[str]:
         at_work = self._run("at-work", duties.daemons)
         return [f"{host} is not at work" for host in duties.daemons if host not in at_work]

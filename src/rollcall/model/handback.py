@@ -46,8 +46,9 @@ class Duties(View, kw_only=True):
     """What a release needs of the control plane now."""
 
     release: int  # The log position at which it was signed.
-    to_close: list[str]  # Hosts that no scheduler may use from now on.
-    to_open: list[str]  # Hosts that it may use again.
+    to_open: list[str]  # Hosts that the scheduler may use again.
+    to_close: list[str]  # Hosts that it may not use from now on.
+    needs_start: bool  # The first batch's daemons need a control plane that is up, so the word on those must wait.
     questions: list[Question]
     changes_age_s: float  # No change that they ask about is older.
     is_released: bool  # False: they are about hosts that are still held.

@@ -12,7 +12,7 @@ from tests.real.lab.openstack import together
 
 HOSTS = {"victim": "hv1", "stop1": "hv1", "delete1": "hv1", "stop2": "hv2", "delete2": "hv2", "sleeper": "hv2"}
 STAND_IN = 9697  # For neutron's API. While nothing listens there, a hypervisor's watch cannot end.
-BY_STAND_IN = "--watch=1", f"--neutron=http://127.0.0.1:{STAND_IN}"
+BY_STAND_IN = "--watch=5", f"--neutron=http://127.0.0.1:{STAND_IN}"
 
 
 @pytest.fixture(scope="module")
@@ -21,7 +21,8 @@ def scene(cloud):
     scene.image, scene.flavor = scene.create_image(), scene.create_flavor("tiny", 64)
     scene.blue = scene.create_network("blue", "198.51.100.0/27")
     together(*(lambda name=name: scene.boot(name, HOSTS[name]) for name in HOSTS))
-    scene.spare = cloud.api.post("network", "/ports", {"port": {"network_id": scene.blue}})["id"]
+    spare = cloud.api.post("network", "/ports", {"port": {"network_id": scene.blue}})
+    scene.spare, scene.spare_ip = spare["id"], spare["fixed_ips"][0]["ip_address"]
     scene.act("sleeper", "os-stop", None, "SHUTOFF")
     for name in ("data", "junk"):
         scene.create_volume(name)
@@ -63,6 +64,10 @@ def wait_for_batch(operator, host):
     wait_for(f"the batch of {host}", lambda: (now := operator.progress()).batch == [host] and not now.stop)
 
 
+def wait_for_watch(operator, host):
+    wait_for(f"the watch of {host}", lambda: (now := operator.progress()).batch == [host] and now.watch_left_s)
+
+
 def wait_until_up(cloud, host):
     def count():
         return cloud.database.rows("report_count", f"FROM nova.services WHERE host = '{host}'")
@@ -88,18 +93,17 @@ def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene,
     def start_and_use():
         wait_for("the held hosts to be disabled", lambda: disabled(cloud) == {"hv1", "hv2", "ceph1"})
         cloud.start_control_plane()
-        if cloud.driver.name == "ovn":
-            assert operator.progress().batch == ["controller"]
+        wait_for_watch(operator, "controller" if cloud.driver.name == "ovn" else "net1")
         cloud.api.call("DELETE", "network", f"/ports/{scene.spare}")
         scene.create_network("green", "203.0.113.0/28")
-        wait_for_batch(operator, "ceph1")
+        wait_for_watch(operator, "ceph1")
         cloud.api.call("DELETE", "volumev3", f"/volumes/{scene.volumes['junk']}")
         wait_for_batch(operator, "hv1")
         scene.create_volume("fresh")
 
     with pytest.raises(CommandFailed, match=f"hv1: vm {victim}: power running -> stopped"):
         operator.hand_back("--watch=20", repair=repair, meanwhile=start_and_use)
-    assert scene.volumes["junk"] in explained(operator)
+    assert scene.volumes["junk"] in explained(operator) and f" {scene.spare_ip}" in explained(operator)
     assert processes(cloud.hypervisors["hv2"]) == before and disabled(cloud) == {"hv1", "hv2"}
     cloud.database.execute(
         f"UPDATE nova.instances SET task_state = NULL WHERE uuid = '{victim}';"
@@ -114,6 +118,7 @@ def test_a_watched_host_takes_no_build_and_one_that_has_changed_stays_held(cloud
 
     def use():
         wait_for_batch(operator, "hv1")
+        cloud.controller.stop("stand-in")
         wait_until_up(cloud, "hv1")
         scene.request_boot("early")
         scene.wait_for_server("early", "ERROR")
@@ -122,12 +127,12 @@ def test_a_watched_host_takes_no_build_and_one_that_has_changed_stays_held(cloud
         assert operator.progress().batch == ["hv1"]
         answer_for_neutron(cloud)
 
+    answer_for_neutron(cloud)
     others = {node.name for node, _ in cloud.daemons} - {"hv1"}
     answer = operator.hand_back(*BY_STAND_IN, "--again", "--stay", repair=repair, without=others, meanwhile=use)
     assert list(answer["left"]) == ["hv2"] and f"vm {sleeper}: power stopped -> running" in answer["left"]["hv2"]
     assert sleeper in processes(hv2) and disabled(cloud) == {"hv2"}
     scene.boot("first")  # At once.
-    cloud.controller.stop("stand-in")
     hv2.run("virsh", "destroy", sleeper)
     wait_for("its end to be seen", lambda: operator.ask("get", "vm", sleeper)["fields"]["power"] == "stopped")
 
@@ -135,6 +140,7 @@ def test_a_watched_host_takes_no_build_and_one_that_has_changed_stays_held(cloud
 def test_it_passes_while_customers_create_stop_and_delete_servers(cloud, scene, operator, repair):
     def use():
         wait_for_batch(operator, "hv2")
+        cloud.controller.stop("stand-in")
         wait_until_up(cloud, "hv2")
         group = cloud.api.get("network", f"/ports?device_id={scene.vms['first']}")[0]["security_groups"][0]
         rule = {"security_group_id": group, "direction": "ingress", "protocol": "icmp"}

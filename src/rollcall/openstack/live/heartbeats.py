@@ -61,7 +61,7 @@ class Heartbeats:
                 if (seen or daemon == _COMPUTE) and not pulse.beats(seen, now):
                     found.append(f"{daemon} on {host} has not reported to OpenStack")
         if duties.has_server or any(_COMPUTE in daemons for daemons in duties.daemons.values()):
-            found = self._without_neutron() + found
+            found = self.without_neutron() + found
         return found
 
     def _read(self, hosts: Collection[str]) -> dict[tuple[str, str], list[str]]:
@@ -73,7 +73,7 @@ class Heartbeats:
                     found.setdefault((name, daemon), []).append(value)
         return found
 
-    def _without_neutron(self) -> list[str]:
+    def without_neutron(self) -> list[str]:
         """Returns why not, unless its API answers. nova puts off the destruction of a guest while it does not."""
         self._urls = self._urls or self._catalog()
         if url := next(filter(self._answers, self._urls), None):

@@ -41,6 +41,10 @@ class OpenStack:
     def open_all(self, hosts: Collection[str]) -> None:
         scheduling.enable(self._databases, None)
 
+    def unstarted(self) -> list[str]:
+        """Returns why neutron is not up. An agent's first call would be lost, and it would wait out its watch."""
+        return self._heartbeats.without_neutron()
+
     def idle(self, duties: Duties) -> list[str]:
         return self._heartbeats.idle(duties)
 

@@ -41,11 +41,13 @@ def _duties(world: World, release: Release) -> Duties:
     running = batch if batch and batch.is_running and release.watch_s and not release.stop else None
     daemons = {host: back.owed.get(host, []) for host in running.hosts} if running else {}
     questions = [] if release.stop else release.causes.questions
+    first = release.waiting[0] if release.waiting and release.to_close else ""
     hosts = (*release.to_close, *release.to_open, *daemons)
     return Duties(
         release=release.began,
         to_close=release.to_close,
         to_open=release.to_open,
+        needs_start=bool(first and release.watch_s and not handing_back.has_server(world, first)),
         questions=questions,
         changes_age_s=clock.now(world.state) - (batch.began_at if batch else back.closed_at),
         is_released=bool(batch),

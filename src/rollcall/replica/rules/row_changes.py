@@ -69,7 +69,7 @@ def columns(row: Row | None) -> Row | None:
 
 def is_overheard(address: Row) -> bool:
     """Returns whether a host holds it only because a guest, or another machine, was heard to use it."""
-    return attribute(address, "seen") == _OVERHEARD or attribute(address, "role") == "neighbour"
+    return attribute(address, "seen") == _OVERHEARD or attribute(address, "role") in ("neighbour", "leased")
 
 
 def only_reserves(world: World, address: Row) -> bool:
