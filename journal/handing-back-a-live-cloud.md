@@ -41,6 +41,8 @@ QEMU's `POWERDOWN` event tells the two apart, but only a connection that may wri
 
 Two requests leave no event: one through QEMU's guest agent, and one from before the agent listened. Those read `stopped_by=shutdown`. nova can still clear them, since it records a task before it asks, and reacts to a shutdown only 15 s later.
 
+A transient domain has no row once it stops. So its departure carries one last row with the cause, which excuses whatever left in the same report.
+
 The lab's guest is a boot sector of 33 bytes, which turns its machine off at a key or at the button. The BusyBox image would have needed a new module and a minute to boot.
 
 ## A customer's request

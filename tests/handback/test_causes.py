@@ -50,6 +50,21 @@ def test_that_excuses_nothing_that_a_daemon_does_to_it_afterwards(then):
     assert desk.finish().stop
 
 
+@pytest.mark.parametrize(
+    ("marks", "stage"),
+    [
+        ({"stopped_by": "guest", "transient": "true"}, "open"),
+        ({"stopped_by": "guest"}, "stopped"),
+        ({"stopped_by": "shutdown", "transient": "true"}, "stopped"),
+    ],
+)
+def test_a_transient_guest_takes_its_things_along(marks, stage):
+    everything = guest() | port() | rows(ips=[{"subnet": "s", "ip": "10.0.0.7", "host": "hv00", "port": "p"}])
+    desk = watched(everything)
+    desk.tell("hv00", removed=everything, passed=guest("stopped", **marks))
+    assert desk.finish().stage == stage
+
+
 @pytest.mark.parametrize(("mark", "stage"), [({"seen": "neighbours"}, "open"), ({"seen": "flows"}, "stopped")])
 @pytest.mark.parametrize("comes", [True, False])
 def test_a_neighbour_cache_may_change(mark, stage, comes):

@@ -30,6 +30,7 @@ RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders ca
 DEFAULT_DNS, NO_DNS = "default_dns", "none"
 # In a stopped VM's row: its guest shut down, with nothing having asked it to. Or it may have been asked.
 STOPPED_BY, BY_ITSELF, ORDERLY = "stopped_by", "guest", "shutdown"
+TRANSIENT = "transient"  # In such a row that a change adds and removes: the machine keeps no VM that does not run.
 NEUTRON_API = "neutron-api"
 NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),

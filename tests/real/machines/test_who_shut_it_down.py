@@ -20,7 +20,7 @@ DOMAIN = """<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory
   <devices><disk type='file'><source file='/run/{name}.raw'/><target dev='hda' bus='ide'/></disk>{more}</devices>
 </domain>"""
 CHANNEL = "<channel type='unix'><target type='virtio' name='org.qemu.guest_agent.0'/></channel>"
-NAMES = ("quitter", "obedient", "killed", "reachable", "older")
+NAMES = ("quitter", "obedient", "killed", "reachable", "older", "transient")
 
 
 @pytest.fixture(scope="module")
@@ -28,8 +28,12 @@ def site(hypervisors):
     node = hypervisors[0]
     for name in NAMES:
         node.path(f"/run/{name}.raw").write_bytes(GUEST.ljust(1 << 20, b"\0"))
-        virsh(node, "define", "/dev/stdin", input=DOMAIN.format(name=name, more=CHANNEL * (name == "reachable")))
-        virsh(node, "start", name)
+        domain = DOMAIN.format(name=name, more=CHANNEL * (name == "reachable"))
+        if name == "transient":
+            virsh(node, "create", "/dev/stdin", input=domain)
+        else:
+            virsh(node, "define", "/dev/stdin", input=domain)
+            virsh(node, "start", name)
     start_daemon(node, "nova-compute", "nova")
     with Site({node: {"kind": "hypervisor", "sources": [{"type": "libvirt"}]}}) as site:
         site.node, site.vms = node, {name: virsh(node, "domuuid", name).strip() for name in NAMES}
@@ -56,6 +60,10 @@ def by_itself(site, name):
     return end(site, name, "send-key", name, "KEY_A")
 
 
+def press_a_key(site, name):
+    virsh(site.node, "send-key", name, "KEY_A")
+
+
 def test_a_guest_may_have_been_asked_before_the_agent_listened(site):
     assert by_itself(site, "older") == "shutdown"
 
@@ -71,6 +79,7 @@ def test_only_the_guests_own_shutdown_lets_the_batch_go_on(site):
     with ThreadPoolExecutor(1) as pool, site.client() as client:
         command = pool.submit(site.run, "handback", *options)
         wait_for("the watch", lambda: client.handback().watch_left_s)
+        wait_for("it to go", lambda: "transient" not in virsh(site.node, "list") or press_a_key(site, "transient"))
         assert by_itself(site, "quitter") == "guest"
         assert end(site, "obedient", "shutdown", "obedient") == "shutdown"
         with pytest.raises(CommandFailed):

@@ -57,6 +57,7 @@ _MARKS = frozenset(
         "in_trash",
         "starts_at_boot",
         "stopped_by",
+        "transient",
     }
     | {"cpu_topology", "video_model", "guest_agent", "other_uuids", "unfiltered", "kept_back", "port_options"}
     | {"fittings", "extra_specs", "image_properties", "qos", "extensions", "memberless", LINK_DOWN}

@@ -16,7 +16,7 @@ import numpy as np
 
 from rollcall.model.actions import once_stopped
 from rollcall.model.handback import Question
-from rollcall.model.machine import BY_ITSELF, STOPPED_BY
+from rollcall.model.machine import BY_ITSELF, STOPPED_BY, TRANSIENT
 from rollcall.model.made_up import attribute, without_balloon
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
 from rollcall.replica.columns.column import view
@@ -69,6 +69,10 @@ class Change:
         """Takes its first states for harmless."""
         if count:
             self.old, self.states = self.states[count - 1].row, self.states[count:]
+
+    def rebase_at(self, position: int) -> None:
+        """Takes those up to this position for harmless."""
+        self.rebase(sum(state.position <= position for state in self.states))
 
 
 class Watch:
@@ -123,7 +127,7 @@ class Watch:
     def _without_cause(self, world: World, changes: list[Change], asked_for: Mapping[str, int]) -> list[Change]:
         for change in changes:
             if (position := asked_for.get(change.thing.id, 0)) >= change.since:
-                change.rebase(sum(state.position <= position for state in change.states))
+                change.rebase_at(position)
                 self._lasting.pop(change.thing, None)  # What is left of it is younger.
                 self._judge(world, change)
             if change.thing in self._lasting and _follows_a_guests_end(world, change):
@@ -136,6 +140,9 @@ class Watch:
         others = _others(change)
         if table == "vms" and others and _shut_itself_down(change.old, others[0].row):
             change.rebase(change.states.index(others[0]) + 1)
+            return self._judge(world, change)
+        if position := _went_with_a_guest(world, change, others):
+            change.rebase_at(position)
             return self._judge(world, change)
         what = self._in_words(world, table, change.old, [*others, change.states[-1]][0].row) if change.states else ""
         change.words = f"{host}: {table.removesuffix('s')} {' '.join(key).strip()}: {what}"[:_MAX_WORDS]
@@ -199,15 +206,28 @@ def _vms(world: World, table: str, fields: Mapping[str, str]) -> list[str]:
     return sorted(set(found) - {""})
 
 
+def _went_with_a_guest(world: World, change: Change, others: list[_State]) -> int:
+    """Returns where in the log it left with a transient guest that shut itself down, unless it had changed before."""
+    gone = next((state for state in change.states if not state.row), None)
+    if not (change.old and gone) or (others and others[0].position < gone.position):
+        return 0
+    host, table, _ = change.thing
+    for vm in _vms(world, table, row_fields(table, change.old)):
+        for claim in world.claims.find("vms", (vm,)):
+            is_then = claim.ending and (claim.source.host, claim.ending.log_index) == (host, gone.position)
+            if is_then and attribute(claim.row, TRANSIENT) and attribute(claim.row, STOPPED_BY) == BY_ITSELF:
+                return gone.position
+    return 0
+
+
 def _follows_a_guests_end(world: World, change: Change) -> bool:
     """Returns whether it is only that a machine shows less of a guest that has shut itself down."""
     table, old = change.thing.table, change.old
     if not (old and (table in ("vms", "ports", "attachments") or (not change.new and _goes_with_a_guest(table, old)))):
         return False
-    copies = (
-        claim.row for vm in _vms(world, table, row_fields(table, old)) for claim in world.claims.current("vms", (vm,))
-    )
-    return any(row.power == "stopped" and attribute(row, STOPPED_BY) == BY_ITSELF for row in copies)
+    histories = (world.claims.find("vms", (vm,)) for vm in _vms(world, table, row_fields(table, old)))
+    last = (claims[-1].row for claims in histories if claims)
+    return any(row.power == "stopped" and attribute(row, STOPPED_BY) == BY_ITSELF for row in last)
 
 
 def _goes_with_a_guest(table: str, row: Row) -> bool:

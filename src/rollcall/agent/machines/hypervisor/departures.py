@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from rollcall.model.machine import Change, Why
-from rollcall.model.tables import Row, Tables, row_key
+from rollcall.model.machine import STOPPED_BY, TRANSIENT, Change, Why
+from rollcall.model.tables import Row, Tables, make_row, row_fields, row_key
 
 
 def changes(
@@ -26,6 +26,13 @@ def changes(
     if removed:
         why = why if now is None else "detached"
         yield Change(removed=removed, why=why, destination=destination if why == "migrated" else "")
+
+
+def ending(before: Tables, cause: str) -> Change:
+    """Returns the change by which a transient domain's guest shut down. Its departure then tells of the cause."""
+    marks = {"power": "stopped", STOPPED_BY: cause, TRANSIENT: "true"}
+    ended = [make_row("vms", row_fields("vms", row) | marks) for row in before["vms"]]
+    return Change(removed={"vms": before["vms"]}, added={"vms": ended})
 
 
 def _identity(table: str, row: Row) -> tuple[str, ...]:

@@ -10,12 +10,10 @@ from collections.abc import Callable
 import libvirt
 import libvirt_qemu
 
-from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.model.machine import BY_ITSELF, ORDERLY
 
 _FROM_INSIDE = (libvirt.VIR_DOMAIN_EVENT_SHUTDOWN, libvirt.VIR_DOMAIN_EVENT_SHUTDOWN_GUEST)
 _PANIC = (libvirt.VIR_DOMAIN_EVENT_STOPPED, libvirt.VIR_DOMAIN_EVENT_STOPPED_CRASHED)  # A killed QEMU has "failed".
-_UNDEFINED = libvirt.VIR_DOMAIN_EVENT_UNDEFINED
 
 
 class Shutdowns:
@@ -49,21 +47,22 @@ class Shutdowns:
         """Notes that whatever a daemon asks of a guest from now on will be heard."""
         self._unheard &= self._from_inside
 
-    def cause(self, domain: Domain) -> str:
-        """Returns `stopped_by` for its row."""
-        is_listening = self._connection is not None and self._connection.isAlive()
-        if not (domain.power == "stopped" and domain.uuid in self._from_inside and is_listening):
+    def cause(self, uuid: str, has_guest_agent: bool) -> str:
+        """Returns `stopped_by` for a domain that does not run."""
+        if not (uuid in self._from_inside and self._connection is not None and self._connection.isAlive()):
             return ""
-        may_be_asked = domain.uuid in self._pressed | self._unheard or domain.fields.get("guest_agent")
-        return ORDERLY if may_be_asked else BY_ITSELF
+        return ORDERLY if has_guest_agent or uuid in self._pressed or uuid in self._unheard else BY_ITSELF
+
+    def forget(self, uuid: str) -> None:
+        """Drops what was heard of a domain that has started anew, or has gone."""
+        for each in (self._from_inside, self._pressed, self._unheard):
+            each.discard(uuid)
 
     def _on_button(self, _: object, handle: libvirt.virDomain, *details: object) -> None:
         self._pressed.add(handle.UUIDString())
 
     def _on_lifecycle(self, _: object, handle: libvirt.virDomain, event: int, detail: int, opaque: object) -> None:
-        uuid = handle.UUIDString()
         if (event, detail) in (_FROM_INSIDE, _PANIC):
-            self._from_inside.add(uuid)
-        elif event == libvirt.VIR_DOMAIN_EVENT_STARTED or (event == _UNDEFINED and uuid in self._from_inside):
-            for each in (self._from_inside, self._pressed, self._unheard):
-                each.discard(uuid)
+            self._from_inside.add(handle.UUIDString())
+        elif event == libvirt.VIR_DOMAIN_EVENT_STARTED:
+            self.forget(handle.UUIDString())

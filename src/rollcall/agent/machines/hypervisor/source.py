@@ -259,6 +259,16 @@ class Hypervisor(Source):
                 between = [{"vms": [make_row("vms", {"vm": uuid, "host": self._host})]}]
             was_leaving = any(vm["power"] == "migrating-out" for vm in fields_of(before, "vms"))
             why = "migrated" if trace.running and was_leaving else trace.why
+            if uuid not in now and self._watch:
+                has_agent = any("guest_agent" in vm for vm in fields_of(before, "vms"))
+                if (
+                    (cause := self._watch.shutdowns.cause(uuid, has_agent))
+                    and before
+                    and not (why or trace.was_undefined)
+                ):
+                    reading.changes.append(ending := departures.ending(before, cause))
+                    before = before | ending.added
+                self._watch.shutdowns.forget(uuid)
             reading.changes += departures.changes(before, between, now.get(uuid), why, trace.destination)
 
 

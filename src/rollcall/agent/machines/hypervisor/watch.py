@@ -165,7 +165,8 @@ class Watch:
                 if domain.created and state in (_FORGOTTEN, _FAILED) and logbook.never_ran(self._uri, handle.name()):
                     domain.created["vms"][0][UNSTARTED] = "true"
                 domain.destination = guest.destination() if guest and domain.power == "migrating-out" else ""
-                domain.fields[STOPPED_BY] = self.shutdowns.cause(domain)
+                if domain.power == "stopped":
+                    domain.fields[STOPPED_BY] = self.shutdowns.cause(domain.uuid, "guest_agent" in domain.fields)
                 domains.append(domain)
             except libvirt.libvirtError as error:
                 if error.get_error_code() != libvirt.VIR_ERR_NO_DOMAIN:
