@@ -72,6 +72,23 @@ def test_the_same_options_again_only_follow_it(desk):
     assert desk.command("--backup=right", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
 
 
+def test_a_release_with_a_script_needs_it_again_and_a_cancel_puts_its_hosts_back(desk, tmp_path):
+    (script := tmp_path / "plane").write_text(f"#!/bin/sh\ncat >{tmp_path}/$1\n")
+    script.chmod(0o700)
+    desk.hand_back(control_plane="script")
+    assert desk.command() == "handing-back"
+    assert desk.command("--cancel") == "hosts-not-opened" and desk.progress.stage == "open"
+    desk.hand_back(control_plane="script")
+    assert desk.command("--cancel", f"--control-plane={script}") == 0
+    assert (tmp_path / "open").read_text().split() == ["hv00", "hv01"]
+
+
+def test_the_command_keeps_a_host_that_changes_after_its_comparison(desk, monkeypatch):
+    release = command.procedure.release
+    monkeypatch.setattr(command.procedure, "release", lambda *a, **k: desk.stop_vm("hv01") or release(*a, **k))
+    assert desk.command("--backup=right", "--watch=1") == 0 and desk.held == {"hv01"}
+
+
 def test_a_release_that_a_colleague_cancels_is_no_success(desk, monkeypatch):
     monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.decide(requests.Reopen()) and desk.progress)
     assert desk.command("--backup=right") == 1

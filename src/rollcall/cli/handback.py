@@ -149,7 +149,8 @@ def _cancel(client: Client, why: str, choose: Callable[[], ControlPlane | None])
         message = f"The hand-back is cancelled, but the scheduler may still leave out its hosts: {error.message}"
         next_step = f"Run this again with --control-plane SCRIPT, or --control-plane {OPENSTACK}."
         raise RollcallError(message, code="hosts-not-opened", next_step=next_step) from error
-    client.decide(requests.Reopen(), why)
+    if not plane or client.handback().stage != "open":  # It may have been only the hosts that were left to do.
+        client.decide(requests.Reopen(), why)
 
 
 def _follow(client: Client, plane: ControlPlane | None, show: procedure.OnProgress) -> HandBack:

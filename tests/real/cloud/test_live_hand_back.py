@@ -21,8 +21,7 @@ def scene(cloud):
     scene.image, scene.flavor = scene.create_image(), scene.create_flavor("tiny", 64)
     scene.blue = scene.create_network("blue", "198.51.100.0/27")
     together(*(lambda name=name: scene.boot(name, HOSTS[name]) for name in HOSTS))
-    spare = cloud.api.post("network", "/ports", {"port": {"network_id": scene.blue}})
-    scene.spare, scene.spare_ip = spare["id"], spare["fixed_ips"][0]["ip_address"]
+    scene.spare = cloud.api.post("network", "/ports", {"port": {"network_id": scene.blue}})["id"]
     scene.act("sleeper", "os-stop", None, "SHUTOFF")
     for name in ("data", "junk"):
         scene.create_volume(name)
@@ -81,7 +80,11 @@ def answer_for_neutron(cloud):
 
 
 def explained(operator):
-    return " ".join(each["what"] for each in operator.ask("audit", "--kind", "decision") if "the cause" in each["what"])
+    """What the control plane has given a cause for. It is worth keeping with the logs."""
+    records = (each["what"] for each in operator.ask("audit", "--kind", "decision", "--limit", 1000))
+    text = "\n".join(each.partition("nobody asked")[0] for each in records if "the cause" in each)
+    (operator.folder / "explained.txt").write_text(text)
+    return text
 
 
 def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene, operator, repair):
@@ -94,6 +97,8 @@ def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene,
         wait_for("the held hosts to be disabled", lambda: disabled(cloud) == {"hv1", "hv2", "ceph1"})
         cloud.start_control_plane()
         wait_for_watch(operator, "controller" if cloud.driver.name == "ovn" else "net1")
+        if cloud.driver.name == "ovs":  # Its first heartbeat comes before it listens.
+            cloud.wait_for_log(cloud.network, "neutron-dhcp-agent", "DHCP agent started", 0, times=2)
         cloud.api.call("DELETE", "network", f"/ports/{scene.spare}")
         scene.create_network("green", "203.0.113.0/28")
         wait_for_watch(operator, "ceph1")
@@ -103,7 +108,7 @@ def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene,
 
     with pytest.raises(CommandFailed, match=f"hv1: vm {victim}: power running -> stopped"):
         operator.hand_back("--watch=20", repair=repair, meanwhile=start_and_use)
-    assert scene.volumes["junk"] in explained(operator) and f" {scene.spare_ip}" in explained(operator)
+    assert victim not in explained(operator)
     assert processes(cloud.hypervisors["hv2"]) == before and disabled(cloud) == {"hv1", "hv2"}
     cloud.database.execute(
         f"UPDATE nova.instances SET task_state = NULL WHERE uuid = '{victim}';"
@@ -156,5 +161,6 @@ def test_it_passes_while_customers_create_stop_and_delete_servers(cloud, scene, 
 
     others = {node.name for node, _ in cloud.daemons} - {"hv2"}
     assert operator.hand_back(*BY_STAND_IN, repair=repair, without=others, meanwhile=use)["left"] == {}
+    assert all(scene.vms[name] in explained(operator) for name in ("stop1", "delete1", "stop2", "delete2", "sleeper"))
     assert scene.vms["second"] in processes(cloud.hypervisors["hv1"])
     assert services(cloud) == scene.services and operator.ask("status")["phase"] == "standby"
