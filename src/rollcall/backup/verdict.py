@@ -25,6 +25,11 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     verified_at: int = 0  # The log position of the export that the repaired databases were compared with.
 
     @property
+    def is_openstacks(self) -> bool:
+        """Whether it is of OpenStack's repair, and not of a map's."""
+        return not self.stamp or self.stamp == Stamp(self.stamp.database, self.stamp.name)
+
+    @property
     def matched_at(self) -> int:
         """The log position until which the repair is known to match the machines."""
         return self.verified_at or self.index

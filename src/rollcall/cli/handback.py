@@ -99,7 +99,7 @@ def handback(
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work and releases:
-        kind = kind or OPENSTACK * bool(repair or (reloaded and reloaded.is_a_dump))
+        kind = kind or OPENSTACK * bool(verdict.is_openstacks if verdict else reloaded and reloaded.is_a_dump)
     is_needed = progress.stage == "releasing" or (has_work and releases)
     plane = control_plane.choose(script, kind, defaults_file, neutron) if is_needed else None
     if has_work:
