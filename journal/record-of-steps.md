@@ -35,7 +35,14 @@ The sources for dnsmasq and Ceph act within the agent, so their queue is always 
 
 ## What it gains and costs
 
-In 24 simulated stories of restores and lost disks, 45 of 144 plain requests wait for `abandon HOST`.
+These are the same 24 simulated stories of restores and lost disks (`python -m tests.sim.mass PROFILE 100 24`).
+
+| Profile | Scripts print `queued` | Plain requests not granted | Of those, waiting for `abandon HOST` |
+| --- | --- | --- | --- |
+| `restores` | None | 66 of 144 (46%) | 45 |
+| `queued` | All | 44 of 135 (33%) | 0 |
+
+The guess had been that `queued` would end all of those 45. It does, but many of the same requests then meet the next doubt: an agent that has restarted with no journal is unsure for its `gap_s`. That refuses 25, against 6 before.
 
 - An agent's first start writes six empty files, with no sync. A step writes one more copy, in memory. A report grows by a byte.
 - If `credentials` becomes read-only after an agent has run there, steps fail with `cannot-save` until it is writable again.
@@ -51,4 +58,4 @@ Or the host has rebooted on a disk that went back whole, or on folders that were
 ## Tests
 
 tests/agent/test_record_files.py tries all 64 fates of the three folders on real files. In the simulator, `swap_disk` now says which folders are lost, and the product's own rule names the record.
-The profile `late` lets 40% of scripts' creates, bindings and exports land up to 15 s late.
+The profile `late` lets 40% of scripts' creates, bindings and exports land up to 15 s late. With a record that never changes its name, seed 17 makes a VM for a lapsed request. The profile also found [a flaw in a lapse's evidence](bugs/lapse-omits-a-queued-binding.md).

@@ -5,9 +5,11 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from rollcall.agent.core.pending import for_report
 from rollcall.model import requests
 from rollcall.model.machine import UNSTARTED
-from rollcall.model.protocol.agent import Outcome
+from rollcall.model.pending import of_order
+from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.protocol.log import OVERRIDDEN
 from rollcall.model.request_ids import port_for, vm_for
 from rollcall.model.tables import COLUMNS
@@ -281,3 +283,11 @@ def test_after_an_override_nothing_is_granted_until_the_epoch_has_advanced():
     assert "rollcall epoch advance" in [each for item in queue(desk.world) for each in item.commands]
     returns(through(desk, "advance"))
     assert ending(desk, wish(desk, "ERA-2", vm="")) == "created"
+
+
+def test_a_lapse_names_a_binding_that_its_registrar_may_yet_make():
+    request = wish(desk := cloud())
+    returns(through(desk, "cold"))
+    desk.report("sw", pending=for_report(of_order(Order("lost", "bind", IP, made(request, ("ips",), "sw")))))
+    found = answer(desk, request)
+    assert (found.outcome, found.problem.evidence) == ("lapsed", [f"It may leave the binding of {IP} on sw."])

@@ -148,7 +148,13 @@ def judge_requests(contest):
             known = tried
         wishes = list({str(call.asked): call.asked for call in known}.values())
         now = [(wish, cloud.write(number % len(cloud.replicas), "provision", **wish)) for wish in wishes]
-        ((terms, final),) = [(wish, answer) for wish, answer in now if answer.get("code") != "request-reused"]
+        answered = [(wish, answer) for wish, answer in now if answer.get("code") != "request-reused"]
+        if len(answered) > 1:  # Its era ended before the store had any terms for it, so it lapses under all.
+            assert {answer["outcome"] for _, answer in answered} == {"lapsed"} and answered == now, now
+            told = {call.answer.get("outcome") or call.answer.get("code") for call in calls}
+            assert told.isdisjoint(("created", "refused", "request-reused")), calls
+            continue
+        ((terms, final),) = answered
         assert final["outcome"] in FINAL, (final, calls)
         for call in calls:
             if call.answer.get("outcome") in FINAL:

@@ -233,7 +233,11 @@ def test_the_released_commands_still_run(tmp_path, old, signs):
         upgrade(cloud)
         for command in ("call", "status", "hosts", "scopes", "queue", "diff", "audit", "explain vm v0", "list vm"):
             cloud.cli(*command.split(), source=old)
-        cloud.cli("provision", "--subnet", "reg", "--vcpus", 1, "--ram-mb", 1, source=old)
+        has_eras = (old / "rollcall/model/request_ids.py").exists()
+        cloud.cli(
+            "provision", "--subnet", "reg", "--vcpus", 1, "--ram-mb", 1, source=old, codes=(0 if has_eras else 2,)
+        )
+        assert has_eras or "request-id-has-no-era" in cloud.log("cli")
         planner = old if signs else None  # Plans of a release before 0.4.0 are refused.
         cloud.cli("plan", "leftovers", "--out", "plan.json", source=planner)
         cloud.cli("approve", "plan.json", "--yes", "--count", 60, source=planner)

@@ -36,6 +36,14 @@ class Told(NamedTuple):
     history: object
 
 
+def _as_told(answer):
+    """A binding that it said it may leave can be made since."""
+    if not (problem := answer.problem):
+        return answer
+    evidence = sorted(line.replace("It may leave", "It leaves") for line in problem.evidence)
+    return replace(answer, problem=replace(problem, evidence=evidence))
+
+
 class Receipts:
     def __init__(self, sim):
         self.sim = sim
@@ -92,7 +100,7 @@ class Receipts:
         """A caller gets an answer that ends its wait. Returns whether it is the first of this history."""
         history, earlier = self.sim.promises.history, self.told.setdefault(request.request, [])
         last = earlier[-1].answer if earlier and earlier[-1].history is history else None
-        if last == answer:
+        if last and _as_told(last) == _as_told(answer):
             return False
         if last:
             raise Violation("refusal", f"one request got two answers: {last} and {answer}")

@@ -1,7 +1,12 @@
 """A host has lost every record of a queued start, and the store must doubt it."""
 
+from unittest.mock import patch
+
 import pytest
 
+from rollcall.agent.core.record import Record, recovered
+from tests.sim import agents, chaos
+from tests.sim.owed import Violation
 from tests.sim.restores import copy_of_store
 from tests.sim.stage import restart
 from tests.sim.test_pending_steps import HELD_UP, apply, ending, goal, restore, rivals, stall
@@ -80,3 +85,15 @@ def test_a_new_store_learns_of_a_start_from_the_machine_alone(is_queued):
     restart(new, "hv1")
     new.clock.run(15)
     assert (HELD_UP if is_queued else "done") in ending(new, goal("start", "w", "hv2"))
+
+
+def test_random_seeds_notice_a_record_that_keeps_its_name_through_a_loss():
+    def keeping_its_name(copies, name):
+        return Record("always", recovered(copies, name).steps)
+
+    with (
+        patch.object(agents, "recovered", keeping_its_name),
+        pytest.raises(Violation, match="is created after"),
+    ):
+        for seed in range(17, 100):
+            chaos.run(seed, "late")

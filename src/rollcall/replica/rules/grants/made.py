@@ -142,11 +142,13 @@ def _says(world: World, source: Source, name: str, word: str) -> bool:
 
 
 def with_leftovers(world: World, job: Job, problem: Problem) -> Problem:
-    """With its bindings, and the order whose outcome an ended era never heard."""
+    """Adds its bindings, those that may yet be made, and the order whose outcome an ended era never heard."""
     bound = (each for port in job.ports for each in world.claims.bindings_to(port))
     surely = [outcomes.leftover("bind", each.row.ip, each.source.host) for each in bound]
     sent = job.orders[:1] if job.phase is Phase.ENDED else []
     perhaps = [outcomes.leftover(each.action, each.resource, host) for host, each in sent if each.action != "create"]
+    queued = (IpRow._make(each.row) for each in pending.on_records(world, "ips") if each.action == "bind")
+    perhaps += (outcomes.leftover("bind", each.ip, each.host) for each in queued if each.port in job.ports)
     return outcomes.leaving(problem, job.left + surely, perhaps)
 
 
