@@ -3,6 +3,7 @@
 import pytest
 
 from rollcall.cli import recovery_report as report
+from rollcall.cli.recovery_report import customers
 from rollcall.model import requests
 from rollcall.replica.queries import diff, lists
 from rollcall.replica.queries.accounts import accounts
@@ -77,3 +78,9 @@ def test_the_report_does_not_say_that_nothing_was_lost_before_it_can_tell(writte
     desk.decide(requests.Retire(hosts=["b"]))
     page = written(desk).read_text()
     assert "<b>up to 1</b>VMs lost" in page and "This count is not final" in page
+
+
+def test_a_customer_is_told_in_words_of_an_address_that_is_in_doubt(tmp_path):
+    desk = cloud([], [guest("web", "a", "acme", "10.0.0.5")], [guest("shop", "b", "bolt", "10.0.0.5")])
+    customers.write_all(accounts(desk.world), tmp_path)
+    assert "We cannot yet confirm which VM has this address." in (tmp_path / "acme.html").read_text()

@@ -156,6 +156,8 @@ def test_new_vms_need_a_disk():
     described(desk, "b", creates_on="n", templates="linux")
     assert results(desk) == {"provision": "failed"} and results(desk, provisions=False) == {}
     assert "no disk" in str(ask(desk).checks)
+    desk.nights(1, is_a_dump=True)
+    assert results(desk)["provision"] == "failed"
     desk = cloud()
     described(desk, "a", creates_on="n", templates="linux", disks_from="volumes")
     assert results(desk) == {}

@@ -4,7 +4,7 @@ from collections import Counter
 
 from rollcall.model.rows import VolumeRow
 from rollcall.model.standby import Check, Drift
-from rollcall.model.tables import NO_NETWORK, gathered, unpack_attributes
+from rollcall.model.tables import ANY_NETWORK, NO_NETWORK, gathered, unpack_attributes
 from rollcall.model.views import Difference
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts.rows.chains import within
@@ -50,8 +50,10 @@ def provision(world: World) -> Check:
     """Returns the check that libvirt's hosts can build a VM that works. Nothing shows what a script would build."""
     topology, lacks, able = world.topology, dict[str, list[str]](), 0
     hosts = sorted(host for host, known in topology.hosts.items() if known.kind == "hypervisor" and known.reported)
+    names_networks: dict[str, bool] = {}
     for host in hosts:
         about = unpack_attributes(topology.hosts[host].row.attributes)
+        names_networks[host] = about.get("creates_on") not in (NO_NETWORK, ANY_NETWORK)
         faults = {
             _NO_DISK: not about.get("disks_from"),
             _NO_NETWORK: about.get("creates_on") == NO_NETWORK,
@@ -61,9 +63,8 @@ def provision(world: World) -> Check:
         able += set(own) <= {_NO_TEMPLATE}
         for fault in own:
             lacks.setdefault(fault, []).append(host)
-    # A host with no network only refuses. OpenStack's own API provisions once its database is repaired.
-    diskless = set(lacks.get(_NO_DISK, ())).difference(lacks.get(_NO_NETWORK, ()))
-    has_failed = bool(diskless) and not able and not world.state.backup.is_a_dump
+    # Only `networks` shows that a site means to provision. Under OVN alone, OpenStack does so once it is repaired.
+    has_failed = not able and any(map(names_networks.get, lacks.get(_NO_DISK, ())))
     return Check(
         name="provision",
         result="failed" if has_failed else "warning" if lacks else "ok",
