@@ -45,7 +45,7 @@ OTHERS = {
         "epoch": "signed generation has_settled",
         "standby": "since cut arrivals trial interrupted released",
         "evidence": "proved",
-        "handback": "closed is_late release",
+        "handback": "closed closed_at is_late release",
     },
     "until its work is done, which no later incident carries on": {
         "operator": "chores pending",

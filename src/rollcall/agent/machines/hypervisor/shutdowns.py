@@ -19,17 +19,18 @@ _PANIC = (libvirt.VIR_DOMAIN_EVENT_STOPPED, libvirt.VIR_DOMAIN_EVENT_STOPPED_CRA
 class Shutdowns:
     """It is good for one connection, and changes nothing. Each set has domains' UUIDs, since their last starts."""
 
-    def __init__(self, uri: str) -> None:
+    def __init__(self, uri: str, keepalive: tuple[int, int]) -> None:
         self._from_inside: set[str] = set()
         self._pressed: set[str] = set()
         self._unheard: set[str] = set()  # They ran before the connection was made, so they may have been asked then.
         self._undo: list[Callable[[], object]] = []
         self._connection: libvirt.virConnect | None = None
         with contextlib.suppress(libvirt.libvirtError):  # Then no guest is known to have shut itself down.
-            self._listen(libvirt.open(uri))
+            self._listen(libvirt.open(uri), keepalive)
 
-    def _listen(self, connection: libvirt.virConnect) -> None:
+    def _listen(self, connection: libvirt.virConnect, keepalive: tuple[int, int]) -> None:
         self._undo.append(connection.close)
+        connection.setKeepAlive(*keepalive)
         button = libvirt_qemu.qemuMonitorEventRegister(connection, None, "POWERDOWN", self._on_button, None)
         self._undo.append(lambda: libvirt_qemu.qemuMonitorEventDeregister(connection, button))
         event = libvirt.VIR_DOMAIN_EVENT_ID_LIFECYCLE

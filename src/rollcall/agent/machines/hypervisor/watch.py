@@ -79,7 +79,7 @@ class Watch:
         self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
         self._connection = connection = libvirt.openReadOnly(uri)
         home.follow(uri)
-        self.shutdowns = Shutdowns(uri)
+        self.shutdowns = Shutdowns(uri, _KEEPALIVE)
         self._callbacks: list[int] = []
         try:
             self._runs_qemu = connection.getType() == "QEMU"
