@@ -362,3 +362,25 @@ def test_a_group_that_is_made_of_listed_ports_is_no_difference(tmp_path, holder)
     list_newer_members(export, holder, "+198.51.100.29")
     write_repair(export.folder, [samples.DUMP], out)
     assert "'members-" in (out / "repair.sql").read_text() and not verify(export.folder, [samples.DUMP], out).locked
+
+
+def test_so_is_one_that_neither_ovn_nor_a_host_would_show(tmp_path):
+    cloud, out = tenants.Tenants(tmp_path / "export"), tmp_path / "out"
+    ports = (row["port"] for row in cloud.rows("ports", state="live", trunk_parent="") if row["vm"])
+    write_repair(cloud.folder, [tenants.DUMP], out, northbound=cloud.copy)
+    free = (
+        port for port in ports if cloud.one("ports", port=port)["vm"] not in locked((out / "report.txt").read_text())
+    )
+    flaws = {
+        f"UPDATE {flaw} = '{(port := next(free))}'": f"port {port}: "
+        for flaw in (
+            "ports SET device_id = 'other' WHERE id",
+            "ml2_port_bindings SET vif_type = 'binding_failed' WHERE port_id",
+            "ml2_port_binding_levels SET segment_id = NULL WHERE port_id",
+            "ipamallocations AS m JOIN ipallocations USING (ip_address) SET m.ip_address = UUID() WHERE port_id",
+        )
+    }
+    flaws["UPDATE ml2_geneve_allocations SET allocated = 0"] = "it is on geneve"
+    (mend := tmp_path / "mend.sql").write_text(";\n".join(["USE neutron", *flaws]))
+    differences(cloud.folder, [tenants.DUMP], out, cloud.copy, mend)
+    assert not [words for words in flaws.values() if words not in (out / "differences.txt").read_text()]

@@ -1,5 +1,7 @@
 """The columns that only `verify` reads. A repair writes them without looking, and is spared their size."""
 
+from typing import ClassVar
+
 from rollcall.backup.openstack import schema
 from rollcall.openstack.repair import steps
 
@@ -41,6 +43,42 @@ class Consumer(schema.Record, frozen=True):
     uuid: str
 
 
+class BindingLevel(schema.BindingLevel, frozen=True):
+    port_id: str = ""
+    level: str = ""
+    segment_id: str = ""
+
+
+class Flat(schema.Record, frozen=True):
+    """A row in which neutron notes that a segment is taken. Each type of segment has a table of them."""
+
+    table = "ml2_flat_allocations"
+    network_type: ClassVar[str] = "flat"
+    physical_network: str = ""
+    number: str = ""
+    allocated: str = ""
+
+
+class Vlan(Flat, frozen=True, rename={"number": "vlan_id"}):
+    table, network_type = "ml2_vlan_allocations", "vlan"
+    number: str = ""
+
+
+class Vxlan(Flat, frozen=True, rename={"number": "vxlan_vni"}):
+    table, network_type = "ml2_vxlan_allocations", "vxlan"
+    number: str = ""
+
+
+class Geneve(Flat, frozen=True, rename={"number": "geneve_vni"}):
+    table, network_type = "ml2_geneve_allocations", "geneve"
+    number: str = ""
+
+
+class Gre(Flat, frozen=True, rename={"number": "gre_id"}):
+    table, network_type = "ml2_gre_allocations", "gre"
+    number: str = ""
+
+
 class Attachment(schema.Attachment, frozen=True):
     connector: str = ""
 
@@ -55,7 +93,10 @@ class Worker(schema.SoftDeleted, frozen=True):
     resource_id: str
 
 
+SEGMENTS: tuple[type[Flat], ...] = (Flat, Vlan, Vxlan, Geneve, Gre)
 TABLES: tuple[type[schema.Record], ...] = (
     *steps.TABLES,
+    BindingLevel,
+    *SEGMENTS,
     *(Instance, BlockDevice, Interface, RequestSpec, HostMapping, Provider, Consumer, Attachment, Snapshot, Worker),
 )

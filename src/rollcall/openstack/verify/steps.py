@@ -36,6 +36,7 @@ from rollcall.openstack.verify import applied
 from rollcall.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.openstack.verify.owners import read_owners, unfounded
+from rollcall.openstack.verify.ports import unlike_their_guests
 from rollcall.openstack.verify.rehearsal import Rehearsal, rehearsing
 
 DIFFERENCES = "differences.txt"
@@ -157,7 +158,7 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
 
 
 def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Iterator[Difference]:
-    yield from map(Difference, _unallocated(work))
+    yield from map(Difference, chain(_unallocated(work), unlike_their_guests(work)))
     if work.northbound:
         recorded = ovn.recording(work)()
         yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
