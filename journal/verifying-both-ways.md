@@ -16,5 +16,23 @@ Writing that showed a fault in the repair: a newer volume in a pool that the dum
 
 [Owners and types](bugs/verify-passes-a-wrong-owner.md) are compared with the dump as well.
 
-**Not compared.** Image properties other than the firmware, request specs, `virtual_interfaces`, the amounts of allocations, services, and subnet pools' prefixes. These have not been tried.
-Under Open vSwitch, neutron's records are still judged by a second repair. The comparisons of local disks and of Ceph's connections share their readers with the repair.
+## Every shown column
+
+A later tester (a model) counted the columns that policy.py calls shown and nothing compared. The test of nova, placement and cinder now takes its cases from policy.py, so a shown column with no planted flaw fails it.
+It had 48 cases, and has 83. `verify` reads more tables and columns for that, which the repair is spared (verify/columns.py).
+
+| Column | Outcome |
+| --- | --- |
+| Image properties, `os_type`, the flavor's id, PCI requests, the order of `virtual_interfaces`, request specs, migrations, build requests, cinder's connector, key and read-only flag | A difference locks the VM |
+| Services, nodes, host mappings, providers, consumers, allocations' amounts, snapshots, cinder's `workers` | Refused. Locking a host's VMs would not make its row right |
+| `deleted_at`, `cleaned`, `migration_context`, placement's generations, `mountpoint`, a replicated backend's active side, the rest of `workers` | They were never shown by any machine. policy.py now calls them harmless, with the reason |
+
+A new comparison locks needlessly unless the repair mends what an ordinary dump can have. Asking that found three faults in the repair.
+A dump from the middle of a resize kept the new flavor's allocation, and its request spec. A volume that was read-only in the dump and attached writable since would have become read-only at its VM's next move.
+Request specs are mended by one statement on the server, since reading them would add about 5 kB a VM to the repair. The cost of either at full size was not measured.
+
+For neutron we put a wrong value in each column of the OVN sample in turn. A guest's port could be unbound or another's, and its address or segment free, unnoticed. verify/ports.py compares those.
+
+**Not compared under OVN:** networks' `admin_state_up`, a segment's type, ports' statuses and `vif_details`, subnet pools, `router_extra_attributes`, a forwarding's inner port, and a trunk's own row.
+**With no planted flaw:** neutron's agents, schedules and tunnels' ends. Under Open vSwitch a second repair judges those.
+The comparisons of hardware, allocations, local disks and Ceph's connections share their readers with the repair.
