@@ -326,6 +326,12 @@ LATER = {"ignored": True}  # In the answer to a repeat whose era is over.
 NO_ERA_YET = f"era{0:016}"  # For a caller that has reached no quorum. Such a request lapses.
 
 
+def era_at(connection, last):
+    """Returns the present era, or else the last one. Releases up to 0.4.0 have none."""
+    status, told = ask(connection, "/v1/era")
+    return {200: told, 404: "old"}.get(status, last)
+
+
 class Load:
     """One caller for each replica. It provisions, contending for addresses, and reads what anyone was granted."""
 
@@ -358,8 +364,7 @@ class Load:
         while not self._stop.wait(0.1):
             subnet, prefix = dice.choice(self._subnets)
             wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1, "subnet": subnet}
-            status, told = ask(writes, "/v1/era")
-            era = {200: told, 404: "old"}.get(status, era)  # Releases up to 0.4.0 have no eras.
+            era = era_at(writes, era)
             wish["request"] = f"{era}-{wish['request']}"
             if dice.random() < 0.5:
                 wish["ip"] = f"{prefix}.200.{1 + len(self.granted) // 4 % 250}"

@@ -17,7 +17,7 @@ from urllib.parse import urlencode
 import psutil
 
 from tests import live
-from tests.outsider.cloud import NO_ERA_YET, ORDER, ask, until
+from tests.outsider.cloud import NO_ERA_YET, ORDER, ask, era_at, until
 from tests.outsider.estate import row, write_tables
 
 RACKS = {f"h{number}": f"r{1 + number % 2}" for number in range(10)}
@@ -196,8 +196,7 @@ class Storm:
                 vm = dice.choice(self.watched)
                 wish = {"request": uuid.uuid4().hex, "vm": uuid.uuid4().hex, "vcpus": 1, "ram_mb": 1}
                 wish |= {"subnet": vm.subnet, "ip": dice.choice([vm.ip, vm.ip, ""])}
-                if (told := ask(connection, "/v1/era"))[0] == 200:
-                    era = told[1]
+                era = era_at(connection, era)
                 wish["request"] = f"{era}-{wish['request']}"
                 self._call(self.provisions, connection, wish, "/v1/provision", wish)
 

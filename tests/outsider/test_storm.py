@@ -69,7 +69,7 @@ def judge_reads(storm):
 
 
 def is_of_an_ended_era(cloud, wish):
-    return "-" in wish["request"] and not wish["request"].startswith(f"{cloud.read(0, 'era')}-")
+    return wish["request"].startswith("era") and not wish["request"].startswith(f"{cloud.read(0, 'era')}-")
 
 
 def judge_provisions(storm):
