@@ -20,7 +20,7 @@ stores then run. An override is for replicas that will not return, so keep those
 
 **What bounds it.** Both stores had one generation, so each host obeyed whichever it had met first. An override's first entry now has a mark before its nonce, and the ledger reads
 `rolled-back` until `rollcall epoch advance`. A host that hears the new generation then refuses the other store, and stops it. The mark is in that entry itself, since a second entry could be lost alone.
-An override with every known voter present is not spared, because those are the voters that may have missed a change of members. So an override that lost nothing costs one more command.
+An override with every known voter present is not spared, because those are the voters that may have missed a change of members. So an override that lost nothing costs one more command, and readers of the feed begin again.
 tests/ledger/test_eras.py has that.
 
 **Test.** tests/log/test_override_among_former_members.py. Twelve of its 24 power cuts failed before. It was not run on real processes.

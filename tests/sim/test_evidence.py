@@ -157,7 +157,7 @@ def an_unrelated_host_falls_silent_after_a_vm_was_proven_gone():
     sim.promises.answers.browse(sim.reader())
 
 
-@incident("7-first-terms", "refusal")
+@incident("7-first-terms", "state")
 def a_request_id_comes_again_with_other_terms():
     sim = rebuilt()
     request = sim.clients.provision()

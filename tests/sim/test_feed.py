@@ -37,8 +37,8 @@ class Follower:
             page = reader.step(world)
         except Refused as refusal:
             counts[refusal.code] += 1
-            if refusal.code == "history-replaced" and not now.parent:
-                raise Violation("feed", "its history is said to be replaced, but nothing was restored") from refusal
+            if refusal.code == "history-replaced" and not (now.parent or counts["overrides"]):
+                raise Violation("feed", "its history is said to be replaced, but nothing was lost") from refusal
             self.reader = Billing()
             return
         self.history = now
