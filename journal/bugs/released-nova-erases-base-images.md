@@ -15,7 +15,7 @@ It erases every other image whose file is a day old, or an hour for a resized on
 | **Date every entry a year ahead** | Built. nova's test is `now - entry < a day`, and each host overwrites only its own entry, so that ends by itself |
 | **Date every image a year ahead** | Built too. The repaired database lacks a dark host's newer VMs, so no entry protects their images |
 
-It is done under nova's own lock, within the signed hold and again before the release. Local storage with one user is left alone.
+It is done in nova's root, as its user and under its own lock, within the signed hold and again before the release. Local storage with one user is left alone.
 
 **Cost.** Unused images stay for a year, unless someone touches them. A release is refused while the file server does not answer in 6 s.
 

@@ -28,11 +28,13 @@ That was first dismissed, since it also differs after `lvextend`. A swap of uneq
 **Such a swap between volumes of one size** shows in nothing that tgtadm, lvs or /proc gives. So an export makes an idle target's unit again, with the same settings.
 If tgtd still has the volume's device open once the old unit is gone, another target serves it, and the export fails. From then on both read as in use. So no VM is given the other volume's data.
 
-**Still open.** Until such an export, each of the two is reported with the other's clients. A second VM on a multi-attach volume joins a target that is in use, which cannot be made again.
+LVM's archive was first dismissed, since it may be off or pruned. But it is on by default, and doubt that is only sometimes possible is better than none.
+The agent reads it once. A target whose path has passed from one volume to another since tgtd's start counts for both, until it is deleted. That is needless if it was made after the swap.
 
-| Option | Why not |
-| --- | --- |
-| Call a link misnamed if it is younger than its device | An independent tester's proposal (a model). udev replaces the link at every event of the device (`node_create_symlink` in its udev-node.c), as after an extension, so most volumes would be in doubt |
-| Read LVM's archive | It names renamings, but may be off or pruned, and does not say whether one came before tgt opened the device |
+**Still open.** Where the archive lacks the swap, each of the two is reported with the other's clients until such an export. Nothing on the machine then tells.
+A second VM on a multi-attach volume joins a target that is in use, which cannot be made again.
+
+An independent tester (a model) proposed to call a link misnamed if it is younger than its device. But udev replaces the link at the device's events (`node_create_symlink` in its udev-node.c),
+as after an extension, so many volumes would be in doubt.
 
 tests/machines/test_easily_misread.py has an expected failure for the reading.

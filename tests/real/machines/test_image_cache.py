@@ -11,6 +11,7 @@ import psutil
 import pytest
 
 from rollcall.model.machine import ActionFailed
+from tests.real.lab.nodes import wait_for
 from tests.real.machines.guests import start_daemon
 from tests.real.machines.remote import RemoteMachine
 
@@ -55,6 +56,19 @@ def test_nova_keeps_the_images_of_hosts_that_stay_held_or_dark(bare, agent, acti
     assert left_by_nova(bare) == IMAGES.keys()
     users, now = json.loads((root / "compute_nodes").read_text()), time.time()
     assert users["hv1"] <= now < users["hv2"] and (root / "_base" / IMAGES["of-a-dark-host"]).stat().st_mtime <= now
+
+
+def test_also_in_a_container_under_novas_own_user(bare):
+    age(root := bare.path("/var/lib/nova/own/instances"), "hv1", "hv2")
+    bare.path("/run/nova-compute").write_text("import signal; signal.pause()")
+    line = f"setpriv --reuid {NOVA} --regid {NOVA} --clear-groups /usr/bin/python3 /run/nova-compute"
+    bare.start("nova", "unshare", "-m", "sh", "-ec", f"mount --bind /var/lib/nova/own /var/lib/nova; exec {line}")
+    wait_for("nova", lambda: bare.run("pgrep", "-u", NOVA, "python3"))
+    with RemoteMachine(bare, "switch", {"type": "daemons"}) as machine:
+        machine.act("hold", {})
+    bare.stop("nova")
+    dates = [*json.loads((root / "compute_nodes").read_text()).values(), *map(os.path.getmtime, root.glob("_base/*"))]
+    assert len(dates) == 4 and min(dates) > time.time()
 
 
 def test_a_cache_that_no_other_host_uses_is_cleared_as_usual(bare, agent):

@@ -86,3 +86,17 @@ def test_nor_if_their_sizes_are_the_same(tgt, swapped):
         else:
             machine.act("export", export(machine, "b", "hv1"))
             assert tgtadm(tgt, "show", "target").split() == [*before.split(), HV1]
+
+
+@pytest.mark.parametrize(("renamings", "is_swap"), [("ax ba xb", True), ("ax xa", False)])
+def test_lvms_archive_shows_such_a_swap_at_once(tgt, renamings, is_swap):
+    source = {"type": "tgt", "devices": "/run/volumes", "clients": {HV1: "hv1"}, "timeout_s": 60}
+    with RemoteMachine(tgt, "storage", source) as machine:
+        machine.scan()
+        for action, volume in (("export", "a"), ("export", "b"), ("unexport", "b")):
+            machine.act(action, export(machine, volume, "hv1"))
+    for old, new in renamings.split():
+        tgt.run("lvrename", "--config=backup/archive=1", f"cinder-volumes/volume-{old}", f"volume-{new}")
+        tgt.run("mv", f"/run/volumes/volume-{old}", f"/run/volumes/volume-{new}")
+    with RemoteMachine(tgt, "storage", source) as machine:
+        assert bool(find(machine.whole(), "exports", volume="b", client="hv1", cannot="unexport")) == is_swap

@@ -53,7 +53,7 @@ def guests_at_stake(daemons: Collection[int]) -> Iterator[tuple[int, str]]:
             if daemon in above[guest]:  # Nothing shows whether it has asked to die with its parent.
                 yield guest, f"its parent, process {daemon}"
             elif group := next((each for each in groups if _is_within(processes.group_of(guest), each)), ""):
-                yield guest, group.rpartition("/")[2]
+                yield guest, group.rpartition("/")[2] if group.endswith(".service") else f"the control group {group}"
             elif first in above[guest] or processes.namespace(guest, "pid") == table:
                 yield guest, f"the container of process {daemon}"
 

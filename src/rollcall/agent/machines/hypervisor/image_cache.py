@@ -18,7 +18,7 @@ def protect() -> None:
     """Does so for each nova-compute here, or raises `ActionFailed`."""
     for view in map(nova.view_of, oslo.masters(nova.DAEMON)):
         root = view.instances or nova.INSTANCES
-        where = [str(view.path(root)), view.image_cache, "local" if view.is_local(root) else "shared"]
+        where = [view.pid, str(root), view.image_cache, "local" if view.is_local(root) else "shared"]
         try:
             programs.run([sys.executable, "-IS", image_cache_keeper.__file__, *where], _WITHIN_S)
         except programs.ProgramFailed as error:

@@ -1,8 +1,9 @@
-"""Keeps nova from erasing base images on shared storage: see `image_cache`. Its arguments are the folder of instances,
-the name of the cache in it, and `shared` if that is on a file server.
+"""Keeps nova from erasing base images on shared storage: see `image_cache`. Its arguments are nova's process, its
+folder of instances, the name of the cache in it, and `shared` if that is on a file server.
 
-It is a program of its own, because a dead file server can hold it for ever, and because it acts as each file's owner:
-a server may give root no rights, and a file of root's would shut nova out. It imports only the standard library.
+It is a program of its own, because a dead file server can hold it for ever, and because it acts as nova or a file's
+owner: a server may give root no rights, and a file of root's would shut nova out.
+It imports only the standard library.
 """
 
 import contextlib
@@ -12,24 +13,16 @@ import os
 import stat
 import sys
 import time
-from collections.abc import Iterator
 
 _USERS, _LOCK = "compute_nodes", "locks/nova-storage-registry-lock"
 _AHEAD_S = 365 * 86_400
 
 
-@contextlib.contextmanager
-def _as_owner(of: os.stat_result) -> Iterator[None]:
-    if os.getuid():
-        yield
-        return
-    os.setegid(of.st_gid)
-    os.seteuid(of.st_uid)
-    try:
-        yield
-    finally:
+def _become(user: int, group: int) -> None:
+    if not os.getuid():
         os.seteuid(0)
-        os.setegid(0)
+        os.setegid(group)
+        os.seteuid(user)
 
 
 def _users() -> dict[str, float]:
@@ -53,25 +46,30 @@ def _keep_users(until: float, enough: float) -> None:
         os.replace(new, _USERS)
 
 
-def main(instances: str, cache: str, kind: str) -> None:
+def main(pid: str, instances: str, cache: str, kind: str) -> None:
     until, enough = time.time() + _AHEAD_S, time.time() + _AHEAD_S / 2
+    with open(f"/proc/{pid}/status") as status:
+        nova = [int(line.split()[-1]) for line in status if line.startswith(("Uid:", "Gid:"))]
+    if not os.getuid():
+        os.chroot(f"/proc/{pid}/root")
+    _become(*nova)
     try:
         os.chdir(instances)
-        owner = os.stat(cache)
+        images = {each.path: each.stat() for each in os.scandir(cache) if each.is_file()}
     except FileNotFoundError:
         return
-    with _as_owner(owner):
-        if kind != "shared" and len(_users()) < 2:  # A host may itself serve its folder to others.
-            return
-        images = {each.path: each.stat() for each in os.scandir(cache) if each.is_file()}
+    if kind != "shared" and len(_users()) < 2:  # A host may itself serve its folder to others.
+        return
+    users = os.stat(_USERS) if os.path.exists(_USERS) else None
     for path, found in images.items():
         if found.st_mtime < enough:
-            with contextlib.suppress(FileNotFoundError), _as_owner(found):
+            _become(found.st_uid, found.st_gid)
+            with contextlib.suppress(FileNotFoundError):
                 os.utime(path, (found.st_atime, until))
-    if os.path.exists(_USERS):
-        with _as_owner(os.stat(_USERS)):
-            os.makedirs(os.path.dirname(_LOCK), exist_ok=True)
-            _keep_users(until, enough)
+    if users:
+        _become(users.st_uid, users.st_gid)
+        os.makedirs(os.path.dirname(_LOCK), exist_ok=True)
+        _keep_users(until, enough)
 
 
 if __name__ == "__main__":

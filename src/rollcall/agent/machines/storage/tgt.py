@@ -6,9 +6,12 @@ import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+import psutil
+
 from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.source import Reading, Source
+from rollcall.agent.machines.storage import renamings
 from rollcall.agent.machines.storage.clients import Clients, add_volume
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.signed import Action
@@ -85,6 +88,8 @@ class Targets(Source):
         self._clients = Clients(described)
         self._volumes: dict[str, int] = {}  # Their sizes.
         self._first_seen: dict[tuple[int, str, str], object] = {}  # By target and path: the inode that it then led to.
+        # By target, of those that are older than the agent: other devices that it may serve, by LVM's archive.
+        self._may_serve: dict[tuple[int, str], set[str]] | None = None
 
     def read(self) -> Reading:
         reading, sizes = Reading(self._host), self._sizes()
@@ -228,7 +233,7 @@ class Targets(Source):
                 target.is_misnamed |= first != now
                 for device in {first, now}:
                     served.setdefault(device, []).append(target)
-        for target, device in self._swapped(targets, opened):
+        for target, device in self._swapped(targets, opened) + self._renamed(targets, opened):
             target.is_misnamed = True
             served.setdefault(device, []).append(target)
         if inodes.keys() - served.keys():  # Renamed before we looked.
@@ -245,6 +250,24 @@ class Targets(Source):
             return []
         devices = sorted(opened.intersection(device for _, device, _ in odd))
         return [(each, device) for each, _, size in odd for device in devices if sizes[device] == size]
+
+    def _renamed(self, targets: list[Target], opened: set[str]) -> list[tuple[Target, str]]:
+        """Returns those whose volume swapped names after tgtd's start and before the agent's, with the other device."""
+        keyed = {(each.number, each.name): each for each in targets if each.paths}
+        if self._may_serve is None:
+            swaps = renamings.swaps(self._described.group, _tgtd_started_at())
+            others = {self._named(name): set(map(self._named, names)) for name, names in swaps.items()}
+            self._may_serve = {
+                key: {device for path in each.paths for device in others.get(os.path.realpath(path), ())}
+                for key, each in keyed.items()
+            }
+        self._may_serve = {key: devices for key, devices in self._may_serve.items() if devices and key in keyed}
+        pairs = ((keyed[key], device) for key, devices in self._may_serve.items() for device in sorted(devices))
+        return [(target, device) for target, device in pairs if device in opened]
+
+    def _named(self, name: str) -> str:
+        """Returns the device of the logical volume with this name."""
+        return self._device(name.removeprefix(self._described.prefix))
 
     def _path(self, volume: str) -> str:
         described = self._described
@@ -263,6 +286,13 @@ def _opened_by_tgtd() -> set[str]:
     """By their present paths. tgtadm shows those under which they were opened, also after a renaming."""
     daemons = processes.find(lambda process: process.program == "tgtd")
     return {path for daemon in daemons for path in processes.open_files(daemon.pid)}
+
+
+def _tgtd_started_at() -> float:
+    with contextlib.suppress(psutil.Error):
+        daemons = processes.find(lambda process: process.program == "tgtd")
+        return min((psutil.Process(each.pid).create_time() for each in daemons), default=0.0)
+    return 0.0
 
 
 def _inode(device: str) -> object:
