@@ -8,7 +8,7 @@ ONLY ?=
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill test lint test-real test-releases test-benchmarks
+.PHONY: drill test lint test-real test-releases test-nautobot test-benchmarks
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
@@ -31,6 +31,11 @@ test-releases: .venv/installed-dev
 test-benchmarks: .venv/installed-dev
 	tests/real/install.sh
 	ROLLCALL_ALL_BENCHMARKS=1 $(BIN)/pytest -v --durations 0 tests/benchmarks
+
+# It needs PostgreSQL and Redis installed. The first run takes ten minutes more, for Nautobot's migrations.
+test-nautobot: .venv/installed-dev
+	test -e out/nautobot/bin/nautobot-server || { $(PYTHON) -m venv out/nautobot && out/nautobot/bin/pip install --quiet nautobot==3.3.0; }
+	NAUTOBOT_VENV=out/nautobot $(BIN)/pytest tests/nautobot
 
 .venv/installed: pyproject.toml hatch_build.py $(shell find src -name '*.c')
 	$(PYTHON) -m venv .venv

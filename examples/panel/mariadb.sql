@@ -1,7 +1,7 @@
 -- rollcall: map 1 mariadb
 -- The hosting panel of schema.sql. With `mysql` in the first line, this is its map on MySQL too.
--- rollcall: writes customers, nodes, subnets, servers, server_specs, addresses, volumes, counters, events
--- rollcall: deletes nics
+-- rollcall: writes customers, nodes, subnets, servers, server_specs, volumes, counters, events
+-- rollcall: deletes nics, addresses
 -- No machine knows a plan, and a node's sum includes the servers that the repair keeps and the panel has deleted.
 -- rollcall: differs servers.plan_id, nodes.used_memory_kb
 
@@ -39,6 +39,15 @@ SELECT id AS volume, 'san' AS host, path, size_gb, held AS locked FROM volumes;
 
 -- rollcall: read attachments
 SELECT id AS volume, server_id AS vm FROM volumes WHERE server_id IS NOT NULL;
+
+-- rollcall: repair approved deletions
+DELETE FROM addresses WHERE nic_id IN (SELECT c.id FROM nics c JOIN rc_deleted r ON r.vm = c.server_id)
+  AND subnet_id IN (SELECT id FROM subnets WHERE NOT pooled);
+UPDATE addresses SET state = 'free', nic_id = NULL
+WHERE nic_id IN (SELECT c.id FROM nics c JOIN rc_deleted r ON r.vm = c.server_id);
+DELETE FROM nics WHERE server_id IN (SELECT vm FROM rc_deleted);
+UPDATE volumes SET server_id = NULL WHERE server_id IN (SELECT vm FROM rc_deleted);
+UPDATE servers SET deleted_at = CURRENT_TIMESTAMP, label = uuid WHERE id IN (SELECT vm FROM rc_deleted);
 
 -- rollcall: repair customers, nodes and subnets
 INSERT INTO customers (name) SELECT project FROM rc_projects;
@@ -81,6 +90,11 @@ WHERE NOT EXISTS (SELECT 1 FROM addresses a WHERE a.subnet_id = r.subnet AND a.a
 UPDATE addresses a JOIN rc_withheld r ON a.subnet_id = r.subnet AND a.address = r.first_ip
 SET a.state = 'blocked';
 UPDATE subnets SET closed = true WHERE NOT pooled AND id IN (SELECT subnet FROM rc_withheld);
+
+-- rollcall: repair released
+UPDATE addresses a JOIN rc_released r ON a.subnet_id = r.subnet AND a.address = r.first_ip
+SET a.state = 'free';
+UPDATE subnets SET closed = false WHERE id IN (SELECT subnet FROM rc_released);
 
 -- rollcall: repair volumes
 INSERT INTO volumes (id, path, size_gb) SELECT volume, path, 0 FROM rc_volumes WHERE action = 'add';

@@ -86,3 +86,25 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         assert "10.3.0.2" not in offered, "it is the gateway"
         newest = hosting.create(repaired, 31, "hv1", "back")
         assert newest > 100_000 and repaired.add_volume(newest, 1) > 100_000
+
+        # The host comes back. A second repair lifts the holds, and deletes one of the two VMs that are gone.
+        with cloud.editing("hv1") as tables:
+            for table, rows in hosting.machines(repaired)["hv1"][1].items():
+                tables[table] += [row for row in rows if uuid(31) in str(row)]
+        cloud.start_agent("hv3")
+        until(lambda: cloud.hosts_are("connected", "reported", "covered"))
+        given = *given[:3], new.dump(tmp_path / "later.sql")
+        cloud.cli("rebuild", *given, "--replace-backup", "--roster", "roster/hosts.csv")
+        (tmp_path / "approved.txt").write_text('{"vm":"13"}\n{"vm":"3"}\n')
+        cloud.cli("export", *given, "--after", "repair", "--delete", "approved.txt", "--out", "again")
+        new.must(tmp_path / "again/verified.sql")
+        cloud.cli("handback", "--repair", "again", *back[3:])
+
+        found, addresses, _ = facts(repaired)
+        assert found.pop(uuid(14))[2] == "held" and '"vm":"14"' in (tmp_path / "again/gone.txt").read_text()
+        assert "VM 3 is not deleted" in (tmp_path / "again/report.txt").read_text()
+        assert found.keys() == true.keys() | {uuid(31)}
+        assert all(found[key][1:] == true[key][1:] for key in true)
+        assert all(addresses[ip] == owner for ip, owner in true_addresses.items())
+        offered = {intent["ip"] for intent in repaired.intents() if "ip" in intent}
+        assert offered.isdisjoint(true_addresses) and {ip[:5] for ip in offered} == {"10.1.", "10.2.", "10.3.", "2001:"}

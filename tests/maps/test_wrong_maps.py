@@ -43,7 +43,7 @@ WRONG = {
     ),
     "a trigger that writes elsewhere": ((", events\n", "\n"), "repair new servers", r"events: id \d+ is added"),
     "a deletion that is not declared": (
-        ("-- rollcall: deletes nics", "-- rollcall: writes nics"),
+        ("-- rollcall: deletes nics,", "-- rollcall: writes nics\n-- rollcall: deletes"),
         "repair cards",
         r"nics: id \d+ is deleted",
     ),
@@ -91,6 +91,16 @@ WRONG = {
         ("WHEN r.name_taken THEN", "WHEN false THEN"),
         "repair servers",
         r"servers.label",
+    ),
+    "a release that leaves a subnet closed": (
+        ("SET closed = false", "SET closed = closed"),
+        "repair released",
+        r"address \S+ of subnet \d+ is proven free, but still withheld",
+    ),
+    "a deletion that leaves the VM": (
+        ("deleted_at = CURRENT_TIMESTAMP, ", ""),
+        "repair approved deletions",
+        r"vm \d+ is still there",
     ),
     "a failed check": (
         ("WHERE s.deleted_at IS NOT NULL;", "WHERE s.plan_id = 2;"),

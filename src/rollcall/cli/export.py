@@ -60,6 +60,10 @@ def export(
         typer.Option("--dump", metavar="FILE", exists=True, help="A dump to repair. For openstack, repeat for each."),
     ] = None,
     map: MapOption = None,
+    after: Annotated[
+        Path | None,
+        typer.Option(metavar="FOLDER", exists=True, file_okay=False, help="map: lift what this repair held back."),
+    ] = None,
     northbound: NorthboundOption = None,
     delete: Annotated[
         Path | None,
@@ -67,7 +71,7 @@ def export(
             metavar="FILE",
             exists=True,
             dir_okay=False,
-            help="openstack: approve marking deleted what this gone.txt lists, if it still seems gone.",
+            help="Approve deleting from the dump what this gone.txt lists, if it still seems gone.",
         ),
     ] = None,
     isolated: Annotated[
@@ -91,9 +95,11 @@ def export(
     from rollcall.export.threads import read_ahead
 
     if map:
-        if not (dumps and out) or form is not Format.CSV or url or delete or isolated or lock_all or northbound:
+        if not (dumps and out) or form is not Format.CSV or url or isolated or lock_all or northbound:
             raise BadInput("--map goes with --dump and --out, and with no --format or option of one")
-        return _repair_through_a_map(config, map, dumps, out, as_json)
+        return _repair_through_a_map(config, map, dumps, out, after, delete, as_json)
+    if after:
+        raise BadInput("--after goes with --map")
     _check(form, out, url, dumps or [])
     repairs = {"--delete": delete, "--isolated": isolated, "--lock-all": lock_all, "--northbound": northbound}
     for option, value in (repairs | {"--verify": verify}).items():
@@ -223,7 +229,9 @@ def _repair(
         say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
 
 
-def _repair_through_a_map(config: Path | None, map: Path, dumps: list[Path], out: Path, as_json: bool) -> None:
+def _repair_through_a_map(
+    config: Path | None, map: Path, dumps: list[Path], out: Path, after: Path | None, delete: Path | None, as_json: bool
+) -> None:
     """Closes provisioning, and writes a verified repair of the dump."""
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
@@ -234,7 +242,7 @@ def _repair_through_a_map(config: Path | None, map: Path, dumps: list[Path], out
     parsed, dump, client = read_map(map), only_dump(dumps), connect(config)
     key = operator_key(client.config)
     with closed_for_a_repair(client), exporting(client, None) as take_export:
-        verdict, counts = write_verified(parsed, dump, take_export, out, key)
+        verdict, counts = write_verified(parsed, dump, take_export, out, key, after, delete)
     if as_json:
         done = {"format": "map", "out": str(out), "index": verdict.index, "generation": verdict.generation}
         return print_json(done | {"repair": counts, "verdict": verdict})

@@ -5,7 +5,8 @@ from dataclasses import replace
 
 import msgspec
 
-from rollcall.maps.cloud import NAMED, Evidence, Reading, Row
+from rollcall.maps import ranges
+from rollcall.maps.cloud import NAMED, Evidence, Reading, Row, grouped
 from rollcall.maps.mapfile import ID
 from rollcall.model.made_up import digits
 
@@ -70,7 +71,39 @@ def under_the_dumps_ids(evidence: Evidence, dump: Reading) -> Evidence:
         for table in ID
     }
     ids = match(unjoined, lambda table: (row for id, row in dump.rows[table].items() if not is_shown(table, id)))
-    return _renamed(evidence, ids) if any(ids.values()) else evidence
+    return _with_ports_ended(_in_the_dumps_subnets(_renamed(evidence, ids) if any(ids.values()) else evidence, dump))
+
+
+def _with_ports_ended(evidence: Evidence) -> Evidence:
+    """A card is as gone as its VM. The store doubts that only because it may be another VM's, with the same MAC."""
+    ports = dict(evidence.rows["ports"])
+    for id, row in evidence.rows["ports"].items():
+        if row["reason"] == "unconfirmed" and evidence.rows["vms"].get(row["vm"], Row())["state"] == "absent":
+            ports[id] = row.but(state="absent", reason="")
+    return replace(evidence, rows=evidence.rows | {"ports": ports})
+
+
+def _in_the_dumps_subnets(evidence: Evidence, dump: Reading) -> Evidence:
+    """Moves the addresses of each subnet that the dump lacks to its only one, on that network, that includes them.
+
+    An earlier repair may have given a range of the operator's another id, so that the store has both."""
+    own, others = grouped(dump.rows["subnets"].values(), "network"), evidence.rows["subnets"]
+    ranges_had = {(row["network"], row["cidr"]) for row in dump.rows["subnets"].values()}
+    twins = {id for id, row in others.items() if (row["network"], row["cidr"]) in ranges_had} - dump.rows[
+        "subnets"
+    ].keys()
+    ips = evidence.ips
+    for subnet, ip in [key for key in ips if key[0] not in dump.rows["subnets"]]:
+        row, holders = others.get(subnet, Row()), evidence.ips[subnet, ip]
+        network = row["network"] or evidence.rows["ports"].get(holders[0].port, Row())["network"]
+        homes = [
+            each["subnet"] for each in own[network] if ranges.holds([ranges.usable(each["cidr"])], ranges.number(ip))
+        ]
+        if len(homes) == 1 and (subnet in twins or not row["cidr"]):
+            ips = dict(ips) if ips is evidence.ips else ips
+            ips[homes[0], ip] = (*ips.pop((subnet, ip)), *ips.get((homes[0], ip), ()))
+    subnets = {id: row for id, row in others.items() if id not in twins}
+    return replace(evidence, rows=evidence.rows | {"subnets": subnets}, ips=ips)
 
 
 def _with_disks(evidence: Evidence, dump: Reading) -> Evidence:

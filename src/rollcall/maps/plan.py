@@ -35,6 +35,8 @@ class Plan:
     withheld: dict[str, list[ranges.Span]] = field(default_factory=dict)  # What the repair must close, by subnet.
     not_free: dict[str, list[ranges.Span]] = field(default_factory=dict)  # That, and what is closed already.
     locks: dict[str, dict[str, str]] = field(default_factory=lambda: {"vms": {}, "volumes": {}})  # With the reasons.
+    released: dict[str, list[ranges.Span]] = field(default_factory=dict)  # What an earlier repair withheld.
+    deleted: list[Row] = field(default_factory=list)  # VMs. All else is planned as if they were gone already.
     left_out: list[str] = field(default_factory=list)
 
     def added(self, table: str) -> list[Row]:
@@ -163,7 +165,7 @@ class _Planner:
             )
         }
         # A range that the operator has added may be the only one from which anything can be given out.
-        added = {id for id, fact in evidence.rows["subnets"].items() if fact["proof"] == "sealed"}
+        added = {id for id, fact in evidence.rows["subnets"].items() if fact["source"] == "operator"}
         for id in sorted(of_guests | added - dump.rows["subnets"].keys()):
             if (fact := self._fact("subnets", id))["cidr"] and "subnets" in dump.columns:
                 self.plan.rows["subnets"][id] = fact.but(action="add")

@@ -24,6 +24,10 @@ def address(number: int) -> str:
     return str(ipaddress.IPv6Address(number - _IPV6) if number >= _IPV6 else ipaddress.IPv4Address(number))
 
 
+def span(ends: Pair) -> Span:
+    return number(ends[0]), number(ends[1])
+
+
 @cache
 def usable(cidr: str) -> Span:
     """Returns the addresses of a range that a port can have."""

@@ -5,13 +5,14 @@ from itertools import chain
 from pathlib import Path
 
 from rollcall.maps.checks import agreement, judge, two_dumps
-from rollcall.maps.cloud import Evidence, Reading, read_export
+from rollcall.maps.cloud import Evidence, Holder, Reading, Row, read_export
 from rollcall.maps.identity import under_the_dumps_ids
 from rollcall.maps.imagined import as_it_reads
 from rollcall.maps.mapfile import ID, Map
 from rollcall.maps.planting import planted
 from rollcall.maps.reading import restored
-from rollcall.maps.repair import Site, check_idle, repair, require_steps
+from rollcall.maps.repair import Repair, Site, check_idle, repair, require_steps
+from rollcall.maps.sequel import Holds, gone
 
 
 @dataclass(slots=True)
@@ -45,9 +46,12 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
         evidence, lacking = planted(evidence, site.dump, map.never)
         done = repair(site, evidence)
         intents = judge.check(map, program, scratch, evidence, done) if program else 0
+        _repair_again(Site.of(map, None, scratch), evidence, done)
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
     passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
     passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]
+    for table, what in (("rc_released", "release what this one withholds"), ("rc_deleted", "delete VMs")):
+        passed.unproven += [f"No step names {table}, so no later repair can {what}."] * (not map.mentions(table))
     if borne_out:
         passed.shown.append(f"The application's own writing bears out {borne_out:,} repaired rows.")
     else:
@@ -57,6 +61,23 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
     else:
         passed.unproven.append("Locks and withholding are unproven, with no --judge that names what it would do.")
     return passed
+
+
+def _repair_again(site: Site, first: Evidence, done: Repair) -> None:
+    """Tries the repair that follows once every host has answered, and the operator has approved each deletion."""
+    evidence, holds = as_it_reads(site.dump), done.holds
+    absent = {id for id in holds.vms if first.rows["vms"].get(id, Row())["state"] == "absent"}
+    for table, ids in (("vms", holds.vms), ("volumes", holds.volumes)):
+        for row in (evidence.rows[table][id] for id in ids if id in evidence.rows[table]):
+            row.update(state="live", reason="", power="running")
+    for row in chain(evidence.rows["vms"].values(), evidence.rows["ports"].values(), evidence.attachments.values()):
+        row.update({"state": "absent", "reason": ""} if row["vm"] in absent else {})
+    ports = {id for id, row in evidence.rows["ports"].items() if row["vm"] in absent}
+    for key, holders in evidence.ips.items():
+        evidence.ips[key] = tuple(Holder(h.port, h.shared, "reserved") if h.port in ports else h for h in holders)
+    map = site.map
+    earlier = holds if map.mentions("rc_released") else Holds(holds.vms, holds.volumes)
+    repair(site, evidence, earlier, gone(evidence, site.dump) if map.mentions("rc_deleted") else ())
 
 
 def _sizes(reading: Reading) -> dict[str, int]:

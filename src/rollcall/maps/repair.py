@@ -1,13 +1,14 @@
 """Plans a repair, applies it to a scratch server, and checks what comes of it."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
 from rollcall.database.session import Scratch, Session
-from rollcall.maps import staging
+from rollcall.maps import sequel, staging
 from rollcall.maps.checks import read_back, side_effects
-from rollcall.maps.checks.side_effects import Snapshot
+from rollcall.maps.checks.side_effects import RestoreAgain, Snapshot
 from rollcall.maps.cloud import Evidence, Reading
 from rollcall.maps.identity import Ids
 from rollcall.maps.mapfile import ID, MARK, Map
@@ -22,14 +23,15 @@ class Site:
     """A dump on its scratch server, with what the map read there before any repair."""
 
     map: Map
-    path: Path
+    again: RestoreAgain
     scratch: Scratch
     dump: Reading
 
     @classmethod
-    def of(cls, map: Map, path: Path, scratch: Scratch) -> "Site":
+    def of(cls, map: Map, path: Path | None, scratch: Scratch) -> "Site":
+        """`path` is the dump, unless the server has been changed since that was restored."""
         with prepared(map, scratch) as session:
-            return cls(map, path, scratch, read(map, session))
+            return cls(map, partial(restored, map, path) if path else None, scratch, read(map, session))
 
     def script(self, plan: Plan, numbering: Numbering, session: Session) -> Script:
         staged = staging.staging(self.map, plan, numbering, self.dump, session)
@@ -43,6 +45,7 @@ class Repair:
     ids: Ids  # Those that the new rows have got.
     repaired: Reading
     locked_by_the_map: list[str]
+    holds: sequel.Holds
 
     def locks(self, table: str) -> dict[str, str]:
         """Returns why each VM or volume is locked, by the id that it has in the repaired database."""
@@ -55,13 +58,18 @@ def require_steps(map: Map) -> None:
         raise map.wrong("as a whole", f"it has no section `{MARK} repair`, so it can only read a backup")
 
 
-def repair(site: Site, evidence: Evidence) -> Repair:
+def repair(
+    site: Site, evidence: Evidence, earlier: sequel.Holds | None = None, deleted: Collection[str] = ()
+) -> Repair:
     """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
-    map, dump = site.map, site.dump
+    map, earlier = site.map, earlier or sequel.Holds()
+    evidence, dump = sequel.without(deleted, evidence, site.dump)
     changes = plan(evidence, dump)
+    changes.deleted = [site.dump.rows["vms"][id] for id in sorted(deleted)]
+    sequel.lift(changes, earlier, evidence, dump)
     with prepared(map, site.scratch) as session:
         staging.mark_taken_names(map, changes, dump, session)
-        numbering = number(map, changes, dump, session)
+        numbering = number(map, changes, site.dump, session)
         script = site.script(changes, numbering, session)
         before = Snapshot.of(session, map.writes, map.deletes)
     script.run(site.scratch)
@@ -72,8 +80,9 @@ def repair(site: Site, evidence: Evidence) -> Repair:
         read_back.check_counters(map, numbering, session)
         read_back.check_queries(map, session)
         after = Snapshot.of(session, map.writes, map.deletes)
-    side_effects.check(map, script, before, after, partial(restored, map, site.path))
-    return Repair(changes, script, ids, repaired, read_back.locked_by_the_map(changes, ids, repaired))
+    side_effects.check(map, script, before, after, site.again)
+    own, holds = read_back.locked_by_the_map(changes, ids, repaired), sequel.holds_after(changes, ids, earlier, dump)
+    return Repair(changes, script, ids, repaired, own, holds)
 
 
 def check_idle(site: Site) -> None:
@@ -85,5 +94,5 @@ def check_idle(site: Site) -> None:
     with site.scratch.connect() as session:
         changed = before.changed_in(Snapshot.of(session, (), ()))
     if changed:
-        step, rows = side_effects.blame(script, changed[0], partial(restored, map, site.path))
+        step, rows = side_effects.blame(script, changed[0], site.again)
         raise map.wrong(step, f"it changes {changed[0]} even when nothing is staged", rows)

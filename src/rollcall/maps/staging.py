@@ -26,6 +26,8 @@ TABLES = {
         "volumes": "action volume host size_gb project multiattach path locked why",
         "attachments": f"action volume path {_OF_ITS_VM} device",
         "withheld": f"action subnet {_SPAN}",
+        "released": f"action subnet {_SPAN}",
+        "deleted": f"action {_OF_ITS_VM}",
         "leap": f"leap {' '.join(f'last_{column}' for column in ID.values())}",
     }.items()
 }
@@ -95,7 +97,9 @@ class _Rows:
             "ports": map(self._with_its_vm, tables["ports"]),
             "ips": map(self._address, plan.ips),
             "attachments": map(self._attachment, plan.attachments.values()),
-            "withheld": self._withheld(),
+            "withheld": self._ranges(plan.withheld, "add"),
+            "released": self._ranges(plan.released, "remove"),
+            "deleted": (vm.but(action="remove", uuid=uuid_of(vm)) for vm in plan.deleted),
             "leap": [leap] if last or self._numbering.leaps or any(plan.rows.values()) else [],
         }
         return {table: map(self._numbered, rows) for table, rows in tables.items()}
@@ -122,10 +126,10 @@ class _Rows:
     def _attachment(self, row: Row) -> Row:
         return self._with_its_vm(row.but(path=self._row("volumes", row["volume"])["path"]))
 
-    def _withheld(self) -> Iterator[Row]:
-        for subnet, spans in self._plan.withheld.items():
+    def _ranges(self, subnets: dict[str, list[ranges.Span]], action: str) -> Iterator[Row]:
+        for subnet, spans in subnets.items():
             for first, last in spans:
-                row = Row(_span(first, last), action="add", subnet=subnet)
+                row = Row(_span(first, last), action=action, subnet=subnet)
                 spelling = self._dump.pool.get((subnet, row["first_ip"])) if first == last else ""
                 yield row.but(first_ip=spelling, last_ip=spelling) if spelling else row
 

@@ -15,6 +15,7 @@ from rollcall.maps.reading import blaming, shown
 
 _SHOWN = 5
 _CHECKED = COMPARED | {"subnets": ("cidr",), "hosts": (), "projects": ()}
+_READS = {"deleted": ("vms",), "withheld": ("withheld", "pool"), "released": ("withheld", "pool")}
 _SHORTEST_LIMIT = 15  # Of characters in a name.
 _NONE = Row()
 
@@ -31,14 +32,17 @@ def ids_given(plan: Plan, numbering: Numbering, dump: Reading, repaired: Reading
 
 def check(map: Map, plan: Plan, ids: Ids, dump: Reading, repaired: Reading) -> None:
     comparison = _Comparison(plan, ids, dump, repaired)
-    findings = {table: comparison.of_rows(table) for table in NAMED} | {
+    remaining = (f"vm {vm['vm']} is still there" for vm in plan.deleted if vm["vm"] in repaired.rows["vms"])
+    findings = {"deleted": remaining, **{table: comparison.of_rows(table) for table in NAMED}} | {
         "ips": comparison.of_addresses(),
         "attachments": comparison.of_attachments(),
         "withheld": comparison.of_withholding(),
+        "released": comparison.of_releases(),
     }
     for table, lines in findings.items():
         if found := list(islice(lines, _SHOWN)):
-            read = map.reads.get(table) or map.reads.get("pool") or f"`read {table}`, which the map lacks,"
+            names = _READS.get(table, (table,))
+            read = " with ".join(str(map.reads[name]) for name in names if name in map.reads) or f"`read {names[0]}`"
             raise map.wrong(map.steps_with(f"rc_{table}"), f"{read} does not show what was staged", found)
 
 
@@ -172,6 +176,12 @@ class _Comparison:
             yield f"address {ranges.address(span[0])} of subnet {subnet} is not proven free, but can be given out"
         closed = {row["subnet"] for row in self._repaired.withheld} - {row["subnet"] for row in self._dump.withheld}
         yield from (f"subnet {subnet} is proven, but has been withheld" for subnet in sorted(closed - spans.keys()))
+
+    def of_releases(self) -> Iterator[str]:
+        free = ranges.unguarded(self._repaired, self._plan.released)
+        for subnet, spans in self._plan.released.items():
+            for first, _ in ranges.without(spans, free.get(subnet, ()))[:1]:
+                yield f"address {ranges.address(first)} of subnet {subnet} is proven free, but still withheld"
 
 
 def _is_shortened(name: str, stored: str) -> bool:

@@ -10,7 +10,7 @@ from rollcall.maps.mapfile import MARK, Map, Section
 from rollcall.maps.reading import shown
 from rollcall.maps.script import STAMPS, Script
 
-RestoreAgain = Callable[[], AbstractContextManager[Scratch]]
+RestoreAgain = Callable[[], AbstractContextManager[Scratch]] | None  # None if no dump has the same state.
 
 
 def selected(session: Session, table: Table, columns: Iterable[str]) -> Iterable[Cells]:
@@ -62,6 +62,8 @@ def check(map: Map, script: Script, before: Snapshot, after: Snapshot, again: Re
 
 def blame(script: Script, name: str, again: RestoreAgain, *, only_deletions: bool = False) -> tuple[str, list[str]]:
     """Runs the script once more, and returns the first step that changes a table, with the rows that it changes."""
+    if not again:
+        return script.map.steps_with(name), []
     found: list[tuple[str, list[str]]] = []
     with again() as scratch:
         with scratch.connect() as session:
