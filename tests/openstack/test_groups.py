@@ -115,6 +115,13 @@ def test_a_newer_port_does_not_join_a_group_whose_own_list_lacks_it(alone, repai
     assert listed_ports(script, port, 80) == {port_of(alone, "holder"), port_of(alone, "pioneer")}
 
 
+def test_a_newer_port_with_an_older_ones_flow_admits_that_groups_later_members(alone, repair):
+    enforce(alone, 22, 22, "holder")
+    port = add_rule(alone, "pioneer", f"ingress,4,6,22,22,@{ipv4(alone, 'holder')['ip']}")
+    script, _ = repair(alone, scene(alone, {"web": "holder"}, [(22, "web")]))
+    assert "'web'" in rules_written(script, port) and "'members-" not in script
+
+
 def test_a_newer_group_of_any_size_is_restored(alone, repair):
     port = enforce(alone, 22, 22, "", LOW)
     assert sorted(re.findall(r"([\d.]+)/32", rules_written(repair(alone)[0], port))) == sorted(LOW)

@@ -25,6 +25,7 @@ class Listing(NamedTuple):
 class Lists(NamedTuple):
     best: dict[tuple[str, str], Listing]  # By group and version, the one that decides who is a member.
     every: dict[str, set[Peers]]  # By group. Hosts differ, since flows lag.
+    sources: dict[tuple[str, Rule, Peers], set[Rule]]  # By project and flow, the rules from which ports have that.
 
 
 def find_lists(scene: Scene) -> Lists:
@@ -34,6 +35,7 @@ def find_lists(scene: Scene) -> Lists:
     for group, project in scene.dumped.projects.items():
         if group not in scene.dumped.copies:
             for_themselves[project] += [rule for rule in tables.rules.get(group, ()) if rule.group == group]
+    sources = defaultdict(set)
     for view, own in {(view, tables.groups[port]) for port, (_, view) in scene.model.running.items()}:
         rules = [rule for rule in scene.model.rules_of(own) if rule.group]
         candidates = defaultdict(list)  # By rule.
@@ -47,6 +49,7 @@ def find_lists(scene: Scene) -> Lists:
             is_for_itself, top = rule in tables.rules.get(rule.group, ()), max(fit for fit, _ in flows)
             rejected |= {(rule.group, flow.peers) for fit, flow in flows if fit < top}
             for fit, flow in (each for each in flows if each[0] == top):
+                sources[view.project, flow.traffic, flow.peers].add(rule)
                 peers = peers_of(flow.peers.listed | view.own) if view.own and rule.group in own else flow.peers
                 listing = Listing(peers, flow.is_own and is_for_itself, view.is_hybrid, view.is_behind)
                 found[rule.group, rule.version].add((fit[0], listing))
@@ -60,7 +63,7 @@ def find_lists(scene: Scene) -> Lists:
         highest = max(ranks.values())
         tied = [each for each, rank in ranks.items() if rank == highest]
         best[group, version] = tied[0] if len(tied) == 1 else min(tied, key=lambda each: sorted(each.peers.listed))
-    return Lists(best, every)
+    return Lists(best, every, sources)
 
 
 def _lists_in(view: View) -> list[Flow]:

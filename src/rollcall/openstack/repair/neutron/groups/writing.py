@@ -41,6 +41,8 @@ class Writing:
         self._guard_addresses()
         for port, pair in sorted(self.plan.unpaired):
             self.pairs.remove(port, pair)
+        if self.plan.withholds:
+            self._note_pairs()
 
     def write_memberships(self) -> None:
         """Write how each port's groups differ from the dump's."""
@@ -194,6 +196,13 @@ class Writing:
             if running.keys().isdisjoint(self.tables.ports[group]):
                 entry = entries.dumped("security-group", group, "rules")
                 self.work.note(Topic.UNCONFIRMED, f"the rules of security group {group}", entry)
+
+    def _note_pairs(self) -> None:
+        """Say that a port which does not run has the dump's pairs, unless hosts have told otherwise."""
+        for port in sorted(self.tables.places.networks.keys() - self.scene.model.running.keys()):
+            is_told = ("port", port, "allowed_address_pairs") in self.work.entries
+            if not is_told and (self.dumped.is_secured.get(port) or port in self.scene.newer):
+                self.work.state("No host enforces them", entries.dumped("port", port, "allowed_address_pairs"))
 
     def _note_departure(self, port: str, group: str, rule: Rule | None) -> None:
         work, about = self.work, self._about(port)
