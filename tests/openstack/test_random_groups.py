@@ -14,6 +14,7 @@ from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, cove
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
 SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
+FOUND = (301, 355, 618, 959, 8488)  # Each of these has shown a fault.
 
 
 class Incident:
@@ -81,7 +82,7 @@ class Incident:
         return any(now.passed([rule]) <= self.flows[name] for name in members)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *FOUND])
 def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
     incident = Incident(seed, tmp_path, calls=(3, 8, 8, 20, 20)[seed % 5])
     now = incident.repair()
@@ -89,7 +90,7 @@ def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
     incident.check_what_starts_later(now)
 
 
-@pytest.mark.parametrize("seed", [seed for seed in SEEDS if seed % 3 == 0])
+@pytest.mark.parametrize("seed", [*(seed for seed in SEEDS if seed % 3 == 0), 507])
 def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
     """The other hosts have followed the first repair, and tenants have gone on working."""
     incident = Incident(seed, tmp_path, calls=12)

@@ -145,6 +145,7 @@ class Security:
             gone={row.id for row in others if evidence.ports.get(row.id, Fact()).absent},
             locked={row.id for row in others if row.device_id in work.doubts and row.device_id not in work.servers},
             unread=unread,
+            stopped={*self._read, *self._unread, *self._guessed} - running.keys() - unread,
             named={port for port, (fact, _) in self._unread.items() if fact["security_groups"]},
             deleted={row.id for row in others if row.device_id in work.deleted},
             in_use=None if evidence.has_blind_spot or unread else cache(partial(self._in_use, ports)),

@@ -77,6 +77,7 @@ class Scene:
     stand_ins: set[str]
     unseen: set[str]  # These may be running, on a host that is silent or whose rules are unread.
     unread: set[str]  # The running ports whose rules are unread.
+    stopped: set[str]  # The ports of stopped VMs that hosts report.
     named: set[str]  # The ports whose groups OVN names.
     gone: set[str]  # No host has these.
     locked: set[str]  # The ports of VMs that are locked since no host has them.

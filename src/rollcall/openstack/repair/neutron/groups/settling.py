@@ -153,10 +153,17 @@ class _Settling:
             is_open = bool(self._opening(group))
             for port in (each for each in dormant if (each, group) not in listed and each not in scene.named):
                 if is_open or (port in scene.guessed and group == scene.dumped.default.get(scene.projects[port])):
-                    self.tables.leave(port, group)
-                    self.plan.held_out.append(HeldOut(port, group, self._keep_egress(port, group)))
+                    self._hold_out(port, group)
             if not all(self._is_sure(views, group, rule) for rule in self._opening(group)):
-                self.plan.unsure += [(port, group) for port in dormant if port in ports]
+                for port in [each for each in dormant if each in ports]:
+                    if port in scene.stopped:  # A lock keeps its place in the group, by which running ports admit it.
+                        self.plan.unsure.append((port, group))
+                    else:
+                        self._hold_out(port, group)
+
+    def _hold_out(self, port: str, group: str) -> None:
+        self.tables.leave(port, group)
+        self.plan.held_out.append(HeldOut(port, group, self._keep_egress(port, group)))
 
     def _opening(self, group: str) -> list[Rule]:
         """Return the rules by which the group lets anyone reach one of its ports."""

@@ -113,7 +113,9 @@ class Writing:
 
     def _hold_out(self, held: HeldOut) -> None:
         port, group = held.port, held.group
-        about = f"{self._about(port)} is kept out of security group {group}: no host shows it in that."
+        about = (
+            f"{self._about(port)} is kept out of security group {group}: no host confirms whom that would admit to it."
+        )
         self.work.note(Topic.HELD_RULES, about)
         is_old = port in (self._doubted or ()) or port in self.scene.newer
         for script in self._put_back(group, about, is_old=is_old):
@@ -162,10 +164,7 @@ class Writing:
             self._hold_out(held)
         for port, group in plan.unsure:
             why = f"would admit what security group {group} does in the dump, which no running port confirms"
-            if self._vm(port) in work.servers:
-                work.doubt(self._vm(port), Doubt.LEFTOVER, f"port {port} {why}")
-            else:
-                work.note(Topic.LOST, f"{self._about(port)} {why}.")
+            work.doubt(self._vm(port), Doubt.LEFTOVER, f"port {port} {why}")
         for port, rule, is_for_a_group in plan.lacking:
             why = f"lacks a firewall rule that it had when its VM stopped ({rule})"
             if is_for_a_group:  # Members come and go while a VM is stopped.
