@@ -14,7 +14,7 @@ from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, cove
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
 SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
-FOUND = (301, 355, 618, 959, 8488)  # Each of these has shown a fault.
+FOUND = (301, 355, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fault.
 
 
 class Incident:

@@ -143,7 +143,11 @@ class Security:
             stand_ins=stand_ins,
             unseen={row.id for row in others if reading.may_be_running(work, row)},
             gone={row.id for row in others if evidence.ports.get(row.id, Fact()).absent},
-            locked={row.id for row in others if row.device_id in work.doubts and row.device_id not in work.servers},
+            locked={
+                row.id
+                for row in others
+                if row.device_id in work.doubts and not evidence.ports.get(row.id, Fact()).reported
+            },
             unread=unread,
             stopped={*self._read, *self._unread, *self._guessed} - running.keys() - unread,
             named={port for port, (fact, _) in self._unread.items() if fact["security_groups"]},

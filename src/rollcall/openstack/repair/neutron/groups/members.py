@@ -5,6 +5,7 @@ No running port's traffic rests on it, since the forward model judges the result
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 from typing import NamedTuple
 
 from rollcall.openstack.firewall.model import Gain
@@ -24,6 +25,7 @@ class Listing(NamedTuple):
 
 class Lists(NamedTuple):
     best: dict[tuple[str, str], Listing]  # By group and version, the one that decides who is a member.
+    shorter: dict[tuple[str, str], list[Listing]]  # Likewise, members' own lists that have only some of those.
     every: dict[str, set[Peers]]  # By group. Hosts differ, since flows lag.
     sources: dict[tuple[str, Rule, Peers], set[Rule]]  # By project and flow, the rules from which ports have that.
 
@@ -63,7 +65,14 @@ def find_lists(scene: Scene) -> Lists:
         highest = max(ranks.values())
         tied = [each for each, rank in ranks.items() if rank == highest]
         best[group, version] = tied[0] if len(tied) == 1 else min(tied, key=lambda each: sorted(each.peers.listed))
-    return Lists(best, every, sources)
+    shorter = {key: _shorter(scene, key[0], best[key], [each for _, each in found[key]]) for key in best}
+    return Lists(best, shorter, every, sources)
+
+
+def _shorter(scene: Scene, group: str, best: Listing, listings: list[Listing]) -> list[Listing]:
+    is_vacant = partial(scene.tables.places.is_vacant, scene.dumped.projects.get(group, ""))
+    own = (each for each in listings if each.is_own and each.is_behind == best.is_behind and each.peers != best.peers)
+    return [each for each in own if all(map(is_vacant, each.peers.listed - best.peers.listed))]
 
 
 def _lists_in(view: View) -> list[Flow]:
@@ -177,9 +186,11 @@ def newer_members(scene: Scene, lists: Lists) -> set[tuple[str, str]]:
 
 
 def _may_join(scene: Scene, lists: Lists, port: str, group: str) -> bool:
-    listings = ((version, listing) for version in "46" if (listing := lists.best.get((group, version))))
-    if any(it.peers.lacks(scene.tables.peers(port, version, is_hybrid=it.is_hybrid)) for version, it in listings):
-        return False
+    """A member whose own list lacks the port would gain it, and pass for one whose host has forgotten it."""
+    for key in {(group, "4"), (group, "6")} & lists.best.keys():
+        for listing in (lists.best[key], *lists.shorter[key]):
+            if listing.peers.lacks(scene.tables.peers(port, key[1], is_hybrid=listing.is_hybrid)):
+                return False
     return is_stateless(scene, port) in (None, group in scene.dumped.stateless)  # neutron lets no port have both kinds.
 
 

@@ -80,7 +80,7 @@ class Scene:
     stopped: set[str]  # The ports of stopped VMs that hosts report.
     named: set[str]  # The ports whose groups OVN names.
     gone: set[str]  # No host has these.
-    locked: set[str]  # The ports of VMs that are locked since no host has them.
+    locked: set[str]  # The ports that no host reports, of VMs that are locked.
     deleted: set[str]  # Those of VMs that this repair marks deleted.
     in_use: Callable[[], set[str]] | None  # Returns the addresses that guests use. None if one is unseen.
     lifted: set[tuple[str, str]] = field(default_factory=set)  # Each a port that is back from a copy, and the group.
