@@ -20,6 +20,6 @@ It is done in nova's root, as its user and under its own lock, within the signed
 **Cost.** Unused images stay for a year, unless someone touches them. A release is refused while the file server does not answer in 6 s.
 
 **What remains.** nova sets back the date of an image that a known VM uses. If all such VMs are then deleted, and a day passes, it erases the image although a VM that the database lacks rests on it.
-That needs a host to stay dark and unrepaired for that long. And no agent acts where no nova-compute was held on that storage at all.
+That needs a host to stay dark and unrepaired for that long. And no agent acts where no daemon was held on any host of that storage.
 
 **Tests.** tests/real/machines/test_image_cache.py runs nova's own task beside a held stand-in, with only its query replaced.

@@ -71,6 +71,15 @@ def test_also_in_a_container_under_novas_own_user(bare):
     assert len(dates) == 4 and min(dates) > time.time()
 
 
+def test_also_where_nova_has_stopped_and_only_another_daemon_is_held(bare):
+    age(bare.path(INSTANCES), "hv1", "hv2")
+    start_daemon(bare, "neutron-openvswitch-agent", "neutron")
+    with RemoteMachine(bare, "hypervisor", {"type": "daemons"}) as machine:
+        machine.act("hold", {})
+    bare.stop("neutron")
+    assert left_by_nova(bare) == IMAGES.keys()
+
+
 def test_a_cache_that_no_other_host_uses_is_cleared_as_usual(bare, agent):
     age(bare.path(INSTANCES), "hv1")
     agent.act("hold", {}), agent.act("restart", {})

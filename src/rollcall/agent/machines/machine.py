@@ -201,7 +201,8 @@ class Machine:
         except ActionFailed:
             self._take_back()
             raise
-        if nova.DAEMON in free:  # Already now, since a reboot or a host that is not held may start a nova at any time.
+        # Already now, since a nova that is not held, or has stopped, may be started at any time.
+        if nova.DAEMON in free or (free and self._described.kind == "hypervisor"):
             with contextlib.suppress(ActionFailed):
                 image_cache.protect()
 

@@ -7,7 +7,7 @@ nova sets both back as it finds them in use. See journal/bugs/released-nova-eras
 
 import sys
 
-from rollcall.agent.machines import oslo, programs
+from rollcall.agent.machines import programs
 from rollcall.agent.machines.hypervisor import image_cache_keeper, nova
 from rollcall.model.machine import ActionFailed
 
@@ -15,8 +15,8 @@ _WITHIN_S = 6
 
 
 def protect() -> None:
-    """Does so for each nova-compute here, or raises `ActionFailed`."""
-    for view in map(nova.view_of, oslo.masters(nova.DAEMON)):
+    """Does so for each nova-compute here, or else by its usual settings. Raises `ActionFailed` if it cannot."""
+    for view in nova.views():
         root = view.instances or nova.INSTANCES
         where = [view.pid, str(root), view.image_cache, "local" if view.is_local(root) else "shared"]
         try:
