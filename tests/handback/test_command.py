@@ -83,6 +83,15 @@ def test_a_release_with_a_script_needs_it_again_and_a_cancel_puts_its_hosts_back
     assert (tmp_path / "open").read_text().split() == ["hv00", "hv01"]
 
 
+def test_so_does_the_hand_back_of_a_host_that_it_left(desk):
+    desk.hand_back(control_plane="script", kept=["hv01"], watch_s=0)
+    while desk.progress.in_incident:
+        duties = desk.progress.duties
+        desk.decide(requests.ControlPlaneSays(release=duties.release, closed=True, opened=duties.to_open))
+        desk.work(1)
+    assert desk.command("--backup=right") == "handing-back" and desk.held == {"hv01"}
+
+
 def test_the_command_keeps_a_host_that_changes_after_its_comparison(desk, monkeypatch):
     release = command.procedure.release
     monkeypatch.setattr(command.procedure, "release", lambda *a, **k: desk.stop_vm("hv01") or release(*a, **k))

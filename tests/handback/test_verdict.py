@@ -17,7 +17,7 @@ OPEN = Verdict(7, "", [], [], {"a router": ["net1"], "any host": ["@unlisted"]},
 @pytest.fixture
 def hand_back(tmp_path, monkeypatch):
     """Returns the hosts kept and whether the store stays, or else the code of the refusal."""
-    progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, left={}, terms=None), []
+    progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, left={}, control_plane=""), []
     client = SimpleNamespace(config=None, handback=lambda: progress, status=lambda **_: SimpleNamespace(generation=7))
     client.hosts = lambda: [SimpleNamespace(host=host) for host in ("hv1", "net1")]
     monkeypatch.setattr(command, "connect", lambda config: client)

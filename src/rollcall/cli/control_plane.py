@@ -34,6 +34,6 @@ def choose(named: str, kind: str, defaults_file: Path | None, neutron: str) -> C
     if named and not (Path(named).is_file() and os.access(named, os.X_OK)):
         raise BadInput(f"--control-plane names {named}, which is no program")
     if kind and not named:
-        message = "This hand-back was signed with a script for its control plane, and needs that."
+        message = "A script has taken hosts from your scheduler, and only it can put them back."
         raise Refused(message, code="handing-back", next_step="Run it again with --control-plane SCRIPT.")
     return ScriptedPlane(Path(named)) if named else None

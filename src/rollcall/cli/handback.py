@@ -85,7 +85,7 @@ def handback(
     accepted = differences.read_accepted(accept, findings) if accept else set()
     client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
     progress, releases, show = client.handback(), bool(backup or repair), _Lines()
-    kind = progress.terms.control_plane if progress.terms else ""
+    kind = progress.control_plane
     if cancel:
         _cancel(client, why, partial(control_plane.choose, script, kind, defaults_file, neutron))
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"

@@ -79,6 +79,7 @@ class HandBack(View, kw_only=True):
     uncertain: tuple[str, ...] = ()  # Other changes that may yet take effect, in words.
     acted: int = 0  # The log position of the incident's last grant, or order on a guest's things.
     duties: Duties | None = None
+    control_plane: str = ""  # The kind that leaves hosts out for this hand-back, or for the last one.
 
 
 class Change(View, kw_only=True):

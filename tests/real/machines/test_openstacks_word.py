@@ -89,6 +89,17 @@ def test_only_a_users_recent_request_for_such_a_change_excuses_it(server, plane,
     assert is_excused(plane, "vms", row, change=change, fields=["power"], vms=[vm]) == excused
 
 
+def test_a_reboot_does_not_excuse_the_destruction_of_a_guest_that_is_wrongly_deleted(server, plane):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
+    values = f"'{vm}', 'reboot', 'ana', UTC_TIMESTAMP()"
+    run(server, f"INSERT INTO nova.instance_actions (instance_uuid, action, user_id, created_at) VALUES ({values})")
+    assert is_excused(plane, "vms", {"vm": vm}, change="gone", vms=[vm])
+    run(server, f"UPDATE nova.instances SET deleted = id WHERE uuid = '{vm}'")
+    assert not is_excused(plane, "vms", {"vm": vm}, change="gone", vms=[vm])
+    run(server, f"UPDATE nova_api.instance_mappings SET queued_for_delete = 1 WHERE instance_uuid = '{vm}'")
+    assert is_excused(plane, "vms", {"vm": vm}, change="gone", vms=[vm])
+
+
 def test_a_record_that_agrees_excuses_only_a_host_that_is_still_held(server, plane):
     (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'stopped'")
     about = "vms", {"vm": vm, "power": "stopped"}

@@ -37,10 +37,11 @@ class Server:
 
 def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float) -> dict[str, Server]:
     """Returns them with the actions that were at work in this last while, or that still are."""
-    found, busy = {vm: Server() for vm in vms}, set()
-    columns = "uuid", "IF(deleted = 0 AND task_state IS NULL, vm_state, '')", "IF(deleted = 0, task_state, '')"
-    for vm, state, task in databases.select("nova", columns, f"instances WHERE {among('uuid', vms)}"):
-        found[vm].state = found[vm].state or state
+    found, busy, present = {vm: Server() for vm in vms}, set(), set()
+    columns = "uuid", "IF(task_state IS NULL, vm_state, '')", "task_state"
+    for vm, state, task in databases.select("nova", columns, f"instances WHERE deleted = 0 AND {among('uuid', vms)}"):
+        found[vm].state = state
+        present.add(vm)
         busy |= {vm} if task else set()
     is_recent = f"COALESCE(updated_at, created_at) >= UTC_TIMESTAMP() - INTERVAL {round(within_s) + _SKEW_S} SECOND"
     source = f"instance_actions WHERE {among('instance_uuid', vms)} ORDER BY id"
@@ -51,6 +52,8 @@ def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float
         if recent == "1" or (vm in busy and row is latest[vm]):
             found[vm].requests = [*found[vm].requests, action] if user else []
             found[vm].is_untouched = False
+    for vm in found.keys() - present:  # nova destroys such a guest with no action of its own.
+        found[vm].requests = [action for action in found[vm].requests if action == "delete"]
     # The API deletes a server on a host that is down with no action. Only a request sets this.
     source = f"instance_mappings WHERE queued_for_delete AND {among('instance_uuid', vms)}"
     for (vm,) in databases.select("nova_api", ["instance_uuid"], source):

@@ -64,3 +64,4 @@ class HandBack(msgspec.Struct):
     scripted: dict[str, list[str]] = {}  # By host: the daemons that its scripts reported when it was told to hold.
     acted: int = 0  # When the store last granted something, or sent or heard the end of an order on a guest's things.
     closed_at: float = 0
+    control_plane: str = ""  # The kind that keeps its scheduler from hosts until a hand-back says otherwise.

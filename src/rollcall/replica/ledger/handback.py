@@ -28,6 +28,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             resources.outdate_subnets(facts)
         case effects.HandedBack(left):
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left)
+            state.handback.control_plane = back.control_plane if left else ""
             if not back.is_late:
                 state.deeds.end_incident()
             order.give_up_the_generation(facts)
@@ -91,7 +92,8 @@ def _of_the_control_plane(facts: Facts, release: Release, effect: effects.OfHand
     causes, batch, now = release.causes, release.batch, clock.now(facts.state)
     match effect:
         case effects.ControlPlaneJoined(kind, to_close, to_open, aliases):
-            release.control_plane, release.aliases = kind, aliases
+            release.control_plane = facts.state.handback.control_plane = kind
+            release.aliases = aliases
             release.to_close, release.to_open = [*to_close], [*to_open]
         case effects.SchedulingSet(closed, opened):
             release.to_close, release.to_open = release.to_close * (not closed), sorted({*release.to_open} - {*opened})

@@ -111,6 +111,7 @@ def progress(world: World) -> HandBack:
         to_hold=to_hold(world),
         acted=back.acted,
         terms=_terms(release) if release else None,
+        control_plane=back.control_plane,
         duties=_duties(world, release) if release and release.control_plane else None,
     )
 
