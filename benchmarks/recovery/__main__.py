@@ -1,9 +1,11 @@
-"""Times a whole recovery, from "the database is gone" to the first `openstack server create`, and checks its answers.
+"""Times a whole recovery, from "the database is gone" to the last hypervisor's release, and checks its answers.
 
     sudo .venv/bin/python -m benchmarks.recovery --hypervisors 4000
 
 MariaDB, OVN's databases, OpenStack 2025.1, three replicas and the agents are real, and run in a lab on this machine.
-So do two hypervisors. The other machines are simulated. journal/whole-recovery.md has the figures and the limits.
+So do two hypervisors, on which a customer makes servers from the moment that the first has passed. The other
+machines are simulated: their daemons only start slowly and report, some of their guests shut down during the watch,
+and one in a hundred is dark. ovn-northd and ovn-controller do not run. journal/whole-recovery.md has the figures.
 """
 
 import argparse
@@ -31,10 +33,10 @@ REAL = Path(__file__).parents[2] / "tests/real"
 def recover(options, folder):
     """Whether every answer was right."""
     began = time.monotonic()
-    then, now = estate.generate(options.hypervisors, options.seed, options.addresses)
+    then, now = estate.generate(options.hypervisors, options.seed, options.addresses, options.dark)
     gc.freeze()
     cloud = LargeCloud(folder, options.api_workers)
-    fleet = Fleet(now, lab_folder())
+    fleet = Fleet(now, lab_folder(), cloud.database.socket)
     cloud.lose(then, now)
     fleet.wait()
     ports = now.ports
@@ -64,7 +66,7 @@ def recover(options, folder):
     is_right = _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
     if options.no_openstack:
         return is_right
-    checklist.reopen()
+    checklist.reopen(options.watch)
     clock.print_total("the whole recovery")
     print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, as it does for all at a start.")
     wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
@@ -80,6 +82,8 @@ def _judge(what, wrong):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--hypervisors", type=int, default=40, help="Larkspur has 4,000")
+    parser.add_argument("--dark", type=int, help="hypervisors that are cut off; by default one in a hundred")
+    parser.add_argument("--watch", type=int, metavar="SECONDS", help="of each batch; by default the hand-back's own")
     parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
     parser.add_argument("--api-workers", type=int, default=8, help="neutron's. Each takes 8 GB at Larkspur's size")
     parser.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
@@ -91,6 +95,9 @@ def main():
     options = parser.parse_args()
     if not 1 <= options.hypervisors <= 15_000:
         parser.error("--hypervisors must be from 1 to 15,000")
+    options.dark = options.hypervisors // 100 if options.dark is None else options.dark
+    if not 0 <= options.dark < options.hypervisors:
+        parser.error("--dark must be less than --hypervisors")
     if "ROLLCALL_LAB" not in os.environ:
         subprocess.run([REAL / "install.sh", KIND.partition("-")[0]], check=True)
         os.environ.pop("PYTHONDONTWRITEBYTECODE", None)

@@ -8,11 +8,19 @@ _NEW_VM = "SELECT uuid, vm_state FROM nova.instances WHERE display_name = 'new'"
 
 
 def wrong_answers(database, then, now):
-    """A line for each kind of record that differs. What only the backup has must be kept, and out of use."""
+    """A line for each kind of record that differs. What only the backup has must be kept, and out of use.
+
+    A VM that is on a dark host, or has stopped since the backup and so may have gone to one, is in doubt. It must be
+    locked if the databases have it, and none of its addresses may be free."""
     rows = partial(_rows, database)
     gone = {vm.id: vm for vm in then.vms}
     for vm in now.vms:
         gone.pop(vm.id, None)
+    stopped = {(vm.id, vm.host) for vm in then.vms if not vm.is_running}
+    may_have_left = [vm for vm in now.vms if now.dark and not vm.is_running and (vm.id, vm.host) not in stopped]
+    hidden = [vm for vm in now.vms if vm.host in now.dark] + may_have_left
+    dark = {vm.id for vm in (*hidden, *(vm for vm in gone.values() if vm.host in now.dark))}
+    dark |= {vm.volume.id for vm in (*now.vms, *gone.values()) if vm.id in dark and vm.volume}
     others = gone.keys() | {vm for vm, _ in rows(_NEW_VM)}
     found = {
         what: ({row for row in rows(query) if row[0] not in others}, truth)
@@ -37,10 +45,15 @@ def wrong_answers(database, then, now):
         ),
     )
     for what, (restored, truth) in found.items():
-        truth = {tuple(map(str, row)) for row in truth}
+        truth, restored = ({tuple(map(str, row)) for row in side if row[0] not in dark} for side in (truth, restored))
         for how, odd in (("lack", truth - restored), ("wrongly have", restored - truth)):
             if odd:
                 yield f"the {what} {how} {len(odd):,} rows of {len(truth):,}, such as {min(odd)}"
+    if unsafe := dark & {vm for (vm,) in rows("SELECT uuid FROM nova.instances WHERE deleted OR NOT locked")}:
+        yield f"{len(unsafe):,} VMs in doubt are deleted or not locked, such as {min(unsafe)}"
+    theirs = {(port.network.id, ip) for vm in hidden for port in vm.ports for ip in port.ips}
+    if free := theirs - rows("SELECT network_id, ip_address FROM neutron.ipallocations"):
+        yield f"{len(free):,} addresses of VMs in doubt are free, such as {min(free)}"
 
 
 def wrong_with_the_new_vm(database, now):

@@ -23,9 +23,11 @@ from tests.real.lab.openstack import together
 class Checklist:
     def __init__(self, cloud, estate, fleet, clock, folder):
         self._cloud, self._estate, self._fleet, self._phase, self._folder = cloud, estate, fleet, clock.phase, folder
+        self._clock = clock
         self._nodes = [cloud.controller, cloud.network, cloud.storage, *cloud.hypervisors.values()]
         self._racks = {host.name: host.rack for host in estate.hypervisors + estate.storage}
         self._racks |= {node.name: "lab" for node in self._nodes}
+        self._dark = {host.name for host in estate.dark}
         account = {"AUTH_URL": ENDPOINTS["identity"], "USERNAME": "admin", "PASSWORD": "lab", "PROJECT_NAME": "admin"}
         account |= {"USER_DOMAIN_ID": "default", "PROJECT_DOMAIN_ID": "default", "COMPUTE_API_VERSION": "2.74"}
         self._env = os.environ | {f"OS_{name}": value for name, value in account.items()}
@@ -66,8 +68,9 @@ class Checklist:
             self._run(f"rollcall approve plan.json --count {len(steps)}")
             self._run("rollcall apply plan.json --why 'the database is being repaired'")
             self._wait_for_hosts(lambda host: host["fenced"])
-        with self._phase("the cloud is complete"):
-            wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
+        if not self._dark:
+            with self._phase("the cloud is complete"):
+                wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
 
     def begin_the_copies(self):
         """Step 2. They go on beside the next steps."""
@@ -85,6 +88,7 @@ class Checklist:
     def repair(self):
         """Steps 6 and 7."""
         inputs = "--dump backup.sql.gz --northbound northbound.db"
+        inputs += "".join(f" --isolated {host}" for host in sorted(self._dark))
         with self._phase("write and verify"):
             self._copied.result()
             self._run(f"rollcall export --format openstack {inputs} --out repair --verify")
@@ -94,21 +98,52 @@ class Checklist:
         with self._phase("apply the repair"):
             self._run("mariadb < repair/verified.sql")
 
-    def reopen(self):
-        """Step 8, and a new VM in the largest project's network. Only the real hypervisors have a nova-compute."""
-        cloud, network = self._cloud, self._estate.projects[0].networks[0]
-        with self._phase("start the control plane"):
-            cloud.start_control_plane_anew()
-        with self._phase("hand back"), ThreadPoolExecutor(1) as pool:
-            command = pool.submit(self._run, "rollcall handback --repair repair --watch 0")
-            while wait([command], 0.2).not_done:
-                cloud.start_killed_daemons()
-            command.result()
-        with self._phase("server create"):
-            wait_for("hv1's heartbeat", lambda: cloud.is_up("hv1"))
-            self._run(
-                f"openstack server create --flavor tiny --image blank --network {network.id} --host hv1 --wait new"
-            )
+    def reopen(self, watch_s):
+        """Step 8, with a customer who begins as soon as the first hypervisor has passed."""
+        cloud, watch = self._cloud, "" if watch_s is None else f" --watch {watch_s}"
+        with ThreadPoolExecutor(2) as pool:
+            command = pool.submit(self._run, f"rollcall handback --repair repair{watch}")
+
+            def supervise_until(is_so):
+                while not is_so():
+                    cloud.start_killed_daemons()
+                    if wait([command], 0.5).done:
+                        command.result()
+                        time.sleep(0.5)
+
+            with self._phase("close the held hosts"):
+                supervise_until(lambda: command.done() or not cloud.is_enabled("hv1"))
+            with self._phase("start the control plane"):
+                cloud.start_control_plane_anew()
+            with self._phase("the first host passes"):
+                supervise_until(lambda: cloud.is_enabled("hv1") and cloud.is_up("hv1"))
+            with self._phase("server create"):
+                supervise_until((created := pool.submit(self._create, "new")).done)
+                created.result()
+            self._clock.print_total("to the first VM")
+            with self._phase("the last host passes"):
+                customer = pool.submit(self._keep_asking, command)
+                supervise_until(command.done)
+                command.result()
+        print(f"Meanwhile a customer created, stopped and deleted {customer.result()} more servers.")
+
+    def _create(self, name):
+        """In the largest project's network. Only the real hypervisors have a nova-compute that builds anything."""
+        network = self._estate.projects[0].networks[0].id
+        self._run(f"openstack server create --flavor tiny --image blank --network {network} --host hv1 --wait {name}")
+        server = json.loads(self._run(f"openstack server show -f json {name}"))  # A failed build exits with 0.
+        if server["status"] != "ACTIVE":
+            raise CommandFailed(f"the server {name} is {server['status']}: {server.get('fault')}")
+
+    def _keep_asking(self, command):
+        """Returns how many servers it went through before the command ended."""
+        servers = 0
+        while not command.done():
+            self._create("passing")
+            self._run("openstack server stop passing")
+            self._run("openstack server delete --wait passing")
+            servers += 1
+        return servers
 
     def _fill_in_racks(self):
         path = self._folder / "backup/hosts.csv"
@@ -146,7 +181,7 @@ class Checklist:
 
     def _wait_for_hosts(self, is_ready):
         def are_ready():
-            return {host["host"] for host in self._ask("hosts") if is_ready(host)} >= self._racks.keys()
+            return {host["host"] for host in self._ask("hosts") if is_ready(host)} >= self._racks.keys() - self._dark
 
         wait_for("every host", are_ready, PATIENCE_S)
 

@@ -65,6 +65,9 @@ class LargeCloud(Cloud):
         (service,) = self.api.get("compute", f"/os-services?host={hypervisor}")
         return service["state"] == "up"
 
+    def is_enabled(self, hypervisor):
+        return self.database.rows("disabled", f"FROM nova.services WHERE host = '{hypervisor}'") == [[0]]
+
     def ports_swept(self):
         """At its start neutron sets every port's status anew, one after another."""
         return self.controller.log("neutron-api").read_text().count("OVN reports status")

@@ -130,6 +130,11 @@ class Estate:
     public: Network
     projects: list[Project] = field(default_factory=list)
     vms: list[Vm] = field(default_factory=list)
+    dark: list[Host] = field(default_factory=list)  # Hypervisors that are cut off all night.
+
+    @property
+    def lit(self):
+        return [host for host in self.hypervisors if host not in self.dark]
 
     @property
     def networks(self):
@@ -145,10 +150,11 @@ class Estate:
         ]
 
 
-def generate(hypervisors, seed, addresses_per_port=20 / 3):
+def generate(hypervisors, seed, addresses_per_port=20 / 3, dark=0):
     """The estate at the backup, and now."""
     maker = _Maker(hypervisors, seed, addresses_per_port)
     then = maker.empty
+    then.dark = then.hypervisors[hypervisors - dark :]
     then.projects = [maker.project() for _ in range(max(2, hypervisors // 6))]
     then.vms = maker.vms(then.projects, 30 * hypervisors)
     return then, maker.five_days_after(then)
@@ -160,8 +166,8 @@ class _Maker:
         self._numbers, self._prefixes = itertools.count(FIRST_NUMBER), itertools.cycle(range(256))
         self._given, self._freed = {}, {}  # By network: how many addresses, and those of deleted VMs.
         racks = [f"r{n // RACK_SIZE:03}" for n in range(hypervisors)]
-        self.empty = Estate(
-            [Host(*self._new(), f"hv-{n:05}", rack) for n, rack in enumerate(racks)],
+        self.empty = Estate(  # The lab's real hypervisors come first by name, and so are released first.
+            [Host(*self._new(), f"kvm-{n:05}", rack) for n, rack in enumerate(racks)],
             [Host(*self._new(), f"ceph-{rack}", rack) for rack in dict.fromkeys(racks)],
             self._network(self._new()[0].replace("-", ""), PUBLIC),
         )

@@ -13,6 +13,7 @@ from multiprocessing import get_context
 import msgspec
 import uvloop
 
+from benchmarks.recovery import daemons
 from benchmarks.recovery.machines import Hypervisor, StorageNode
 from rollcall.agent.bundle import install
 from rollcall.agent.bundle.manifest import Manifest
@@ -24,9 +25,9 @@ AGENTS_PER_PROCESS = 350
 
 
 class Fleet:
-    def __init__(self, estate, folder):
-        """The machines exist after `wait`. None has an agent before `run`."""
-        hosts, context = estate.hypervisors + estate.storage, get_context("fork")
+    def __init__(self, estate, folder, database_socket):
+        """The machines exist after `wait`. None has an agent before `run`, and the dark ones never do."""
+        hosts, context = estate.lit + estate.storage, get_context("fork")
         count = -(-len(hosts) // AGENTS_PER_PROCESS)
         vms = defaultdict(list)
         for vm in estate.vms:
@@ -36,7 +37,8 @@ class Fleet:
         for number in range(count):
             ours, theirs = context.Pipe()
             share = {host: vms[host] for host in hosts[number::count]}
-            self.processes.append(context.Process(target=_live, args=(estate, share, folder, theirs), daemon=True))
+            arguments = estate, share, folder, database_socket, theirs
+            self.processes.append(context.Process(target=_live, args=arguments, daemon=True))
             self.processes[-1].start()
             self._pipes.append(ours)
             theirs.close()
@@ -51,7 +53,7 @@ class Fleet:
             pipe.recv()
 
 
-def _live(estate, share, folder, pipe):
+def _live(estate, share, folder, database_socket, pipe):
     os.setsid()
     os.dup2(os.open(folder / "logs/fleet.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
     logs.setup("agent")
@@ -69,6 +71,8 @@ def _live(estate, share, folder, pipe):
     files = {host: folder / "fleet" / host / "agent.toml" for host in machines}
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda host: install._configure(manifest, host, files[host]), files))
+    own = [machine.daemon for machine in machines.values()]
+    threading.Thread(target=daemons.report, args=[own, database_socket], daemon=True).start()
     uvloop.run(_serve(machines, files, pipe))
 
 

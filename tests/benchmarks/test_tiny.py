@@ -51,7 +51,7 @@ LONG = {
     "ovn_repair": ["ovn_repair 200 TMP/ovn"],
     "point_reads": ["point_reads 100"],
     "provision_rate": ["provision_rate --scale 0.2 --rates 10 --seconds 3"],
-    "recovery": ["recovery --hypervisors 4 --api-workers 1 --seed 1"],
+    "recovery": ["recovery --hypervisors 4 --dark 1 --watch 5 --api-workers 1 --seed 1"],
     "relay": ["LAB relay 8"],
     "repair": ["recovery --hypervisors 4 --seed 1 --no-repair --save TMP/inputs", "repair TMP/inputs"],
     "sources": [f"LAB sources {system} 20" for system in ("northbound", "southbound", "rbd", "exec")],

@@ -1,0 +1,49 @@
+"""The simulated machines' nova-compute and cinder-volume. They can be held, start as slowly as real ones, and report.
+
+They do nothing else, so they put no load on the conductor and would harm no guest.
+"""
+
+import subprocess
+import time
+
+from rollcall.agent.machines.legacy import Survey
+
+START_S = 70  # A real nova-compute with 30 VMs, from its start to its first heartbeat, on a busy machine.
+REPORT_EVERY_S = 10  # OpenStack's default.
+_DATABASES = {"nova-compute": "nova", "cinder-volume": "cinder"}
+
+
+class Daemon:
+    """Stands in for the agent's `Legacy`."""
+
+    def __init__(self, name, service_host):
+        self.name, self.service_host, self._is_held = name, service_host, False
+        self.restarted_at = None
+
+    def survey(self):
+        return Survey([], [self.name], []) if self._is_held else Survey([self.name], [], [])
+
+    def hold(self):
+        self._is_held, self.restarted_at = True, None
+
+    def restart(self):
+        self._is_held, self.restarted_at = False, time.monotonic()
+
+    unhold = restart
+
+    def has_run_for(self, seconds):
+        """Returns whether it was released so long ago."""
+        return self.restarted_at is not None and time.monotonic() >= self.restarted_at + seconds
+
+
+def report(daemons, socket):
+    """Writes the heartbeats of those that are up, for good."""
+    while True:
+        for name, database in _DATABASES.items():
+            if hosts := [
+                f"'{each.service_host}'" for each in daemons if each.name == name and each.has_run_for(START_S)
+            ]:
+                beat = "report_count = report_count + 1, updated_at = UTC_TIMESTAMP()"
+                script = f"UPDATE services SET {beat} WHERE host IN ({', '.join(hosts)})"
+                subprocess.run(["mariadb", "--no-defaults", f"--socket={socket}", database], input=script, text=True)
+        time.sleep(REPORT_EVERY_S)
