@@ -226,7 +226,9 @@ def test_so_do_single_processes_that_die_during_it_beside_an_empty_disk(tmp_path
         assert not cloud.tracebacks()
 
 
-@pytest.mark.parametrize(("old", "signs"), [("0.3.0", False), ("0.4.0", True), ("0.5.0", True)], indirect=["old"])
+@pytest.mark.parametrize(
+    ("old", "signs"), [("0.3.0", False), ("0.4.0", True), ("0.5.0", True), ("0.6.0", True)], indirect=["old"]
+)
 def test_the_released_commands_still_run(tmp_path, old, signs):
     with Cloud(tmp_path, source=old) as cloud:
         released_cluster(cloud, old, snapshot=False)
@@ -246,7 +248,7 @@ def test_the_released_commands_still_run(tmp_path, old, signs):
         assert not cloud.tracebacks()
 
 
-@pytest.mark.parametrize("old", ["0.3.0", "0.4.0", "0.5.0"], indirect=True)
+@pytest.mark.parametrize("old", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"], indirect=True)
 def test_a_released_agent_is_refused_with_the_upgrade_step(tmp_path, old):
     with Cloud(tmp_path) as cloud:
         cloud.start(*cloud.replicas)

@@ -15,8 +15,8 @@ class Version(NamedTuple):
 # Between the processes of one replica, which are forks of one program.
 LOCAL = Version(0, "this replica")
 # Raise it when `model.protocol.agent`, or the rows in its reports, change their form or meaning.
-AGENTS = Version(7, "every gateway and agent")
+AGENTS = Version(11, "every gateway and agent")
 # Raise it when `model.protocol.gateway` changes, or a message of an agent that it carries.
-GATEWAYS = Version(8, "every replica and gateway")
+GATEWAYS = Version(12, "every replica and gateway")
 # Raise it with any change to the log's messages or to an entry. Rules are compared apart: see `log.rulebook`.
 REPLICAS = Version(10, "every replica")
