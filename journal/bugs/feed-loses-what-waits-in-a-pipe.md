@@ -14,3 +14,9 @@ joined that line, so that neither could be parsed. The command now ends such a l
 **Cost.** One more sync for each page. A script that pipes must append to a file, or save each page's cursor itself.
 
 **Test.** tests/outsider/test_feed_through_a_pipe.py.
+
+## A short write
+
+An independent tester (a model) then filled the output's disk within a page, under `PYTHONUNBUFFERED=1`. The command exited with 0 and saved its
+cursor, and 40 of 40 new VMs never reached the file. Unbuffered, stdout is a raw file, whose short write only returns a count. With
+`--cursor-file` the output is now always buffered, so that the flush fails. The same test covers it.

@@ -22,6 +22,20 @@ def test_a_reader_hears_of_every_vm(tmp_path, monkeypatch):
         assert json.loads(pages.read_text().splitlines()[1])["changes"][0]["vm"] == "web"
 
         cursor.unlink()
+        for form in (command, [word for word in command if word != "--json"]):
+            room = pages.stat().st_size + 10  # The disk fills within the page.
+            with pages.open("a") as out:
+                limited = [
+                    "env",
+                    "PYTHONUNBUFFERED=1",
+                    "PYTHONDONTWRITEBYTECODE=1",
+                    "prlimit",
+                    f"--fsize={room}",
+                    *form,
+                ]
+                assert subprocess.run(limited, cwd=tmp_path, stdout=out, stderr=subprocess.PIPE, timeout=300).returncode
+            assert not cursor.exists() and pages.stat().st_size == room
+
         on_disk = []  # What a power cut would leave of the output before the cursor is there.
 
         def sync(descriptor):

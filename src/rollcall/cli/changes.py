@@ -42,6 +42,8 @@ def _prepare_output() -> None:
     with suppress(OSError), path.open("rb") as earlier:  # A supervisor may have opened it for us.
         if os.pread(earlier.fileno(), 1, max(found.st_size - 1, 0)) not in (b"", b"\n"):
             os.write(sys.stdout.fileno(), b"\n")
+    # Under PYTHONUNBUFFERED a write that a full disk cuts short would pass for a whole one.
+    sys.stdout = open(sys.stdout.fileno(), "w", encoding=sys.stdout.encoding, closefd=False)  # noqa: SIM115
 
 
 def _save(path: Path, cursor: str) -> None:
