@@ -257,3 +257,13 @@ def test_a_newer_volume_goes_to_any_host_of_a_backend_that_several_serve(complet
     script, report = repair(complete, edited(*on_backend(SPARE, other)))
     assert bool(statements(script, "INTO `cinder`.`volumes`", newer, "'ceph1@ceph#ceph'")) == is_added
     assert ("is not added" in report) != is_added
+
+
+def test_a_port_that_has_left_its_vm_locks_that_also_while_an_unseen_host_may_have_it(complete, repair, tmp_path):
+    vm, port = complete.vm("steady"), port_of(complete, "steady")
+    complete.change("ports", {"port": port}, state="unknown", reason="unconfirmed", source="backup")
+    complete.remove("ips", port=port)
+    complete.list_members()
+    script, report = repair(complete, approve=f"port {port}")
+    assert f"  {vm} (port {port} seems to have left it)" in section(report, "VMs locked")
+    assert port not in listed_as_gone(tmp_path) and not statements(script, port, "`device_id`")

@@ -134,12 +134,13 @@ class Ports:
         vm = row.device_id if row.device_owner.startswith("compute:") else ""
         is_orphan = vm in self.work.deleted
         # A hypervisor cannot name the port of a passed-through card, so its silence shows nothing.
-        has_left = fact.absent and self.work.is_settled(vm, "ports") and self.bindings.of(row.id).vnic_type == "normal"
+        has_left = self.work.is_settled(vm, "ports") and self.bindings.of(row.id).vnic_type == "normal"
         is_released = fact.absent and bool(fact["vm"]) and self._is_released(row.id)
         if not (is_orphan or has_left or (is_released and not row.device_id)):
             return
         about = f"no longer on VM {vm}" if vm else "its addresses have been released"
-        if not is_orphan and not self.work.gone.is_approved("port", row.id, about=about):
+        # Until it is absent, an unseen host may have it.
+        if not is_orphan and not (fact.absent and self.work.gone.is_approved("port", row.id, about=about)):
             self.work.state(f"It seems gone: {about}", dumped("port", row.id))
             if vm:
                 self.work.doubt(vm, Doubt.LEFTOVER, f"port {row.id} seems to have left it")
