@@ -51,9 +51,13 @@ Some of the draft's failures were the test's own idea of what an isolated port i
 | 507 | A tenant had named a `recovered-…` group in a rule, and the second repair put another port in it | A named group is not reused |
 | 8488 | A listed spare port kept a rule that nothing confirmed. It has no VM to lock | It is kept out |
 | 9379, 10307 | A port joined a group by one list, and members whose list lacked it seemed to have forgotten it | It joins only if no member's own list lacks it. So a newer VM that a host has forgotten gets exact rules instead |
+| 164, 174 | In an unchanged cloud, running ports got needless groups | Another port's rule is lent only for a flow that is lacking. An idle group loses its own members' rule before it loses listed members |
+| 15, without ipsets | A port's own pairs were left out of its group's members | iptables leaves out only its fixed addresses |
 
 Reading neutron's source for the simulation showed that its agent cuts a rule for all of TCP into ranges once another rule for a group has ports. The host then shows 1 to 65535.
 The first draft would have withheld such a rule. The simulation is compared with real flows in tests/real/cloud/test_groups_at_the_edges.py. Its lagging is from the source and the oracle's logs, and is not compared.
+
+Reading for other ways in showed that a trunk's subport, and a port in mid-migration, were never compared, though their hosts are not held. They are now.
 
 ## What is left
 

@@ -76,6 +76,16 @@ class Neutron:
             for peer in covered(remote)
         }
 
+    def reported_without_ipsets(self, port):
+        """The same under iptables, which then has a rule for each member but the port itself."""
+        words = {
+            f"{rule.direction},{rule.version},{rule.protocol},{rule.first or ''},{rule.last or ''},{remote}"
+            for rule in self.rules(port.groups)
+            if rule.version == "4"
+            for remote in (self.members(rule.remote[1:]) - {*port.ips} if rule.remote[:1] == "@" else [rule.remote])
+        }
+        return " ".join(sorted(words)) or "none", ""
+
     def reported(self, port):
         """The port's `firewall` and `memberless`, as an agent reads them from its flows."""
         spans, rules = {}, self.rules(port.groups)

@@ -168,7 +168,7 @@ class Database:
         return [ip for first, last in spans for ip in POOL[first : last + 1]]
 
 
-def export(folder, database, machines, reports, dark):
+def export(folder, database, machines, reports, dark, *, is_hybrid=False):
     """`reports` has what agents read from each running port's flows. DHCP lists every port of `machines`."""
     space = subnet_id(NETWORK, CIDR)
     tables = {
@@ -188,6 +188,7 @@ def export(folder, database, machines, reports, dark):
         firewall, memberless = reports.get(name, ("", ""))
         row = {"port": name, "network": NETWORK, "mac": mac_for(name), "firewall": firewall, "memberless": memberless}
         row |= {"owned_by": "flows" if port.is_running else "metadata", "network_type": "vxlan", "segment": "7"}
+        row["exact_pairs"] = "true" * is_hybrid
         if port.is_running:
             row["unclaimed"] = " ".join(f"{it},{mac_for(name)},flows" for it in sorted(port.pairs) if "/" not in it)
             row["allowed_ranges"] = " ".join(f"{it},{mac_for(name)}" for it in sorted(port.pairs) if "/" in it)

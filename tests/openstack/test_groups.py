@@ -122,6 +122,18 @@ def test_a_newer_port_with_an_older_ones_flow_admits_that_groups_later_members(a
     assert "'web'" in rules_written(script, port) and "'members-" not in script
 
 
+def test_a_port_that_moves_to_a_group_with_a_like_rule_brings_no_other_into_its_former_one(complete, repair):
+    """Its list is now the default group's. The owner's later changes to the former one must not reach those ports."""
+    port = port_of(complete, "steady")
+    text = with_rows(
+        securitygroups=f"('{complete.one('vms', name='steady')['project']}','former','former',900,1)",
+        securitygrouprules="('p','r','former','former','ingress','IPv4',NULL,NULL,NULL,NULL,9,NULL)",
+    )
+    script, _ = repair(complete, text.replace(f"('{port}','{DEFAULT}')", f"('{port}','former')"))
+    assert not statements(script, "INTO `neutron`.`securitygroupportbindings`", "'former'")
+    assert groups_of(script, port) == ["former", DEFAULT] and "`securitygrouprules`" not in script
+
+
 def test_a_newer_group_of_any_size_is_restored(alone, repair):
     port = enforce(alone, 22, 22, "", LOW)
     assert sorted(re.findall(r"([\d.]+)/32", rules_written(repair(alone)[0], port))) == sorted(LOW)

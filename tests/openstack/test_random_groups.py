@@ -18,9 +18,9 @@ FOUND = (301, 355, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fau
 
 
 class Incident:
-    def __init__(self, seed, folder, calls):
-        self.folder, self.random = folder, Random(seed)
-        self.tenants = Tenants(self.random, Neutron(), lags=calls and seed % 2)
+    def __init__(self, seed, folder, calls, *, is_hybrid=False):
+        self.folder, self.random, self.is_hybrid = folder, Random(seed), is_hybrid
+        self.tenants = Tenants(self.random, Neutron(), lags=calls and seed % 2 and not is_hybrid)
         self.tenants.begin()
         self.dumped = copy.deepcopy(self.tenants.cloud)
         self.database = Database(self.dumped)
@@ -28,12 +28,13 @@ class Incident:
         self.lost = self.machines = self.tenants.cloud
         self.dark = HOSTS[0] if calls and seed % 3 == 0 else ""
         running = {name: port for name, port in self.lost.ports.items() if port.is_running}
-        self.reports = {name: self.lost.reported(port) for name, port in running.items()}
+        read = self.lost.reported_without_ipsets if is_hybrid else self.lost.reported
+        self.reports = {name: read(port) for name, port in running.items()}
         self.flows = {name: self.lost.passed(self.lost.rules(it.groups), it.host) for name, it in running.items()}
 
     def repair(self):
         """Apply a repair that neither holds a host nor fails its verification, and return what neutron then has."""
-        evidence = export(self.folder, self.database, self.machines, self.reports, self.dark)
+        evidence = export(self.folder, self.database, self.machines, self.reports, self.dark, is_hybrid=self.is_hybrid)
         self.work = repair(self.database, evidence, self.machines)
         assert not self.work.stopped
         self.database.leap()
@@ -49,6 +50,10 @@ class Incident:
         for name, flows in self.flows.items():
             if self.machines.ports[name].host != self.dark:
                 passed, meant = (each.passed(each.rules(each.ports[name].groups)) for each in (now, truth(name)))
+                if self.is_hybrid:  # That has no rule for a port's own address.
+                    passed, flows = (
+                        {it for it in each if it[2] not in now.ports[name].ips} for each in (passed, flows)
+                    )
                 assert not passed - meant - flows, f"{name} gains"
                 assert not {each for each in flows - passed if each[2] in held or each[2] not in POOL}, f"{name} loses"
                 if not self.dark:  # No later port may be admitted just for its address.
@@ -123,6 +128,18 @@ def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
     incident.check_running_ports(now, lambda name: meant if name in isolated else used)
 
 
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_nor_under_iptables_without_ipsets_or_with_stopped_vms_old_flows(seed, tmp_path):
+    incident = Incident(seed // 3, tmp_path, calls=12, is_hybrid=bool(seed % 2))
+    for name, port in incident.lost.ports.items():
+        if port.host and not port.is_running and not incident.is_hybrid:
+            cloud = incident.dumped if name in incident.dumped.ports else incident.lost
+            incident.reports[name] = cloud.reported(cloud.ports[name])
+    now = incident.repair()
+    incident.check_running_ports(now, lambda _: incident.lost)
+    incident.check_what_starts_later(now)
+
+
 def with_additions(lost, first, used):
     """What an isolated port is meant to have: the lost database, and all that tenants have added since."""
     meant = copy.deepcopy(lost)
@@ -136,7 +153,7 @@ def with_additions(lost, first, used):
     return meant
 
 
-@pytest.mark.parametrize("seed", SEEDS[::8])
+@pytest.mark.parametrize("seed", [*SEEDS[::8], 164, 174])
 def test_running_ports_keep_their_groups_if_nothing_has_changed(seed, tmp_path):
     incident = Incident(seed, tmp_path, calls=0)
     now = incident.repair()

@@ -123,3 +123,11 @@ def test_a_stopped_vm_is_locked_if_it_is_listed_in_a_group_whose_rule_may_be_ano
     _, report = repair(complete, text.replace(head, f"{head}('acme','again','{default}',{SSH},NULL,902,NULL),\n"))
     (line,) = (line for line in section(report, "VMs locked") if complete.vm("dozer") in line)
     assert "no running port confirms" in line and complete.vm("steady") not in locked(report)
+
+
+@pytest.mark.parametrize("oddity", [{"trunk_parent": "other"}, {"state": "unknown", "reason": "moving"}], ids=str)
+def test_a_port_that_is_not_rewritten_regains_no_deleted_rule_either(complete, repair, oddity):
+    """Its host is neither held nor isolated, so neutron's agent will give it what the database has."""
+    complete.change("ports", {"port": (port := port_of(complete, "steady"))}, **oddity)
+    script, _ = repair(complete, with_group([port]))
+    assert [line for line in deletions(script, "securitygroupportbindings") if port in line and "'ssh'" in line]

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
 from rollcall.openstack.firewall.model import Model, Recent, Running
-from rollcall.openstack.firewall.rules import View, flows_in, peer_of, version_of
+from rollcall.openstack.firewall.rules import View, flows_in, version_of
 from rollcall.openstack.firewall.tables import Places, Tables, read_places
 from rollcall.openstack.repair import entries
 from rollcall.openstack.repair.evidence import Fact
@@ -28,7 +28,8 @@ from rollcall.openstack.repair.work import Doubt, Server, Topic, Work, is_derive
 
 class _Seen(NamedTuple):
     fact: Fact
-    server: Server
+    host: str
+    project: str
 
 
 class Security:
@@ -52,7 +53,7 @@ class Security:
             entry = entries.seen("port", port, port_security_enabled=False)
             self.work.note(Topic.LOST, f"Port {port} has port security off, {why}.", entry)
         if named and named - {"none"} <= self._dumped.projects.keys():
-            self._given[port], self._unread[port] = named - {"none"}, _Seen(fact, server)
+            self._given[port], self._unread[port] = named - {"none"}, _Seen(fact, server.host, server.project)
         elif not fact["firewall"]:
             self._guessed[port] = server.project
             if default := self._dumped.default.get(server.project):
@@ -61,13 +62,13 @@ class Security:
                     self.work.doubt(fact["vm"], Doubt.INEXACT, f"not restored: the security groups of port {port}")
             return False
         elif fact["firewall"] != "off":
-            self._read[port] = _Seen(fact, server)
+            self._read[port] = _Seen(fact, server.host, server.project)
         return True
 
     def keep(self, port: str, fact: Fact, server: Server) -> None:
         """Note a port of the dump."""
         named, own = frozenset(fact["security_groups"].split()), self._dumped.groups.get(port, frozenset())
-        seen, is_resting = _Seen(fact, server), not self.work.evidence.is_in_use(fact)
+        seen, is_resting = _Seen(fact, server.host, server.project), not self.work.evidence.is_in_use(fact)
         if fact["firewall"] == "off":
             if own or self._dumped.is_secured.get(port):
                 self._hold(port, seen, "has no firewall, but has one in the dump")
@@ -86,7 +87,7 @@ class Security:
 
     def listed(self) -> set[str]:
         """Return the addresses that hosts admit as members of some group."""
-        flows = chain.from_iterable(map(flows_in, {fact["firewall"] for fact, _ in self._read.values()}))
+        flows = chain.from_iterable(map(flows_in, {fact["firewall"] for fact, *_ in self._read.values()}))
         return set[str]().union(*(flow.peers.listed for flow in flows if flow.is_list))
 
     def compare(self, ports: Mapping[str, schema.Port], stand_ins: set[str]) -> None:
@@ -94,8 +95,9 @@ class Security:
         work = self.work
         if work.northbound and not (self._read or self._unread or self._given):
             return
+        self._read_the_rest(ports)
         running = {
-            port: Running(seen.server.host, self._view(seen))
+            port: Running(seen.host, self._view(port))
             for port, seen in self._read.items()
             if work.evidence.is_in_use(seen.fact)
         }
@@ -110,14 +112,26 @@ class Security:
             self._hold(port, self._read[port], why, Doubt.INEXACT)
         self._check_the_rest(scene)
 
-    def _view(self, seen: _Seen) -> View:
-        fact, server = seen
+    def _read_the_rest(self, ports: Mapping[str, schema.Port]) -> None:
+        """Note the running ports that the repair does not rewrite, such as a trunk's, which get their groups' rules."""
+        evidence = self.work.evidence
+        for port, fact in evidence.ports.items():
+            if fact["firewall"] in ("", "off") or port in self._read or port in self._unread or port not in ports:
+                continue
+            if fact.reported and evidence.is_in_use(fact) and (groups := self._dumped.groups.get(port)):
+                server = self.work.servers.get(fact["vm"])
+                host = evidence.hosts.get(fact["host"], Fact())["openstack_host"] or fact["host"]
+                project = server.project if server else self._dumped.projects.get(min(groups), "")
+                self._read[port] = _Seen(fact, host, project)
+
+    def _view(self, port: str) -> View:
+        fact, host, project = self._read[port]
         is_hybrid = bool(fact["exact_pairs"] or fact["unpaired"])
         has_no_ipsets = is_hybrid and "@" not in fact["firewall"] + fact["memberless"]
-        own = frozenset(map(peer_of, usable(self.work.evidence, fact) if has_no_ipsets else ()))
-        provisional = self._dumped.provisional_rules[server.project]
-        is_behind = server.host in self._behind
-        return View(fact["firewall"], fact["memberless"], server.project, is_hybrid, own, is_behind, provisional)
+        own = frozenset(ip for _, ip in self.addresses.of_port.get(port, ()) if has_no_ipsets)
+        provisional = self._dumped.provisional_rules[project]
+        is_behind = host in self._behind
+        return View(fact["firewall"], fact["memberless"], project, is_hybrid, own, is_behind, provisional)
 
     def _scene(
         self, ports: Mapping[str, schema.Port], stand_ins: set[str], running: dict[str, Running]
@@ -132,12 +146,12 @@ class Security:
                 tables.join(port, group)
         recent = reading.made_since_the_last_repair(work) if self._behind else Recent(set(), set())
         others = [row for port, row in ports.items() if port not in running and tables.groups.get(port)]
-        unread = {port for port, (fact, _) in self._unread.items() if evidence.is_in_use(fact)}
+        unread = {port for port, (fact, *_) in self._unread.items() if evidence.is_in_use(fact)}
         return reading.Scene(
             self._dumped,
             Model(tables, running, recent),
-            projects={port: server.project for port, (_, server) in self._read.items()} | self._guessed,
-            past={port: self._view(seen) for port, seen in self._read.items() if port not in running},
+            projects={port: seen.project for port, seen in self._read.items()} | self._guessed,
+            past={port: self._view(port) for port in self._read if port not in running},
             newer=self._newer,
             guessed=set(self._guessed),
             stand_ins=stand_ins,
@@ -150,15 +164,15 @@ class Security:
             },
             unread=unread,
             stopped={*self._read, *self._unread, *self._guessed} - running.keys() - unread,
-            named={port for port, (fact, _) in self._unread.items() if fact["security_groups"]},
+            named={port for port, (fact, *_) in self._unread.items() if fact["security_groups"]},
             deleted={row.id for row in others if row.device_id in work.deleted},
             in_use=None if evidence.has_blind_spot or unread else cache(partial(self._in_use, ports)),
         )
 
     def _places(self, ports: Mapping[str, schema.Port]) -> Places:
         near, of_port = defaultdict(set), self.addresses.of_port
-        for port, (_, server) in chain(self._read.items(), self._unread.items()):
-            near[server.project].add(ports[port].network_id)
+        for port, seen in chain(self._read.items(), self._unread.items()):
+            near[seen.project].add(ports[port].network_id)
         if self.work.is_verifying:
             return read_places(self.work.databases.one("neutron"), near)
         networks = {port: row.network_id for port, row in ports.items()}
@@ -228,4 +242,4 @@ class Security:
         """Lock the VM. Its host keeps its rules while the agent there rests."""
         self.work.doubt(seen.fact["vm"], doubt, f"port {port} {why}")
         if self.work.evidence.is_in_use(seen.fact):
-            self.work.keep_stopped(f"{seen.server.host}: port {port} {why}", seen.server.host)
+            self.work.keep_stopped(f"{seen.host}: port {port} {why}", seen.host)

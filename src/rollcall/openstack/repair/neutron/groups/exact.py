@@ -92,11 +92,11 @@ class Exact:
         self, view: View, groups: frozenset[str], left: frozenset[Rule], needless: frozenset[Rule]
     ) -> dict[Kind, set[Rule]]:
         """Return the rules that the port needs besides its groups', by the kind of group that is to have them."""
-        for flow in view.flows:  # A newer port may be in a group that no list shows, beside older ones.
+        given = self.model.rules_of(groups)
+        for flow, _ in self.model.unshown(view, given):  # It may be in a group that no list shows, beside older ports.
             sources = self.lists.sources.get((view.project, flow.traffic, flow.peers), set())
             left |= sources if len({rule.group for rule in sources}) == 1 else set()
-        rules = {rule for rule in left if self.shows(view, rule) and not self.model.unenforced(view, "", rule)}
-        rules -= (given := self.model.rules_of(groups))
+        rules = {rule for rule in left - given if self.shows(view, rule) and not self.model.unenforced(view, "", rule)}
         provisional = set()
         for loss in self.model.unshown(view, given | rules | needless):
             flow, rest = loss

@@ -4,7 +4,7 @@ No running port's traffic rests on it, since the forward model judges the result
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import NamedTuple
 
@@ -30,14 +30,51 @@ class Lists(NamedTuple):
     sources: dict[tuple[str, Rule, Peers], set[Rule]]  # By project and flow, the rules from which ports have that.
 
 
+class _Match(NamedTuple):
+    """A list that a rule of the dump could have made."""
+
+    rule: Rule
+    flow: tuple[str, Rule, Peers]  # With its project.
+    listing: Listing
+    fit: tuple[int, int]
+    is_closest: bool  # No other list of that port fits the rule better.
+
+
 def find_lists(scene: Scene) -> Lists:
     """Return the lists that stand for the dump's rules which name a group."""
-    tables, found, rejected = scene.tables, defaultdict(set), set[tuple[str, Peers]]()
+    matches = set(_matches(scene))
+    rejected = {(each.rule.group, each.listing.peers) for each in matches if not each.is_closest}
+    fits: dict[tuple[str, Rule, Peers], int] = {}
+    for each in matches:
+        key = each.flow[0], each.flow[1], each.listing.peers
+        fits[key] = max(each.fit[0], fits.get(key, each.fit[0]))
+    ranks: dict[tuple[str, str], dict[Listing, tuple[int, ...]]] = defaultdict(dict)
+    every, sources = defaultdict[str, set[Peers]](set), defaultdict[tuple[str, Rule, Peers], set[Rule]](set)
+    for rule, flow, listing, (fit, _), is_closest in matches:
+        # A port that has moved to another group with such a rule has that one's list, and is itself in it.
+        is_anothers = max(2 * fit, 1) <= fits[flow[0], flow[1], listing.peers]
+        if is_closest and not is_anothers:
+            sources[flow].add(rule)
+            every[rule.group].add(listing.peers)
+            rank = (rule.group, listing.peers) not in rejected, not listing.is_behind, fit, len(listing.peers.listed)
+            known = ranks[rule.group, rule.version]
+            known[listing] = max((*rank, listing.is_own, listing.is_hybrid), known.get(listing, ()))
+    best = {key: _highest(listings) for key, listings in ranks.items()}
+    return Lists(best, {key: _shorter(scene, key[0], best[key], ranks[key]) for key in best}, every, sources)
+
+
+def _highest(ranks: dict[Listing, tuple[int, ...]]) -> Listing:
+    highest = max(ranks.values())
+    tied = [each for each, rank in ranks.items() if rank == highest]
+    return tied[0] if len(tied) == 1 else min(tied, key=lambda each: sorted(each.peers.listed))
+
+
+def _matches(scene: Scene) -> Iterator[_Match]:
+    tables = scene.tables
     for_themselves: dict[str, list[Rule]] = defaultdict(list)  # By project, its groups' rules for their own members.
     for group, project in scene.dumped.projects.items():
         if group not in scene.dumped.copies:
             for_themselves[project] += [rule for rule in tables.rules.get(group, ()) if rule.group == group]
-    sources = defaultdict(set)
     for view, own in {(view, tables.groups[port]) for port, (_, view) in scene.model.running.items()}:
         rules = [rule for rule in scene.model.rules_of(own) if rule.group]
         candidates = defaultdict(list)  # By rule.
@@ -49,27 +86,13 @@ def find_lists(scene: Scene) -> Lists:
                 candidates[rule].append((fit, flow))
         for rule, flows in candidates.items():
             is_for_itself, top = rule in tables.rules.get(rule.group, ()), max(fit for fit, _ in flows)
-            rejected |= {(rule.group, flow.peers) for fit, flow in flows if fit < top}
-            for fit, flow in (each for each in flows if each[0] == top):
-                sources[view.project, flow.traffic, flow.peers].add(rule)
+            for fit, flow in flows:
                 peers = peers_of(flow.peers.listed | view.own) if view.own and rule.group in own else flow.peers
                 listing = Listing(peers, flow.is_own and is_for_itself, view.is_hybrid, view.is_behind)
-                found[rule.group, rule.version].add((fit[0], listing))
-    best, every = {}, defaultdict[str, set[Peers]](set)
-    for (group, version), listings in found.items():
-        every[group] |= {each.peers for _, each in listings}
-        ranks = {
-            each: ((group, each.peers) not in rejected, not each.is_behind, fit, len(each.peers.listed), each.is_own)
-            for fit, each in listings
-        }
-        highest = max(ranks.values())
-        tied = [each for each, rank in ranks.items() if rank == highest]
-        best[group, version] = tied[0] if len(tied) == 1 else min(tied, key=lambda each: sorted(each.peers.listed))
-    shorter = {key: _shorter(scene, key[0], best[key], [each for _, each in found[key]]) for key in best}
-    return Lists(best, shorter, every, sources)
+                yield _Match(rule, (view.project, flow.traffic, flow.peers), listing, fit, fit == top)
 
 
-def _shorter(scene: Scene, group: str, best: Listing, listings: list[Listing]) -> list[Listing]:
+def _shorter(scene: Scene, group: str, best: Listing, listings: Iterable[Listing]) -> list[Listing]:
     is_vacant = partial(scene.tables.places.is_vacant, scene.dumped.projects.get(group, ""))
     own = (each for each in listings if each.is_own and each.is_behind == best.is_behind and each.peers != best.peers)
     return [each for each in own if all(map(is_vacant, each.peers.listed - best.peers.listed))]

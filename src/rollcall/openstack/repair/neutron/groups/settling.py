@@ -22,6 +22,7 @@ def settle(scene: Scene, *, withholds: bool) -> Plan:
     settling.follow_lists()
     settling.compare_stopped_ports()
     settling.drop_deleted_rules()
+    settling.leave_unshown_groups()
     settling.leave_wider_groups()
     settling.exact.give_stopped_ports_their_rules()
     if withholds:
@@ -134,11 +135,33 @@ class _Settling:
                     self._evict(port, group)
                 continue
             for port, gain in first or gains:
-                if gain.group in self.tables.groups[port]:
-                    self.tables.leave(port, gain.group)
-                    if (port, gain.group) not in self._joined:
-                        self.plan.departures.append(Departure(port, gain.group, gain.rule))
-                        self.exact.note_leaving(port, self.tables.rules[gain.group])
+                self._leave(port, gain.group, gain.rule)
+
+    def leave_unshown_groups(self) -> None:
+        """Take running ports out of the groups whose rule they lack, though a wider one hides that, if unlisted."""
+        listed = members.listed_members(self.scene, self.lists)
+
+        @cache
+        def unshown(view: View, group: str) -> Rule | None:
+            rules = (rule for rule in sorted(self.tables.rules[group]) if self.model.admitted(view, rule)[1])
+            hidden = (rule for rule in rules if not self.model.unenforced(view, group, rule))
+            return next((rule for rule in hidden if not self._confirms(view, group, rule)), None)
+
+        found = [
+            (port, group, rule)
+            for port, (_, view) in sorted(self.model.running.items())
+            for group in sorted(self.tables.groups[port] - self.scene.dumped.provisional)
+            if (port, group) not in listed and (rule := unshown(view, group))
+        ]
+        for port, group, rule in found:
+            self._leave(port, group, rule)
+
+    def _leave(self, port: str, group: str, rule: Rule) -> None:
+        if group in self.tables.groups[port]:
+            self.tables.leave(port, group)
+            if (port, group) not in self._joined:
+                self.plan.departures.append(Departure(port, group, rule))
+                self.exact.note_leaving(port, self.tables.rules[group])
 
     def withhold_unconfirmed(self) -> None:
         """Withhold the rules, and the memberships, by which others would reach a VM that starts."""
@@ -146,7 +169,8 @@ class _Settling:
         for group in sorted({*scene.dumped.projects, *self.tables.ports}):
             ports = self.tables.ports[group]
             views = {(running[port].view, self.tables.groups[port]) for port in ports if port in running}
-            if group in scene.dumped.projects and not scene.dumped.is_ours(group) and scene.unseen.isdisjoint(ports):
+            is_dumps = group in scene.dumped.projects and not scene.dumped.is_ours(group)
+            if may_lose_rules := is_dumps and scene.unseen.isdisjoint(ports):
                 self._withhold_rules(group, {view for view, _ in views})
             if not (dormant := sorted(filter(scene.is_dormant, ports - scene.locked))):
                 continue
@@ -154,7 +178,10 @@ class _Settling:
             for port in (each for each in dormant if (each, group) not in listed and each not in scene.named):
                 if is_open or (port in scene.guessed and group == scene.dumped.default.get(scene.projects[port])):
                     self._hold_out(port, group)
-            if not all(self._is_sure(views, group, rule) for rule in self._opening(group)):
+            if may_lose_rules and not views:  # Running ports admit those who are left by this group, so they stay.
+                for rule in self._opening(group):
+                    self._withhold(group, rule)
+            elif not all(self._is_sure(views, group, rule) for rule in self._opening(group)):
                 for port in [each for each in dormant if each in ports]:
                     if port in scene.stopped:  # A lock keeps its place in the group, by which running ports admit it.
                         self.plan.unsure.append((port, group))
@@ -180,8 +207,11 @@ class _Settling:
             if not any(self._confirms(view, group, rule) for view in views):
                 is_hidden = any(self.model.admitted(view, rule)[1] for view in views)  # Another rule passes as much.
                 if is_hidden or admits_outsiders(group, rule):
-                    self.plan.rules_withheld[group, rule] = Doubted.UNCONFIRMED
-                    self.tables.rules[group].remove(rule)
+                    self._withhold(group, rule)
+
+    def _withhold(self, group: str, rule: Rule) -> None:
+        self.plan.rules_withheld[group, rule] = Doubted.UNCONFIRMED
+        self.tables.rules[group].remove(rule)
 
     def _confirms(self, view: View, group: str, rule: Rule) -> bool:
         return self.exact.shows(view, rule) or (view.is_behind and (group, rule) in self.model.recent.rules)
