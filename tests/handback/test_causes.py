@@ -119,3 +119,33 @@ def test_a_neutron_server_that_was_stopped_is_watched_first_and_held_at_its_harm
         desk.work(2)
     desk.stop_vm("hv00")
     assert desk.finish().batch == ["sw2"] and desk.held == {"hv00", "sw1", "sw2"}
+
+
+@pytest.mark.parametrize(
+    ("power", "new", "stage"),
+    [("stopped", "none", "open"), ("running", "none", "stopped"), ("stopped", "ingress,4,6,,,", "stopped")],
+)
+def test_only_a_stopped_guest_may_lose_a_rule(power, new, stage):
+    """Its host may keep its flows, and a repair withholds what no running port confirms."""
+    desk = watched(guest(power), port(firewall="ingress,4,6,22,22,"))
+    desk.tell("hv00", port(firewall=new), port(firewall="ingress,4,6,22,22,"))
+    assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "stage"),
+    [("+10.0.0.4", "+10.0.0.4", "open"), ("", "", "stopped"), ("", "+10.0.0.4", "stopped")],
+    ids=["forgotten", "a stranger", "both gain"],
+)
+def test_a_firewall_may_regain_a_member_whose_own_list_had_the_port_all_along(before, after, stage):
+    """Since 2025.1, neutron's agent forgets a member that migrates away, until it starts anew."""
+
+    def member(name, ip, more):
+        firewall = "ingress,4,,,,@self+" + "+".join(sorted(f"{ip}{more}".split("+")))
+        return port(port=name, firewall=firewall) | rows(ips=[{"subnet": "s", "ip": ip, "port": name, "host": "hv00"}])
+
+    desk = watched(guest(), member("p", "10.0.0.4", ""), member("q", "10.0.0.5", before))
+    changes = [("p", "10.0.0.4", "", "+10.0.0.5")] + [("q", "10.0.0.5", before, after)] * (before != after)
+    for name, ip, old, new in changes:
+        desk.tell("hv00", *({"ports": member(name, ip, more)["ports"]} for more in (new, old)))
+    assert desk.finish().stage == stage

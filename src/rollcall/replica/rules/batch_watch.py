@@ -86,7 +86,7 @@ class Watch:
         self._began = self._checked = began
         self._at_once: dict[Thing, Change] = {}
         self._lasting: dict[Thing, Change] = {}  # Oldest first.
-        self._comparer = Comparer()
+        self._comparer = Comparer(began)
 
     def follow(self, world: World, hosts: Collection[str] | None, began: int) -> None:
         """Takes in what has been logged since the last call."""

@@ -21,6 +21,7 @@ from rollcall.replica.rules.world import World
 
 FIREWALL = "firewall"
 _OVERHEARD = "neighbours"
+_LOST, _GAINED = "no longer has ", "now has "
 
 
 class Differing(NamedTuple):
@@ -37,20 +38,40 @@ class Differing(NamedTuple):
 class Comparer:
     """It remembers which addresses some guest has."""
 
-    def __init__(self) -> None:
-        self._in_use: dict[str, bool] = {}
+    def __init__(self, began: int = 0) -> None:
+        self._began = began  # The log position from which changes count.
+        self._in_use: dict[str, set[str]] = {}  # By address, the ports that have it.
 
     def differing(self, world: World, table: str, old: Row, new: Row) -> Differing:
         """Returns the fields and the firewall's rules that count."""
         before, after = row_fields(table, old), row_fields(table, new)
-        rules = _rules_changed(before.pop(FIREWALL, ""), after.pop(FIREWALL, ""))
+        rules = _rules_changed(before.pop(FIREWALL, ""), firewall := after.pop(FIREWALL, ""))
         self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
         ignored = {"memberless", STOPPED_BY}  # Those rules pass nothing.
         if any([_drop_overheard(before), _drop_overheard(after)]):
             ignored.add("addresses")  # It says whether anything names one.
         sides = ((name, (before.get(name, ""), after.get(name, ""))) for name in before | after if name not in ignored)
         fields = {name: values for name, values in sides if values[0] != values[1]}
-        return Differing(fields, [(rule, address) for rule, address in rules if not address or self._in_use[address]])
+        rules = [(rule, address) for rule, address in rules if not address or self._in_use[address]]
+        if rules and _is_stopped(world, after.get("vm", "")):  # A repair withholds what no running port confirms.
+            rules = [(rule, address) for rule, address in rules if not rule.startswith((_LOST, f"{_GAINED}none"))]
+        regained = self._regained(world, firewall, rules) if rules and "@self" in firewall else ()
+        return Differing(fields, [(rule, address) for rule, address in rules if rule not in regained])
+
+    def _regained(self, world: World, firewall: str, rules: list[tuple[str, str]]) -> set[str]:
+        """Returns the changes that bring back a member whose own port has had the whole list all along.
+
+        Since 2025.1, neutron's agent forgets a member that migrates away from its host, until it starts anew.
+        """
+        found, now = set(), _rules(firewall)
+        for rule, address in (each for each in rules if each[1] and each[0].startswith(_GAINED)):
+            start = rule.removeprefix(_GAINED).removesuffix(address)
+            listed = {each for each, ip in now if each.startswith(start) and (ip or "/" in each)}
+            for claim in (each for port in self._in_use[address] for each in world.claims.current("ports", (port,))):
+                its = attribute(claim.row, FIREWALL)
+                if f"{start}self" in its and world.claims.provenance("ports", claim).log_index <= self._began:
+                    found |= {_GAINED + each for each in listed} if listed <= dict(_rules(its)).keys() else set()
+        return found
 
     def _look_up(self, world: World, addresses: set[str]) -> None:
         """Looks in any subnet, since a firewall names none."""
@@ -58,8 +79,13 @@ class Comparer:
             claims = world.claims
             rows = np.flatnonzero((view(claims.status["ips"]) == CURRENT) & (view(claims.role) < BINDING))
             rows = rows[among(claims.columns.hashes("ips", 1, rows), set(map(hash_text, addresses)))]
-            used = {claim.row.ip for claim in claims.at("ips", rows.tolist())}
-            self._in_use |= {address: address in used for address in addresses}
+            self._in_use |= {address: set() for address in addresses}
+            for claim in claims.at("ips", rows.tolist()):
+                self._in_use.get(claim.row.ip, set()).add(claim.row.port)
+
+
+def _is_stopped(world: World, vm: str) -> bool:
+    return {claim.row.power for claim in world.claims.current("vms", (vm,))} == {"stopped"}
 
 
 def columns(row: Row | None) -> Row | None:
@@ -91,8 +117,8 @@ def _drop_overheard(port: dict[str, str]) -> bool:
 @lru_cache(maxsize=256)
 def _rules_changed(old: str, new: str) -> list[tuple[str, str]]:
     before, after = _rules(old), _rules(new)
-    sides = (("no longer has", before - after), ("now has", after - before))
-    return [(f"{verb} {rule}", address) for verb, rules in sides for rule, address in sorted(rules)]
+    sides = ((_LOST, before - after), (_GAINED, after - before))
+    return [(verb + rule, address) for verb, rules in sides for rule, address in sorted(rules)]
 
 
 def _rules(firewall: str) -> set[tuple[str, str]]:
