@@ -33,7 +33,7 @@ HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
 WISH = {"request": "r", "vm": "new", "vcpus": 1, "ram_mb": 1, "subnet": "s2"}
 VERDICT = ("state", "reason", "proof")  # These follow today's rules.
-DISPUTES = {("vms", "v0"): "host name"}  # No release has this column.
+DISPUTES = {("vms", "v0"): "host name"}  # No release before 0.6.0 has this column.
 latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
 last_two = pytest.mark.parametrize("old", ["0.3.0", "0.4.0"], indirect=True)
 
@@ -121,7 +121,7 @@ def stored(cloud, replica, source=None, reaching=True):
     if source and reaching:  # A release shows the earlier side of v0's conflict while it cannot reach the later.
         exported = all_live(exported) or until(lambda: all_live(cloud.export(replica, source)))
     del exported["scopes"], exported["hosts"]
-    assert take_disputes(exported) == ({} if source else DISPUTES)
+    assert take_disputes(exported) in ([{}, DISPUTES] if source else [DISPUTES])
     # Without blanks, since one row's attribute gives all the others an empty cell.
     tables = {
         name: {tuple(c for c in r if c[1] and c[0] not in VERDICT) for r in rows} for name, rows in exported.items()
