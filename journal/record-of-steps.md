@@ -28,7 +28,7 @@ No position in any history is compared. A copy that cannot be updated is unseale
 The copy in `/run` is new. It covers an agent that is installed afresh at the same path for a new store, which is the likeliest way to lose both folders.
 
 **The queue.** A script may print `queued`. libvirt's only late actions are a detach and an unplug, which wait for the guest, and each is noted in the live metadata before the guest is asked.
-The agent adds what its record lacks, and says in its report that the machine has spoken. Such a host is never doubted, unless it is another machine under the same name.
+The agent adds what its record lacks, and says in its report that the machine has spoken. Such a host is not doubted, if its last report said the same and it is on the same board.
 An action that broke off is no longer taken for failed while the queue lists it.
 
 The sources for dnsmasq and Ceph act within the agent, so their queue is always empty. Those for OVN and tgt claim nothing, since a request that timed out may still be in their daemon's socket.

@@ -229,9 +229,10 @@ def test_a_script_prints_its_queue_as_act_got_it(machine, tmp_path):
     assert found.scan().queued == [("create", rows)]
 
 
-@pytest.mark.parametrize(("more", "queued"), [({}, []), ({"act": ["true"]}, None)])
-def test_a_machine_knows_its_queue_only_if_each_source_that_acts_does(machine, more, queued):
-    assert machine(printing({"queued": []}) | {"act": ["true"]}, printing({}) | more).scan().queued == queued
+@pytest.mark.parametrize(("more", "queued"), [({"queued": []}, []), ({}, None)])
+def test_a_machine_knows_its_queue_only_if_each_script_does(machine, more, queued):
+    """One that has no `act` now may have had one under an earlier agent."""
+    assert machine(printing({"queued": []}) | {"act": ["true"]}, printing(more)).scan().queued == queued
 
 
 @pytest.mark.parametrize("order", [{"action": "create", "rows": {}}, {"action": "stop", "rows": {"vms": []}}, {}, "x"])

@@ -48,6 +48,15 @@ def lose_folders(sim, old, how, kept=()):
     agent.core.fence.recall(old.signed)
 
 
+def printing(is_so):
+    """Returns the rivals, and a copy of a store that knows whether the script on hv1 prints its queue."""
+    sim, _ = rivals()
+    sim.agents["hv1"].queue.is_printed = is_so
+    sim.agents["hv1"].lose_events()
+    sim.clock.run(15)
+    return sim, copy_of_store(sim)
+
+
 each_loss = pytest.mark.parametrize("how", ["emptied", "put back"])
 
 
@@ -65,13 +74,28 @@ def test_however_its_folders_have_lost_the_step(how):
 @pytest.mark.parametrize("is_queued", [False, True])
 @pytest.mark.parametrize("knows", ["credentials", "run", "machine"])
 def test_a_host_that_still_knows_its_steps_holds_up_only_their_rivals(knows, is_queued, how):
-    sim, copy = rivals()
-    old, sim.agents["hv1"].queue.is_printed = sim.agents["hv1"].disk, knows == "machine"
+    sim, copy = printing(knows == "machine")
+    old = sim.agents["hv1"].disk
     if is_queued:
         queue_a_start(sim)
     lose_folders(sim, old, how, [knows] * (knows != "machine"))
     restore(sim, copy)
     assert (HELD_UP if is_queued else "done") in ending(sim, goal("start", "w", "hv2"))
+
+
+@pytest.mark.parametrize(
+    ("printed_before", "hardware", "is_doubted"),
+    [(True, "hv1", False), (False, "hv1", True), (True, "another board", True), (True, "", True)],
+)
+def test_an_empty_queue_after_a_reboot_counts_only_if_it_is_the_same_queue(printed_before, hardware, is_doubted):
+    sim, copy = printing(printed_before)
+    agent = sim.agents["hv1"]
+    agent.place, agent.queue.is_printed = agent.place._replace(kernel="rebooted", hardware=hardware), True
+    if hardware != "hv1":
+        sim.promises.owed.cloned.add("hv1")
+    lose_folders(sim, agent.disk, "emptied")
+    restore(sim, copy)
+    assert sim.world.state.gaps.forgetful == ({"hv1"} if is_doubted else set())
 
 
 @pytest.mark.parametrize("is_queued", [False, True])

@@ -118,8 +118,8 @@ class Machine:
         return scan
 
     def _queued(self) -> list[Queued] | None:
-        """Returns the orders that its sources may yet carry out, or None if one that acts cannot tell."""
-        late = (reading for source, reading in self._readings.items() if source.actions and source.may_act_late)
+        """Returns the orders that its sources may yet carry out, or None if one cannot tell."""
+        late = (reading for source, reading in self._readings.items() if source.may_act_late)
         if any(reading.queued is None for reading in late):
             return None
         return [order for reading in self._readings.values() for order in reading.queued or ()]

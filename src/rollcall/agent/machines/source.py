@@ -60,7 +60,9 @@ def unnamed_disks(readings: Iterable[Reading]) -> Fields:
 
 class Source(ABC):
     actions: Collection[Action] = ()  # Those that it can do to some rows at least.
-    may_act_late = True  # It hands an action to something else. So only a reading's `queued` can say that none is left.
+    # Its kind hands actions to something else, as an earlier agent may have, even if this one is set to do none.
+    # So only a reading's `queued` can say that none is left.
+    may_act_late = True
 
     @abstractmethod
     def read(self) -> Reading:
@@ -98,6 +100,8 @@ class Source(ABC):
 
 class Nothing(Source):
     """The machine looks for old daemons whatever its sources are."""
+
+    may_act_late = False
 
     def __init__(self, host: str) -> None:
         self._host = host

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import majority, suspension, witnesses
@@ -49,6 +50,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         displaced.note_returns(facts, source)
         if own or len(facts.claims.numbers_of("volumes", source)):
             displaced.note_renamed(facts)
+    is_another_machine = bool(former) and not Place.parse(source.place).is_same_machine(Place.parse(hello.place))
     source.place, source.serial, source.keyed_at = hello.place, connection.serial, hello.keyed_at
     restarted = not source.heard or source.heard[0] != source.boot
     if report.holding != source.holding or restarted:
@@ -57,8 +59,9 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.windows = []
         waits.note_end(state)
     if is_baseline:
-        gaps.note_baseline(facts, source, hello, report, is_another_machine=bool(former))
+        gaps.note_baseline(facts, source, hello, report, is_another_machine=is_another_machine)
         source.record = hello.record
+    source.lists_its_queue = report.lists_its_queue
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing

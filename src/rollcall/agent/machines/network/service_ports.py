@@ -26,6 +26,8 @@ class _Device:
 
 
 class ServicePorts(Source):
+    may_act_late = False
+
     def __init__(self, host: str, described: settings.Ovs) -> None:
         self._host = host
         self._switch = Switch(described.database, described.timeout_s)

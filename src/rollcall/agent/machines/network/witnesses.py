@@ -34,6 +34,8 @@ _INITIATOR = Path("/etc/iscsi/initiatorname.iscsi")
 class Cables(Source):
     """The `lldp` source: on a rack's switch, each neighbour is a cable's far end. It forgets a host that is off."""
 
+    may_act_late = False
+
     def __init__(self, host: str, described: settings.Lldp) -> None:
         self._host, self._timeout_s = host, described.timeout_s
 
