@@ -95,7 +95,7 @@ def test_an_empty_queue_after_a_reboot_counts_only_if_it_is_the_same_queue(print
         sim.promises.owed.cloned.add("hv1")
     lose_folders(sim, agent.disk, "emptied")
     restore(sim, copy)
-    assert sim.world.state.gaps.forgetful == ({"hv1"} if is_doubted else set())
+    assert (ending(sim, goal("start", "w", "hv2")) != "done") == is_doubted
 
 
 @pytest.mark.parametrize("is_queued", [False, True])
