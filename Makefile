@@ -8,10 +8,13 @@ ONLY ?=
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill test lint test-real test-releases test-nautobot test-benchmarks
+.PHONY: drill drill-panel test lint test-real test-releases test-nautobot test-benchmarks
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
+
+drill-panel: .venv/installed
+	$(BIN)/python -m examples.panel.drill out/panel
 
 test: .venv/installed-dev
 	PYTHONHASHSEED=1 $(BIN)/pytest -n $(WORKERS) --maxprocesses 16 --dist worksteal -ra --durations 30 -m "$(ONLY)"

@@ -69,5 +69,6 @@ with no store. One run each, on three cores of a busy machine, which other tests
 | Engine | Time | Memory |
 | --- | --- | --- |
 | PostgreSQL 15 | 91 s | 3.2 GiB |
+| MariaDB 10.11 | 171 s | 3.1 GiB |
 
 Nothing was tuned. The restore into PostgreSQL uses one connection, and three readings of the addresses are in Python's memory at once.

@@ -1,5 +1,6 @@
 """A generated cloud, with conflicts, moves and a dark rack, repaired and then held against its machines."""
 
+import re
 import sqlite3
 import subprocess
 import sys
@@ -96,3 +97,12 @@ def test_all_that_runs_is_recorded_or_held(preset, tmp_path):
     attached, held = set(rows["attachments"]), {row[0] for row in rows["volumes"] if row[-1]}
     for disk in (each for each in export["attachments"] if each["state"] in ("live", "unknown")):
         assert disk["volume"] in held or any(volume == disk["volume"] for volume, _ in attached), disk
+
+
+def test_one_command_plays_the_panel_from_its_dump_to_its_next_vm(tmp_path):
+    with servers.installed("sqlite"):
+        done = subprocess.run(
+            [sys.executable, "-m", "examples.panel.drill", tmp_path / "out"], capture_output=True, text=True
+        )
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert re.search(r"created server 1000\d\d, with the address 10\.3\.0\.", done.stdout)

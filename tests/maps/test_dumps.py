@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from examples.panel import story
 from examples.panel.panel import Panel
 from rollcall.database.engines import ENGINES
 from rollcall.database.postgres import scratch as postgres
@@ -41,8 +42,8 @@ FORMS = {
 def site(request, tmp_path_factory):
     engine, folder = request.param, tmp_path_factory.mktemp("dumps")
     with servers.installed(engine), servers.server(engine, folder / "db") as server:
-        hosting.first_day(app := Panel(server.url))
-        hosting.create(app, 25, "hv1", label=hosting.AWKWARD)
+        story.first_day(app := Panel(server.url))
+        story.create(app, 25, "hv1", label=story.AWKWARD)
         server.must(EXTRAS.get(engine, EXTRAS["mariadb"]))
         yield engine, server, read_map(hosting.map_for(engine, folder)), server.dump(folder / "plain.sql")
 
@@ -55,7 +56,7 @@ def reading(map, dump):
 def test_every_form_reads_alike(site, tmp_path):
     engine, server, map, plain = site
     expected = reading(map, plain)
-    assert len(expected.rows["vms"]) == 25 and expected.rows["vms"]["25"]["name"] == hosting.AWKWARD
+    assert len(expected.rows["vms"]) == 25 and expected.rows["vms"]["25"]["name"] == story.AWKWARD
     dumps = [server.dump(tmp_path / f"form{at}", *form.split()) for at, form in enumerate(FORMS[engine])]
     if engine == "sqlite":
         server.must(f".backup {tmp_path}/copy.db")

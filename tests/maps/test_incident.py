@@ -4,10 +4,11 @@ import json
 
 import pytest
 
+from examples.panel import story
 from examples.panel.panel import Panel
+from examples.panel.story import uuid_of
 from tests.maps import hosting, servers
 from tests.outsider.cloud import Cloud, until
-from tests.outsider.estate import random_id
 
 SERVERS = (
     "SELECT uuid, label, hostname, state, cores FROM servers s JOIN nodes n ON n.id = node_id"
@@ -15,10 +16,6 @@ SERVERS = (
 )
 ADDRESSES = "SELECT address, uuid FROM addresses JOIN nics c ON c.id = nic_id JOIN servers s ON s.id = server_id"
 VOLUMES = "SELECT path, uuid FROM volumes JOIN servers s ON s.id = server_id"
-
-
-def uuid(number):
-    return random_id(f"server {number}")
 
 
 def facts(app):
@@ -33,12 +30,12 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         servers.server(engine, tmp_path / "new") as new,
         Cloud(tmp_path) as cloud,
     ):
-        hosting.first_day(app := Panel(lost.url))
+        story.first_day(app := Panel(lost.url))
         earlier = lost.dump(tmp_path / "earlier.sql")
-        hosting.second_day(app)
+        story.second_day(app)
         given = "--map", hosting.map_for(engine, tmp_path), "--dump", lost.dump(dump := tmp_path / "nightly.sql")
         cloud.start(*cloud.replicas)
-        cloud.add_agents(hosting.machines(app), racks=hosting.HOSTS)
+        cloud.add_agents(story.machines(app), racks=story.HOSTS)
         cloud.ready()
         until(lambda: cloud.hosts_are("connected"))
         assert "25 vms" in cloud.cli("doctor", *given)
@@ -52,8 +49,8 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         assert "matches what runs" in cloud.cli("compare", dump, *given[:2])
 
         cloud.silence("hv3")
-        hosting.days_that_are_lost(app)
-        for host, (_, tables) in hosting.machines(app).items():
+        story.days_that_are_lost(app)
+        for host, (_, tables) in story.machines(app).items():
             with cloud.editing(host) as old:
                 old.update(tables)
         cloud.cli("rebuild", *given, "--roster", "roster/hosts.csv")
@@ -74,23 +71,23 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         )
         on_hv3 = {key for key, (_, host, *_) in true.items() if host == "hv3"}
         assert {key for key, (_, _, state, _) in found.items() if state == "held"} == (
-            on_hv3 - {uuid(29)} | {uuid(13), uuid(14), uuid(27)}
+            on_hv3 - {uuid_of(29)} | {uuid_of(13), uuid_of(14), uuid_of(27)}
         )
-        sure = true.keys() - on_hv3 - {uuid(27)}  # That has the MAC of 13, which may have moved to hv3.
-        assert found[uuid(28)][0] == uuid(28), "the dump's server 14 has its name"
-        assert all(found[key] == true[key] for key in sure - {uuid(28)}) and found[uuid(27)][0] == hosting.AWKWARD
+        sure = true.keys() - on_hv3 - {uuid_of(27)}  # That has the MAC of 13, which may have moved to hv3.
+        assert found[uuid_of(28)][0] == uuid_of(28), "the dump's server 14 has its name"
+        assert all(found[key] == true[key] for key in sure - {uuid_of(28)}) and found[uuid_of(27)][0] == story.AWKWARD
         for ours, theirs in ((addresses, true_addresses), (volumes, true_volumes)):
             assert all(ours[key] == owner for key, owner in theirs.items() if owner[0] in sure)
         offered = {intent["ip"] for intent in repaired.intents() if "ip" in intent}
         assert offered and offered.isdisjoint(true_addresses) and all(ip.startswith("10.3.") for ip in offered)
         assert "10.3.0.2" not in offered, "it is the gateway"
-        newest = hosting.create(repaired, 31, "hv1", "back")
+        newest = story.create(repaired, 31, "hv1", "back")
         assert newest > 100_000 and repaired.add_volume(newest, 1) > 100_000
 
         # The host comes back. A second repair lifts the holds, and deletes one of the two VMs that are gone.
         with cloud.editing("hv1") as tables:
-            for table, rows in hosting.machines(repaired)["hv1"][1].items():
-                tables[table] += [row for row in rows if uuid(31) in str(row)]
+            for table, rows in story.machines(repaired)["hv1"][1].items():
+                tables[table] += [row for row in rows if uuid_of(31) in str(row)]
         cloud.start_agent("hv3")
         until(lambda: cloud.hosts_are("connected", "reported", "covered"))
         given = *given[:3], new.dump(tmp_path / "later.sql")
@@ -101,9 +98,9 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         cloud.cli("handback", "--repair", "again", *back[3:])
 
         found, addresses, _ = facts(repaired)
-        assert found.pop(uuid(14))[2] == "held" and '"vm":"14"' in (tmp_path / "again/gone.txt").read_text()
+        assert found.pop(uuid_of(14))[2] == "held" and '"vm":"14"' in (tmp_path / "again/gone.txt").read_text()
         assert "VM 3 is not deleted" in (tmp_path / "again/report.txt").read_text()
-        assert found.keys() == true.keys() | {uuid(31)}
+        assert found.keys() == true.keys() | {uuid_of(31)}
         assert all(found[key][1:] == true[key][1:] for key in true)
         assert all(addresses[ip] == owner for ip, owner in true_addresses.items())
         offered = {intent["ip"] for intent in repaired.intents() if "ip" in intent}

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from examples.panel import story
 from rollcall.maps.cloud import Row
 from rollcall.maps.mapfile import read_map
 from rollcall.maps.plan import Plan
@@ -13,7 +14,7 @@ from rollcall.maps.rehearsal import rehearse
 from rollcall.maps.repair import Site
 from rollcall.maps.staging import mark_taken_names
 from rollcall.model.errors import Refused
-from tests.maps import hosting, servers
+from tests.maps import servers
 from tests.outsider.estate import random_id
 
 PAGE = Path(__file__).parents[2] / "docs/own-database.md"
@@ -133,7 +134,7 @@ def test_a_name_is_taken_by_the_columns_own_collation(engine, tmp_path):
         (path := tmp_path / "map").write_text(
             f"-- rollcall: map 1 {engine}\n-- rollcall: read vms\nSELECT id AS vm, name FROM t;"
         )
-        plan, names = Plan(), ["WEB", "db", "DB", hosting.AWKWARD]
+        plan, names = Plan(), ["WEB", "db", "DB", story.AWKWARD]
         plan.rows["vms"] = {name: Row(vm=name, name=name) for name in names}
         with restored(map := read_map(path), dump := server.dump(tmp_path / "dump")) as scratch:
             site = Site.of(map, dump, scratch)

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from examples.panel import story
 from examples.panel.panel import Panel
 from tests.maps import hosting, servers
 from tests.outsider.cloud import Cloud, until
@@ -115,12 +116,12 @@ def night(tmp_path_factory):
     """Gives a function that rehearses the example's map with some edits, and returns the exit code and the check."""
     folder = tmp_path_factory.mktemp("night")
     with servers.installed("sqlite"), servers.server("sqlite", folder / "db") as server, Cloud(folder) as cloud:
-        hosting.first_day(app := Panel(server.url))
+        story.first_day(app := Panel(server.url))
         earlier = server.dump(folder / "earlier.sql")
-        hosting.second_day(app)
+        story.second_day(app)
         given = "--map", hosting.map_for("sqlite", folder), "--dump", server.dump(folder / "nightly.sql")
         cloud.start(*cloud.replicas)
-        cloud.add_agents(hosting.machines(app), racks=hosting.HOSTS)
+        cloud.add_agents(story.machines(app), racks=story.HOSTS)
         cloud.ready()
         cloud.cli("standby", *given, "--roster", "roster/hosts.csv")
         until(lambda: cloud.hosts_are("covered"))

@@ -1,9 +1,10 @@
 """The example panel loses its database on real libvirt hosts, of which one is dark, and creates a VM again."""
 
+from examples.panel import story
 from examples.panel.panel import Panel
+from examples.panel.story import uuid_of
 from tests.machines.samples import DOMAIN
 from tests.maps import hosting, servers
-from tests.outsider.estate import random_id
 from tests.real.lab.nodes import wait_for
 from tests.real.machines import plain
 from tests.real.machines.cluster import Site
@@ -12,13 +13,9 @@ from tests.real.machines.guests import virsh
 STATES = "SELECT uuid, state FROM servers WHERE deleted_at IS NULL"
 
 
-def uuid(number):
-    return random_id(f"server {number}")
-
-
 def create(app, node, number, *, has_disk=False):
     """Makes a server in the panel, and a domain that knows none of the panel's ids."""
-    server = hosting.create(app, number, node.name)
+    server = story.create(app, number, node.name)
     app.run("UPDATE server_specs SET cores = 1, memory_kb = 65536, cpu_shares = 100 WHERE server_id = ?", server)
     ((ip,),) = app.run("SELECT address FROM addresses JOIN nics c ON c.id = nic_id WHERE server_id = ?", server)
     devices = plain.card(number, ip)
@@ -26,7 +23,7 @@ def create(app, node, number, *, has_disk=False):
         source = f"<source dev='/dev/san/volume-{app.add_volume(server, 1)}'/>"
         devices += f"<disk type='block'><driver type='raw'/>{source}<target dev='vdb'/></disk>"
         app.switch(server, "stopped")
-    xml = DOMAIN.format(engine="qemu", name=f"kvm{number}", vm=uuid(number), metadata="", devices=devices)
+    xml = DOMAIN.format(engine="qemu", name=f"kvm{number}", vm=uuid_of(number), metadata="", devices=devices)
     virsh(node, "define", "/dev/stdin", input=xml)
     if not has_disk:
         virsh(node, "start", f"kvm{number}")
@@ -67,7 +64,7 @@ def test_from_a_stale_dump_to_the_panels_next_vm(hv1, hv2):
 
         states = dict((repaired := Panel(new.url)).run(STATES))
         expected = {1: "running", 2: "stopped", 3: "stopped", 4: "held", 5: "running", 6: "stopped"}
-        assert states == {uuid(number): state for number, state in expected.items()}, (
+        assert states == {uuid_of(number): state for number, state in expected.items()}, (
             folder / "repair/report.txt"
         ).read_text()
         disks = "SELECT path, uuid FROM volumes JOIN servers s ON s.id = server_id"
