@@ -44,6 +44,7 @@ A column that only the application changed counts only if it did so in every row
 - A dark host withholds every subnet whose reach only the backup states, so the repaired application could create nothing. The way out, `subnet add`, was lost because only subnets with VMs in them were staged.
 - That range then has two ids, the operator's and the database's, and the store keeps new addresses under neither. They are now put under the database's.
 - The store doubts a deleted VM's card for as long as a new one has its MAC, so every reused MAC left a card out. A card now counts as gone with its VM.
+- By reading, and then by a test: a stopped VM with no domain is locked while a host is dark, and the lock hides its power. The next store then called it absent, and gone.txt offered it for deletion. The holds now record which VMs were stopped.
 - The lab on libvirt ended `handback` with a traceback, in the customer's report of an address that has no port.
 
 ## Which check catches what

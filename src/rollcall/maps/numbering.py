@@ -16,6 +16,7 @@ class Numbering:
     ids: Ids = field(default_factory=lambda: {column: {} for column in ID.values()})  # Empty if the map must choose.
     leaps: dict[Counter, int] = field(default_factory=dict)  # The last number that each counts as given out.
     last: dict[str, int] = field(default_factory=dict)  # The same, for each read that says where its ids are from.
+    is_idle: bool = False  # For the check that stages nothing, not even a leap.
 
 
 def _is_number(id: str) -> bool:

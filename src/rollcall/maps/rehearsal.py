@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
 
+import msgspec
+
 from rollcall.maps.checks import agreement, judge, two_dumps
 from rollcall.maps.cloud import Evidence, Holder, Reading, Row, read_export
 from rollcall.maps.identity import under_the_dumps_ids
@@ -12,7 +14,7 @@ from rollcall.maps.mapfile import ID, Map
 from rollcall.maps.planting import planted
 from rollcall.maps.reading import restored
 from rollcall.maps.repair import Repair, Site, check_idle, repair, require_steps
-from rollcall.maps.sequel import Holds, gone
+from rollcall.maps.sequel import gone
 
 
 @dataclass(slots=True)
@@ -76,8 +78,8 @@ def _repair_again(site: Site, first: Evidence, done: Repair) -> None:
     for key, holders in evidence.ips.items():
         evidence.ips[key] = tuple(Holder(h.port, h.shared, "reserved") if h.port in ports else h for h in holders)
     map = site.map
-    earlier = holds if map.mentions("rc_released") else Holds(holds.vms, holds.volumes)
-    repair(site, evidence, earlier, gone(evidence, site.dump) if map.mentions("rc_deleted") else ())
+    earlier = holds if map.mentions("rc_released") else msgspec.structs.replace(holds, withheld={})
+    repair(site, evidence, earlier, gone(evidence, site.dump, holds) if map.mentions("rc_deleted") else ())
 
 
 def _sizes(reading: Reading) -> dict[str, int]:

@@ -63,7 +63,7 @@ def repair(
 ) -> Repair:
     """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
     map, earlier = site.map, earlier or sequel.Holds()
-    evidence, dump = sequel.without(deleted, evidence, site.dump)
+    evidence, dump = sequel.without(deleted, sequel.with_the_stopped_kept(evidence, earlier), site.dump)
     changes = plan(evidence, dump)
     changes.deleted = [site.dump.rows["vms"][id] for id in sorted(deleted)]
     sequel.lift(changes, earlier, evidence, dump)
@@ -81,7 +81,10 @@ def repair(
         read_back.check_queries(map, session)
         after = Snapshot.of(session, map.writes, map.deletes)
     side_effects.check(map, script, before, after, site.again)
-    own, holds = read_back.locked_by_the_map(changes, ids, repaired), sequel.holds_after(changes, ids, earlier, dump)
+    own, holds = (
+        read_back.locked_by_the_map(changes, ids, repaired),
+        sequel.holds_after(changes, ids, earlier, evidence, dump),
+    )
     return Repair(changes, script, ids, repaired, own, holds)
 
 
@@ -89,7 +92,7 @@ def check_idle(site: Site) -> None:
     """Fails unless a repair with nothing staged leaves every table as it is."""
     map = site.map
     with prepared(map, site.scratch) as session:
-        script, before = site.script(Plan(), Numbering(), session), Snapshot.of(session, (), ())
+        script, before = site.script(Plan(), Numbering(is_idle=True), session), Snapshot.of(session, (), ())
     script.run(site.scratch)
     with site.scratch.connect() as session:
         changed = before.changed_in(Snapshot.of(session, (), ()))

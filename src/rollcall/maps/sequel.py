@@ -24,6 +24,7 @@ class Holds(msgspec.Struct, frozen=True, tag="holds/1"):
     vms: list[str] = []
     volumes: list[str] = []
     withheld: dict[str, list[tuple[str, str]]] = {}
+    stopped: list[str] = []  # Those of the VMs that were stopped, and so may rightly have no domain. A lock hides that.
 
 
 def _content(path: Path) -> bytes:
@@ -58,17 +59,21 @@ class _Gone(msgspec.Struct):
     project: str = ""
 
 
-def gone_lines(evidence: Evidence, repaired: Reading) -> Iterator[str]:
+def gone_lines(evidence: Evidence, repaired: Reading, holds: Holds) -> Iterator[str]:
     """Yields the list from which an operator approves deletions."""
     yield GONE_HEADING
-    for id in sorted(gone(evidence, repaired)):
+    for id in sorted(gone(evidence, repaired, holds)):
         vm = repaired.rows["vms"][id]
         yield msgspec.json.encode(_Gone(id, vm["name"], vm["project"])).decode()
 
 
-def gone(evidence: Evidence, dump: Reading) -> set[str]:
-    """Returns the dump's VMs that are proven to be nowhere, and of whose parts none is in doubt."""
+def gone(evidence: Evidence, dump: Reading, holds: Holds) -> set[str]:
+    """Returns the dump's VMs that are proven to be nowhere, and of whose parts none is in doubt.
+
+    One that is locked counts only if the holds say that it was not stopped."""
+    running = set(holds.vms).difference(holds.stopped)
     vms = {id for id in dump.rows["vms"] if evidence.rows["vms"].get(id, Row())["state"] == "absent"}
+    vms = {id for id in vms if id in running or dump.rows["vms"][id]["locked"] != "true"}
     ports = {id: row["vm"] for id, row in dump.rows["ports"].items() if row["vm"] in vms}
     vms -= {vm for id, vm in ports.items() if evidence.rows["ports"].get(id, Row())["state"] != "absent"}
     vms -= {vm for (_, vm), row in evidence.attachments.items() if row["state"] in ("live", "unknown")}
@@ -77,6 +82,17 @@ def gone(evidence: Evidence, dump: Reading) -> set[str]:
         if owners and any(each.state in ("unknown", "conflict") for each in evidence.ips.get(key, ())):
             vms -= owners
     return vms
+
+
+def with_the_stopped_kept(evidence: Evidence, holds: Holds) -> Evidence:
+    """Returns the evidence as the store would give it if it knew which of the locked VMs were stopped."""
+    kept = {id for id in holds.stopped if evidence.rows["vms"].get(id, Row())["state"] == "absent"}
+    rows = {
+        table: {id: row.but(state="reserved") if row["vm"] in kept else row for id, row in evidence.rows[table].items()}
+        for table in ("vms", "ports")
+        if kept
+    }
+    return replace(evidence, rows=evidence.rows | rows)
 
 
 def without(vms: Collection[str], evidence: Evidence, dump: Reading) -> tuple[Evidence, Reading]:
@@ -123,7 +139,7 @@ def lift(plan: Plan, holds: Holds, evidence: Evidence, dump: Reading) -> None:
         plan.released[id] = [(at, at) for first, last in spans for at in range(first, last + 1)] if is_pooled else spans
 
 
-def holds_after(plan: Plan, ids: Ids, earlier: Holds, dump: Reading) -> Holds:
+def holds_after(plan: Plan, ids: Ids, earlier: Holds, evidence: Evidence, dump: Reading) -> Holds:
     """Returns the holds that stand once the plan is applied."""
     locked = {}
     for table, column, before in (("vms", "vm", set(earlier.vms)), ("volumes", "volume", set(earlier.volumes))):
@@ -134,4 +150,8 @@ def holds_after(plan: Plan, ids: Ids, earlier: Holds, dump: Reading) -> Holds:
         own = ids["subnet"].get(id, id)
         joined = ranges.without([*map(ranges.span, withheld.get(own, ())), *spans], ())
         withheld[own] = [(ranges.address(first), ranges.address(last)) for first, last in joined]
-    return Holds(locked["vms"], locked["volumes"], withheld)
+    were_stopped = {id for id, row in dump.rows["vms"].items() if row["power"] == "stopped"}.union(earlier.stopped)
+    stopped = [
+        id for id in locked["vms"] if id in were_stopped and evidence.rows["vms"].get(id, Row())["state"] != "absent"
+    ]
+    return Holds(locked["vms"], locked["volumes"], withheld, stopped)

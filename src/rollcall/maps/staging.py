@@ -100,7 +100,7 @@ class _Rows:
             "withheld": self._ranges(plan.withheld, "add"),
             "released": self._ranges(plan.released, "remove"),
             "deleted": (vm.but(action="remove", uuid=uuid_of(vm)) for vm in plan.deleted),
-            "leap": [leap] if last or self._numbering.leaps or any(plan.rows.values()) else [],
+            "leap": [] if self._numbering.is_idle else [leap],
         }
         return {table: map(self._numbered, rows) for table, rows in tables.items()}
 

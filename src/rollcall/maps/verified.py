@@ -43,16 +43,21 @@ def write_verified(
         raise BadInput(f"{delete} is written anew at each run", next_step="Give a copy of the lines that you approve.")
     if after and after.resolve() == out.resolve():
         raise BadInput("--after must be the repair that has been applied, so write this one to another folder")
-    earlier, approved = sequel.read_holds(after) if after else None, sequel.read_approved(delete) if delete else set()
+    earlier, approved = (
+        sequel.read_holds(after) if after else sequel.Holds(),
+        sequel.read_approved(delete) if delete else set(),
+    )
     with restored(map, dump) as scratch:
         site = Site.of(map, dump, scratch)
         agreement.check_reads(map, site.dump)
         evidence = under_the_dumps_ids(read_export(take_export()), site.dump)
         agreement.check(map, evidence, site.dump, is_fresh=False)
-        deleted = approved & sequel.gone(evidence, site.dump)
+        deleted = approved & sequel.gone(evidence, site.dump, earlier)
         done = repair(site, evidence, earlier, deleted)
     spared = sorted(approved - deleted & site.dump.rows["vms"].keys())
-    done.plan.left_out += [f"VM {id} is not deleted: it is not proven gone, with all of its parts" for id in spared]
+    done.plan.left_out += [
+        f"VM {id} is not deleted: it is not proven gone with all of its parts, or needs --after" for id in spared
+    ]
     script = "".join(done.script.text()).encode()
     locked = [f"{vm}: {why}" for vm, why in done.locks("vms").items()]
     verdict = Verdict(
@@ -70,7 +75,9 @@ def write_verified(
         verdict_file.write_text(f"{verdict.signed_with(key)}\n")
         report_file.write_text(report, "utf-8")
         holds_file.write_bytes(msgspec.json.encode(done.holds))
-        gone_file.write_text("".join(f"{line}\n" for line in sequel.gone_lines(evidence, done.repaired)), "utf-8")
+        gone_file.write_text(
+            "".join(f"{line}\n" for line in sequel.gone_lines(evidence, done.repaired, done.holds)), "utf-8"
+        )
         script_file.write_bytes(script)
     return verdict, counts(done)
 

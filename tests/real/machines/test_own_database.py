@@ -1,11 +1,13 @@
 """The example panel loses its database on real libvirt hosts, of which one is dark, and creates a VM again."""
 
+import contextlib
+
 from examples.panel import story
 from examples.panel.panel import Panel
 from examples.panel.story import uuid_of
 from tests.machines.samples import DOMAIN
 from tests.maps import hosting, servers
-from tests.real.lab.nodes import wait_for
+from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.machines import plain
 from tests.real.machines.cluster import Site
 from tests.real.machines.guests import virsh
@@ -17,6 +19,7 @@ def create(app, node, number, *, has_disk=False):
     """Makes a server in the panel, and a domain that knows none of the panel's ids."""
     server = story.create(app, number, node.name)
     app.run("UPDATE server_specs SET cores = 1, memory_kb = 65536, cpu_shares = 100 WHERE server_id = ?", server)
+    app.move(server, node.name)  # Which sums the sizes anew.
     ((ip,),) = app.run("SELECT address FROM addresses JOIN nics c ON c.id = nic_id WHERE server_id = ?", server)
     devices = plain.card(number, ip)
     if has_disk:
@@ -44,13 +47,21 @@ def test_from_a_stale_dump_to_the_panels_next_vm(hv1, hv2):
         map = hosting.map_for("sqlite", folder, "\nUNION ALL SELECT 'san', 'storage', 'r1'", "", "'san' AS host, ", "")
         given = "--map", map, "--dump", lost.dump(folder / "nightly.sql")
 
-        virsh(hv1, "destroy", "kvm3")
-        used += [create(app, hv1, 5), create(app, hv1, 6, has_disk=True), create(app, hv2, 7)]
         for number in range(3):
             site.start_replica(number)
-        site.start_agent(hv1)
+        for node in (hv1, hv2):
+            site.start_agent(node)
         try:
             wait_for("the store", lambda: site.ask("status")["gateways"] == 3)
+            site.run("standby", *given)
+            site.wait_until_covered()
+            with contextlib.suppress(CommandFailed):  # No agent lists the volume.
+                site.run("readiness", *given, "--judge", hosting.judge_in(folder))
+            assert (trial := site.ask("status")["trial"])["verified"], trial
+
+            hv2.stop("agent")
+            virsh(hv1, "destroy", "kvm3")
+            used += [create(app, hv1, 5), create(app, hv1, 6, has_disk=True), create(app, hv2, 7)]
             site.run("rebuild", *given)
             site.run("roster", "confirm")
             site.run("subnet", "add", "fresh", "--network", "front", "--cidr", "10.1.1.0/28")

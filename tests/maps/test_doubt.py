@@ -1,0 +1,74 @@
+"""What a repair does with each kind of doubt, on the example panel."""
+
+import pytest
+
+from examples.panel import story
+from examples.panel.panel import Panel
+from rollcall.maps import sequel
+from rollcall.maps.cloud import Holder, Row
+from rollcall.maps.identity import under_the_dumps_ids
+from rollcall.maps.imagined import as_it_reads
+from rollcall.maps.mapfile import read_map
+from rollcall.maps.reading import restored
+from rollcall.maps.repair import Site, repair
+from tests.maps import hosting
+
+SUSPENDED = "23"
+
+
+@pytest.fixture
+def site(tmp_path):
+    story.first_day(Panel(f"sqlite:///{(dump := tmp_path / 'db')}"))
+    with restored(map := read_map(hosting.map_for("sqlite", tmp_path)), dump) as scratch:
+        yield Site.of(map, dump, scratch)
+
+
+def evidence_with(site, vm, state, of_addresses, reason=""):
+    evidence = as_it_reads(site.dump)
+    for table in ("vms", "ports"):  # A server's card has its id.
+        evidence.rows[table][vm].update(state=state, reason=reason)
+    for key, (holder,) in evidence.ips.items():
+        evidence.ips[key] = (Holder(holder.port, state=of_addresses),) if holder.port == vm else (holder,)
+    return evidence
+
+
+def test_a_stopped_vm_with_no_domain_is_left_as_it_is(site):
+    done = repair(site, evidence_with(site, SUSPENDED, "reserved", "reserved"))
+    assert done.repaired == site.dump and not done.locks("vms")
+
+
+def test_one_that_was_locked_for_a_dark_host_is_never_called_gone(site):
+    """Its lock hides that it was stopped, so the next store finds it absent."""
+    first = repair(site, evidence_with(site, SUSPENDED, "unknown", "unknown", "unconfirmed"))
+    later = Site.of(site.map, None, site.scratch)
+    evidence = evidence_with(later, SUSPENDED, "absent", "reserved")
+    assert not sequel.gone(evidence, later.dump, first.holds) and not sequel.gone(evidence, later.dump, sequel.Holds())
+    assert repair(later, evidence, first.holds).repaired.rows["vms"] == site.dump.rows["vms"]
+
+
+def test_a_lock_of_the_applications_own_is_not_lifted(site):
+    with site.scratch.connect() as session:
+        session.execute("UPDATE servers SET state = 'held' WHERE id = 5")
+    first = repair(held := Site.of(site.map, None, site.scratch), evidence_with(held, "5", "unknown", "unknown"))
+    later = Site.of(site.map, None, site.scratch)
+    assert (
+        repair(later, evidence_with(later, "5", "live", "live"), first.holds).repaired.rows["vms"]["5"]["locked"]
+        == "true"
+    )
+
+
+def test_an_address_in_use_on_no_known_network_is_withheld_wherever_it_fits(site):
+    evidence = as_it_reads(site.dump)
+    evidence.ips["*", "10.1.0.60"] = (Holder("", state="live"),)
+    evidence.in_use.add(("3", "10.2.0.20"))
+    done = repair(site, under_the_dumps_ids(evidence, site.dump))
+    assert site.dump.pool.keys() - done.repaired.pool.keys() == {("1", "10.1.0.60"), ("3", "10.2.0.20")}
+
+
+def test_a_vm_that_the_stores_backup_lacked_is_found_in_a_newer_dump_by_its_uuid(site):
+    evidence, uuid = as_it_reads(site.dump), story.uuid_of(5)
+    evidence.rows["vms"][uuid] = Row(evidence.rows["vms"].pop("5"), vm=uuid, uuid="", made_up="vm", host="hv3")
+    evidence.rows["ports"]["new"] = Row(evidence.rows["ports"].pop("5"), port="new", vm=uuid, made_up="port vm")
+    done = repair(site, under_the_dumps_ids(evidence, site.dump))
+    assert done.repaired.rows["vms"] == site.dump.rows["vms"] | {"5": site.dump.rows["vms"]["5"].but(host="hv3")}
+    assert done.repaired.rows["ports"] == site.dump.rows["ports"]
