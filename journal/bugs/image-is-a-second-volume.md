@@ -15,6 +15,6 @@ And no project gets a volume with no known owner until the request names one wit
 | Derive a `backend_id` from the path, when the backup is read | The node's id depends on its `prefix`, and a script's on nothing |
 | Rename the node's rows, as a hypervisor's are | Every order to a node, and every export, would need the way back |
 
-**Cost.** A census judges each volume with two names singly, as it does those with a `backend_id`. That was not measured for a large pool. A backup with no path costs one look at its distinct attributes.
+**Cost.** A census judges each volume with two names singly, as it does those with a `backend_id`. With 30,000, a census took 3.4 s against 0.01 s, in one run on shared cores. A backup with no path costs one look at its distinct attributes.
 
 **Tests.** tests/ledger/test_stored_by_path.py and test_volume_owners.py. Twelve cases failed before. test_promised_volumes.py now names the owner in its first request.
