@@ -8,16 +8,22 @@ from xxhash import xxh3_64_digest, xxh3_128_digest
 
 from rollcall.model.errors import BadInput
 from rollcall.model.request_ids import era_of
-from rollcall.model.requests import Decision, Provision
+from rollcall.model.requests import Decision, HandBack, Provision
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.state import State
 
 _BY_POSITION = 9
+# Stored digests lack these fields, so each counts only if it is given.
+_SINCE_0_6: dict[type, tuple[str, ...]] = {HandBack: ("compared", "control_plane")}
 
 
 def digest(request: Provision | Decision) -> bytes:
     terms = request.what if isinstance(request, Decision) else _terms(request)
-    return xxh3_128_digest(msgspec.msgpack.encode(terms, order="deterministic"))
+    encoded = msgspec.msgpack.encode(terms, order="deterministic")
+    if later := _SINCE_0_6.get(type(terms)):
+        fields = msgspec.msgpack.decode(encoded).items()
+        encoded = msgspec.msgpack.encode({name: value for name, value in fields if value or name not in later})
+    return xxh3_128_digest(encoded)
 
 
 def _terms(request: Provision) -> list[object]:
