@@ -1,12 +1,16 @@
 """`rollcall report`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, say
 from rollcall.model.errors import BadInput
+from rollcall.model.handback import Account, Accounts
+
+if TYPE_CHECKING:
+    from rollcall.client import Client
 
 DEFAULT_OUT = Path("report.html")
 
@@ -41,7 +45,7 @@ def report(
         pages.write_all(told := accounts(copy_of_the_ledger(connect(config))), customers, withheld)
         out, index = customers, told.index
     elif project:
-        told = connect(config).account(project)
+        told = _account(connect(config), project, is_known=project in withheld)
         pages.write(told.accounts[0], bool(told.deeds_dropped), out, withheld.get(project, ()))
         index = told.index
     else:
@@ -50,3 +54,14 @@ def report(
         print_json({"out": out, "index": index})
     else:
         say(f"Wrote {out}, at log index {index:,}.")
+
+
+def _account(client: "Client", project: str, *, is_known: bool) -> Accounts:
+    """Return what the store has for the project. One that a repair knows may have no VM and no volume."""
+    try:
+        return client.account(project)
+    except BadInput:
+        if not is_known:
+            raise
+        empty = Account(project=project, changes=[], deeds=[])
+        return Accounts(index=client.status(allow_stale=False).index, accounts=[empty], deeds_dropped=0)
