@@ -65,5 +65,6 @@ Only a net change of a guest's columns counts, and it keeps only that machine he
 
 - Under OVN, neutron's server has a batch of its own, which adds one watch.
 - Each watch begins at a heartbeat: 10 s later for nova and cinder by default, and up to 30 s for neutron's agents.
-- The checksums have not been timed at Larkspur's size.
+- The checksums of 300,000 ports and 2 million addresses take 17 s and 350 MB, before the first batch, and a question about 500 of them under a second. That is one run, on four cores of a busy machine.
+  The first version summed them in SQL and kept a dictionary of names, and took 159 s and 1.2 GB on the same cores while another lab ran there.
 - A request made while no command runs, of neutron or cinder, has no evidence, and stops the batch.

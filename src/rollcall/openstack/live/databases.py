@@ -3,6 +3,9 @@
 from collections.abc import Collection, Sequence
 from functools import cached_property
 
+import numpy as np
+from numpy.typing import NDArray
+
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import Server
 
@@ -34,6 +37,12 @@ class LiveDatabases:
         """Returns the rows of each, as text that is empty for NULL."""
         texts = [f"CAST(COALESCE({column}, '') AS CHAR)" for column in columns]
         return [row for name in self.of(service) for row in self.server.select(texts, source, name)]
+
+    def numbers(self, service: str, query: str) -> NDArray[np.int64]:
+        """Returns every value of a query of whole numbers, row after row."""
+        scripts = ([*sql.SESSION, f"USE {sql.name(name)};\n", f"{query};"] for name in self.of(service))
+        rows = "".join(self.server.execute(each, f"reading {service}'s records").partition("\n")[2] for each in scripts)
+        return np.fromstring(rows, np.int64, sep=" ")
 
 
 def among(column: str, values: Collection[str]) -> str:

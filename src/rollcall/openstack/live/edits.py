@@ -4,8 +4,13 @@ Neither keeps a list of requests, and their daemons touch each record's time and
 compares checksums of the columns that only a request changes. A record that was wrong from the start is not edited.
 """
 
+import hashlib
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
 from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from rollcall.openstack.live.databases import LiveDatabases, among
 
@@ -77,25 +82,39 @@ _PARTS: dict[Family, list[_Part]] = {
 }
 
 
+class _Checksums:
+    """By 60 bits of each name's hash, since a large cloud has millions of addresses."""
+
+    def __init__(self, pairs: NDArray[np.int64]) -> None:
+        pairs = pairs[np.argsort(pairs[:, 0])]
+        self._hashes, self._sums = pairs[:, 0].copy(), np.concatenate([[0], np.cumsum(pairs[:, 1])])
+
+    def of(self, name: tuple[str, str]) -> int:
+        """Returns the sum of its rows' checksums."""
+        hashed = int(hashlib.md5(" ".join(name).encode(), usedforsecurity=False).hexdigest()[:15], 16)
+        first, last = np.searchsorted(self._hashes, [hashed, hashed + 1])
+        return int(self._sums[last] - self._sums[first])
+
+
 class Edits:
     def __init__(self, databases: LiveDatabases) -> None:
         self._databases = databases
-        self._before = {family: self._checksums(family, None) for family in _PARTS}
+        with ThreadPoolExecutor(len(_PARTS)) as pool:
+            self._before = dict(zip(_PARTS, pool.map(self._checksums, _PARTS), strict=True))
         self._edited: dict[Family, set[tuple[str, str]]] = {family: set() for family in _PARTS}
 
     def among(self, family: Family, names: Collection[tuple[str, str]]) -> set[tuple[str, str]]:
         """Returns the edited ones of these, each a network or nothing, and a key. One that is put back stays edited."""
         if due := set(names) - self._edited[family]:
             before, now = self._before[family], self._checksums(family, {key for _, key in due})
-            self._edited[family] |= {name for name in due if before.get(" ".join(name)) != now.get(" ".join(name))}
+            self._edited[family] |= {name for name in due if before.of(name) != now.of(name)}
         return self._edited[family].intersection(names)
 
-    def _checksums(self, family: Family, keys: Collection[str] | None) -> dict[str, int]:
-        parts = (
-            f"SELECT CONCAT({each.within}, ' ', {each.key}) AS name, CRC32(CONCAT_WS(' ', {each.content})) AS sum"
+    def _checksums(self, family: Family, keys: Collection[str] | None = None) -> _Checksums:
+        query = " UNION ALL ".join(
+            f"SELECT CONV(LEFT(MD5(CONCAT({each.within}, ' ', {each.key})), 15), 16, 10),"
+            f" CRC32(CONCAT_WS(' ', {each.content}))"
             f" FROM {each.source} WHERE {'TRUE' if keys is None else among(each.key, keys)}"
             for each in _PARTS[family]
         )
-        source = f"({' UNION ALL '.join(parts)}) parts GROUP BY name"
-        rows = self._databases.select("cinder" if family == "volume" else "neutron", ["name", "SUM(sum)"], source)
-        return {name: int(checksum) for name, checksum in rows}
+        return _Checksums(self._databases.numbers("cinder" if family == "volume" else "neutron", query).reshape(-1, 2))
