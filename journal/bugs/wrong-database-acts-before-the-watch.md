@@ -17,6 +17,9 @@ and one wrong record hid among them. A count also covered any other findings of 
 | Only single lines | Nobody reads 60,000, so they would copy the file whole |
 | **A heading with the digest of its lines** | A dark rack is a few lines, and a finding of another kind stands apart |
 
+**A second try.** At first a heading was a plain line. An independent tester (a model) copied the file and deleted the one finding that was wrong, and the heading above it still signed for that.
+Now a heading is written as a comment, and counts only where none of its own lines is given.
+
 **Cost.** A script that used either option must now give a backup, and a file.
 
 **Tests.** tests/handback/test_command.py. The expected failure in test_batches.py had no database and no command, so no fix could have reached it. Those tests replace it.

@@ -129,11 +129,15 @@ def test_a_refused_repair_leaves_provisioning_open(desk):
     assert desk.progress.stage == "open"
 
 
-def signed(folder, choose=lambda line: True):
+def signed(folder, choose=lambda line: True, edit=lambda line: line):
     """The option that accepts the chosen lines of the last refusal, in a file as Notepad saves it."""
-    lines = filter(choose, (folder / "differences.txt").read_text().splitlines())
+    lines = filter(choose, map(edit, (folder / "differences.txt").read_text().splitlines()))
     (file := folder.with_suffix(".signed")).write_text("\r\n".join(lines), "utf-8-sig")
     return f"--accept={file}"
+
+
+def uncomment(line):
+    return line.removeprefix("# ")
 
 
 def stopped(*hosts):
@@ -156,10 +160,18 @@ def test_a_signature_covers_only_its_own_difference(desk, tmp_path):
 def test_one_line_signs_for_like_differences_and_for_no_further_one(desk, tmp_path):
     database = [*RIGHT, *(vm(f"gone-{n}", "hv00") for n in range(4))]
     assert desk.command("--backup=wrong", database=database[:-1]) == "database-differs"
-    options = "--backup=wrong", signed(tmp_path, lambda line: line.startswith("all 3: ")), "--watch=1"
+    options = "--backup=wrong", signed(tmp_path, lambda line: line.startswith("all 3: "), uncomment), "--watch=1"
     for other in (database, [*RIGHT, *database[-3:]]):
         assert desk.command(*options, database=other) == "database-differs" and not desk.acts
     assert desk.command(*options, database=database[:-1]) == 0 and not desk.held
+
+
+@pytest.mark.parametrize(("deleted", "edit"), [("on-hv01", str), ("on-hv0", str), ("on-hv01", uncomment)])
+def test_a_line_that_is_deleted_from_a_copy_is_not_signed_by_its_heading(desk, tmp_path, deleted, edit):
+    database = stopped("hv00", "hv01")
+    assert desk.command("--backup=wrong", database=database) == "database-differs"
+    option = signed(tmp_path, lambda line: deleted not in line, edit)
+    assert desk.command("--backup=wrong", option, "--watch=1", database=database) == "database-differs"
 
 
 def test_a_refusal_in_standby_changes_nothing(desk):

@@ -1,6 +1,7 @@
 """The file of `compare`'s findings, from which the operator copies those that a hand-back may go on despite.
 
 Each finding has a line. Like ones stand under a heading, whose digest makes it a signature for exactly those.
+A heading is written as a comment, so that a copy from which a line was deleted never signs for that line.
 """
 
 import hashlib
@@ -20,7 +21,7 @@ _TITLE = "# Rollcall's findings, format 1."
 _ADVICE = (
     f"{_TITLE} A released daemon may make the machine follow the database in each of these.",
     "# Mend them. Or copy the lines that you accept into a file, for `rollcall handback --accept`.",
-    '# A line that begins with "all" accepts exactly those that are indented below it.',
+    '# To accept all that stand under a heading, copy that alone, without its "#".',
 )
 _MAX_BYTES = 1 << 30
 _ANY_COLUMN = {name for names in COLUMNS.values() for name in names}
@@ -63,7 +64,7 @@ def write(found: Collection[Difference], path: Path) -> None:
     """Writes every finding, in place of an earlier such file."""
     lines = [*_ADVICE]
     for heading, alike in _by_heading(found).items():
-        lines += [heading, *(f"    {line}" for line in sorted(alike))] if len(alike) > 1 else alike
+        lines += [f"# {heading}", *(f"    {line}" for line in sorted(alike))] if len(alike) > 1 else alike
     with staged_file(path, _TITLE.encode()) as staged:
         staged.write_text("".join(f"{line}\n" for line in lines), "utf-8")
 
@@ -82,6 +83,8 @@ def read_accepted(path: Path, written: Path) -> set[str]:
 
 
 def unsigned(found: Collection[Difference], accepted: Collection[str]) -> list[Difference]:
-    """Returns the findings that no accepted line covers."""
-    groups = (alike for heading, alike in _by_heading(found).items() if heading not in accepted)
+    """Returns the findings that no accepted line covers. A heading yields to any of its own lines."""
+    groups = (
+        alike for heading, alike in _by_heading(found).items() if heading not in accepted or alike.keys() & accepted
+    )
     return [each for alike in groups for line, each in alike.items() if line not in accepted]

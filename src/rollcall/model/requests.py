@@ -295,8 +295,11 @@ class HandBack(Act, frozen=True, kw_only=True):
     watch_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_S)] = WATCH_S  # For each batch.
     despite: After = 0  # The `index` of the stop that the operator has seen, if it has stopped.
     stay: bool = False  # Do not return to standby.
-    compared: After = 0  # The log position at which the database matched. A host that has changed since stays held.
-    control_plane: Literal["", "openstack", "script"] = ""  # With one, the release goes on only by `ControlPlaneSays`.
+    # These are unset by default, so that a request of 0.6.0 keeps the digest that is stored for it.
+    # The log position at which the database matched. A host that has changed since stays held.
+    compared: After | msgspec.UnsetType = msgspec.UNSET
+    # With one, the release goes on only by `ControlPlaneSays`.
+    control_plane: Literal["", "openstack", "script"] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ControlPlaneSays(Act, frozen=True, kw_only=True):

@@ -47,8 +47,9 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
     hosts = batches.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, permit.kept)))
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
-    ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, what.compared))
-    if what.control_plane:
+    compared = what.compared if isinstance(what.compared, int) else 0
+    ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, compared))
+    if isinstance(what.control_plane, str) and what.control_plane:
         closed, known = {*hosts, *handing_back.left(world)}, sorted(world.topology.hosts)
         aliases = {host: names for host in known if (names := handing_back.aliases(world, machines, host))}
         opened = [host for host in known if host not in closed]  # An earlier release may have been cut short.
