@@ -55,11 +55,14 @@ The lab's guest is a boot sector of 33 bytes, which turns its machine off at a k
 | Checksums of the columns that only a request changes, against those at the command's start | Taken, for neutron and cinder. It reads every port and address once |
 
 An answer covers one thing up to one position of the log. So a customer's stop and start excuse no later stop by the daemon, and a new leader needs no memory.
+At first each question still reached back to the batch's beginning, so an exact script found the customer's first stop again, as an independent tester (a model) showed.
+Now it reaches back only to the thing's last change that had a cause. nova's actions get 20 s more, for clocks and reports.
 
 ## Changes before a host's turn
 
 Refusing at the command's start would have missed the hours that a host waits. So the leader looks just before each batch, from the position of the comparison.
 Only a net change of a guest's columns counts, and it keeps only that machine held.
+The first version took every blank for a column that the host could not see, and so missed a port that was plugged into a VM or taken from one.
 
 ## Costs
 

@@ -14,7 +14,7 @@ class Plane:
 
     def __init__(self):
         self.closed, self.silent, self.requested, self.questions = set(), set(), set(), []
-        self.is_down, self.has_started = False, True
+        self.is_down, self.has_started, self.windows = False, True, []
 
     def _reach(self):
         if self.is_down:
@@ -41,6 +41,7 @@ class Plane:
     def asked_for(self, duties):
         self._reach()
         self.questions += duties.questions
+        self.windows += map(duties.within_s, duties.questions)
         return {each.id for each in duties.questions if self.requested.intersection(each.vms)}
 
 

@@ -90,6 +90,16 @@ def test_a_host_that_has_changed_since_the_comparison_stays_held(when):
     assert "vm guest: power stopped -> running" in desk.finish().left["hv01"] and desk.held == {"hv01"}
 
 
+@pytest.mark.parametrize("sides", [({"vm": ""}, {}), ({}, {"vm": ""}), ({}, {"link_down": "true"})])
+def test_so_does_one_whose_port_was_plugged_unplugged_or_cut(sides):
+    desk, (old, new) = Incident(1), (port(**each) for each in sides)
+    desk.tell("hv00", guest() | old)
+    compared = desk.state.index
+    desk.tell("hv00", new, old)
+    desk.hand_back(compared=compared)
+    assert "port p" in desk.finish().left["hv00"]
+
+
 @pytest.mark.parametrize("change", ["undone", "the guest's own", "a column that is no longer seen"])
 def test_but_not_for_what_leaves_the_database_right(change):
     desk = Incident(1)

@@ -116,6 +116,18 @@ def test_a_request_excuses_its_own_change_and_no_later_one(desk, restarts):
     assert desk.finish().stop.evidence == [f"{host}: vm on-{host}: power running -> stopped"]
 
 
+def test_a_question_reaches_back_only_to_the_last_change_that_had_a_cause(desk):
+    host = watching(desk)
+    desk.plane.requested = {f"on-{host}"}
+    desk.work(10)
+    desk.stop_vm(host)
+    desk.work(4)
+    start_vm(desk, host)
+    desk.work(3)
+    first, second = desk.plane.windows
+    assert first >= 10 and 4 <= second <= 7
+
+
 def test_a_request_excuses_nothing_of_another_vm(desk):
     host = watching(desk)
     desk.plane.requested = {"new"}

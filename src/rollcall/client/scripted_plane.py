@@ -43,8 +43,11 @@ class ScriptedPlane:
 
     def asked_for(self, duties: Duties) -> set[str]:
         numbered = {str(number): each for number, each in enumerate(duties.questions, 1)}
-        further = {"within_s": round(duties.changes_age_s) + 1}
-        asked = (msgspec.structs.asdict(each) | further | {"id": number} for number, each in numbered.items())
+        asked = (
+            {name: value for name, value in msgspec.structs.asdict(each).items() if name not in ("index", "since")}
+            | {"id": number, "within_s": round(duties.within_s(each)) + 1}
+            for number, each in numbered.items()
+        )
         known = self._run("asked", (msgspec.json.encode(each).decode() for each in asked))
         return {each.id for number, each in numbered.items() if number in known}
 

@@ -40,6 +40,7 @@ class Question(View, kw_only=True):
     fields: list[str]  # The columns and attributes that have differed.
     members: list[str]  # The addresses that have joined or left a group that its firewall names.
     words: str
+    since: float = 0  # By the store's clock, when the thing last changed with a cause. No earlier request counts.
 
 
 class Duties(View, kw_only=True):
@@ -59,6 +60,11 @@ class Duties(View, kw_only=True):
     at_work: bool  # The control plane has said that all are, in this attempt.
     is_ending: bool  # The watch is over, and awaits the word that they have been throughout.
     aliases: dict[str, list[str]]  # For the hosts above: further names that the control plane may know them by.
+    now: float  # By the store's clock.
+
+    def within_s(self, question: Question) -> float:
+        """Returns how lately a request must have been made, or at work, to have caused the change."""
+        return min(self.changes_age_s, self.now - question.since) if question.since else self.changes_age_s
 
 
 class HandBack(View, kw_only=True):

@@ -36,7 +36,9 @@ def first(server, columns, source):
 def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True):
     about = {"table": table, "row": row, "change": change, "fields": [*fields], "members": [*members], "vms": [*vms]}
     question = Question(id="q", index=1, host="hv1", words="", **about)
-    return bool(plane.asked_for(SimpleNamespace(questions=[question], changes_age_s=100, is_released=is_released)))
+    duties = SimpleNamespace(questions=[question], changes_age_s=1500, is_released=is_released)
+    duties.within_s = lambda _: 100
+    return bool(plane.asked_for(duties))
 
 
 @pytest.mark.parametrize("before", [(0, "NULL"), (0, "'a note'"), (0, "''"), (1, "'broken'"), (1, "NULL")])
@@ -72,6 +74,7 @@ def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):
         ("start stop:by-nova", {}, "changed", False),
         ("stop:by-nova delete", {}, "gone", True),
         ("stop:long-ago", {}, "changed", False),
+        ("stop:spent", {}, "changed", False),
         ("stop", {}, "gone", False),
         ("stop", {"power": "running"}, "changed", False),
         ("lock attach_volume", {}, "changed", False),
@@ -82,7 +85,7 @@ def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):
 def test_only_a_users_recent_request_for_such_a_change_excuses_it(server, plane, actions, row, change, excused):
     (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
     for action, _, how in (each.partition(":") for each in actions.split()):
-        user, age_s = "NULL" if how == "by-nova" else "'ana'", 1000 if how == "long-ago" else 10
+        user, age_s = "NULL" if how == "by-nova" else "'ana'", {"spent": 1000, "long-ago": 2000}.get(how, 10)
         values = f"'{vm}', '{action}', {user}, UTC_TIMESTAMP() - INTERVAL {age_s} SECOND"
         run(server, f"INSERT INTO nova.instance_actions (instance_uuid, action, user_id, created_at) VALUES ({values})")
     row = {"vm": vm, "power": "stopped"} | row

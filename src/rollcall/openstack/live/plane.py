@@ -52,7 +52,7 @@ class OpenStack:
         vms = {vm for question in duties.questions for vm in question.vms}
         servers = requests.read_servers(self._databases, vms, duties.changes_age_s)
         self._ended -= {vm for vm in vms if servers[vm].requests}
-        found = {each.id for each in duties.questions if self._is_novas_answer(each, servers, duties.is_released)}
+        found = {each.id for each in duties.questions if self._is_novas_answer(each, servers, duties)}
         needs = {each.id: list(_needs(each)) for each in duties.questions if each.id not in found}
         records = {record for wanted in needs.values() for choice in wanted for record in choice}
         edited = {
@@ -62,17 +62,20 @@ class OpenStack:
         }
         return found | {id for id, wanted in needs.items() if wanted and all(map(edited.intersection, wanted))}
 
-    def _is_novas_answer(self, question: Question, servers: dict[str, requests.Server], is_released: bool) -> bool:
+    def _is_novas_answer(self, question: Question, servers: dict[str, requests.Server], duties: Duties) -> bool:
         """Returns whether nova was asked for it, had no part in it, or will find the held VM as it has it."""
         if question.table == "vms" and question.change == "changed" and requests.columns_changed(question) == {"power"}:
             server = servers[vm := question.row["vm"]]
-            if not is_released and server.state == _STATES.get(question.row["power"]):
+            if not duties.is_released and server.state == _STATES.get(question.row["power"]):
                 return True
             if question.row.get(STOPPED_BY) == ORDERLY and server.state == "active" and server.is_untouched:
                 self._ended.add(vm)
                 return True
         ended = ["stop"] * (not self._ended.isdisjoint(question.vms) and "power" not in question.fields)
-        actions = (*ended, *(action for vm in question.vms for action in servers[vm].requests))
+        actions = (
+            *ended,
+            *(action for vm in question.vms for action in servers[vm].asked_within(duties.within_s(question))),
+        )
         return any(requests.explains(action, question) for action in actions)
 
 

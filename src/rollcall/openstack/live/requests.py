@@ -11,7 +11,7 @@ from rollcall.model.handback import Question
 from rollcall.model.tables import COLUMNS
 from rollcall.openstack.live.databases import LiveDatabases, among
 
-_SKEW_S = 5  # Between the clocks of nova's hosts and its database's.
+_SLACK_S = 20  # For the clocks of nova's hosts and its database, and for a report's way to the store.
 # nova defines the domain anew for these, here or on another host, or removes it.
 _REBUILDING = {
     *("create", "delete", "restore", "start", "reboot", "rebuild", "evacuate", "rescue", "unrescue", "resume"),
@@ -31,8 +31,13 @@ class Server:
     """What nova has of one VM."""
 
     state: str = ""  # Empty if it is deleted, or busy with a task.
-    requests: list[str] = field(default_factory=list)  # The recent ones, since nova last acted by itself.
+    # The recent ones since nova last acted by itself, each with how long ago it was last at work.
+    requests: list[tuple[str, int]] = field(default_factory=list)
     is_untouched: bool = True  # It has no recent action at all.
+
+    def asked_within(self, seconds: float) -> list[str]:
+        """Returns the actions that were at work in this last while."""
+        return [action for action, age_s in self.requests if age_s <= seconds + _SLACK_S]
 
 
 def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float) -> dict[str, Server]:
@@ -43,21 +48,21 @@ def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float
         found[vm].state = state
         present.add(vm)
         busy |= {vm} if task else set()
-    is_recent = f"COALESCE(updated_at, created_at) >= UTC_TIMESTAMP() - INTERVAL {round(within_s) + _SKEW_S} SECOND"
+    idle = "TIMESTAMPDIFF(SECOND, COALESCE(updated_at, created_at, '1970-01-01'), UTC_TIMESTAMP())"
     source = f"instance_actions WHERE {among('instance_uuid', vms)} ORDER BY id"
-    actions = databases.select("nova", ["instance_uuid", "action", "user_id", is_recent], source)
+    actions = databases.select("nova", ["instance_uuid", "action", "user_id", idle], source)
     latest = {row[0]: row for row in actions}
     for row in actions:
-        vm, action, user, recent = row
-        if recent == "1" or (vm in busy and row is latest[vm]):
-            found[vm].requests = [*found[vm].requests, action] if user else []
+        vm, action, user, idle_s = row
+        if (age_s := 0 if vm in busy and row is latest[vm] else int(idle_s)) <= within_s + _SLACK_S:
+            found[vm].requests = [*found[vm].requests, (action, age_s)] if user else []
             found[vm].is_untouched = False
     for vm in found.keys() - present:  # nova destroys such a guest with no action of its own.
-        found[vm].requests = [action for action in found[vm].requests if action == "delete"]
+        found[vm].requests = [each for each in found[vm].requests if each[0] == "delete"]
     # The API deletes a server on a host that is down with no action. Only a request sets this.
     source = f"instance_mappings WHERE queued_for_delete AND {among('instance_uuid', vms)}"
     for (vm,) in databases.select("nova_api", ["instance_uuid"], source):
-        found[vm].requests.append("delete")
+        found[vm].requests.append(("delete", 0))
     return found
 
 

@@ -27,4 +27,4 @@ def ask(world: World, release: Release, watch: Watch, changes: list[Change]) -> 
     due = [each for each in changes if each.thing not in denied][:_MOST_AT_ONCE]
     if release.causes.questions or not due:
         return None
-    return Ruling([effects.CausesAsked([watch.question(world, each) for each in due])])
+    return Ruling([effects.CausesAsked([watch.question(world, each, release.causes.asked_for) for each in due])])

@@ -50,6 +50,7 @@ def _duties(world: World, release: Release) -> Duties:
         needs_start=bool(first and release.watch_s and not handing_back.has_server(world, first)),
         questions=questions,
         changes_age_s=clock.now(world.state) - (batch.began_at if batch else back.closed_at),
+        now=clock.now(world.state),
         is_released=bool(batch),
         attempt=running.attempt if running else 0,
         daemons=daemons,

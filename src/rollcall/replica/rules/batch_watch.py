@@ -14,13 +14,14 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from rollcall.model.actions import once_stopped
+from rollcall.model.actions import LINK_DOWN, once_stopped
 from rollcall.model.handback import Question
 from rollcall.model.machine import BY_ITSELF, STOPPED_BY, TRANSIENT
 from rollcall.model.made_up import attribute, without_balloon
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts import clock, news
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.row_changes import FIREWALL, Comparer, columns, is_overheard, only_reserves
 from rollcall.replica.rules.world import World
@@ -115,14 +116,9 @@ class Watch:
         return self._without_cause(world, [*self._at_once.values(), *self._lasting.values()], asked_for)
 
     def net(self, world: World, hosts: Collection[str], asked_for: Mapping[str, int]) -> list[Change]:
-        """Returns the guests' things on these hosts that are now otherwise. A blank column says nothing."""
+        """Returns the guests' things on these hosts that are now otherwise."""
         changes = [each for each in self._at_once.values() if each.thing.host in hosts]
-        return [
-            each
-            for each in self._without_cause(world, changes, asked_for)
-            if bool(each.old) != bool(each.new)
-            or any(a and b and a != b for a, b in zip((each.old or ())[:-1], each.new or (), strict=False))
-        ]
+        return [each for each in self._without_cause(world, changes, asked_for) if _is_otherwise(each)]
 
     def _without_cause(self, world: World, changes: list[Change], asked_for: Mapping[str, int]) -> list[Change]:
         for change in changes:
@@ -159,7 +155,7 @@ class Watch:
             return self._comparer.differing(world, table, old, new).in_words()
         return "is gone" if old else "is new" if new and not (table == "ips" and only_reserves(world, new)) else ""
 
-    def question(self, world: World, change: Change) -> Question:
+    def question(self, world: World, change: Change, asked_for: Mapping[str, int]) -> Question:
         """Returns the change as the control plane is asked about it."""
         (host, table, _), old = change.thing, change.old
         rows = [state.row for state in _others(change)] + [change.new]
@@ -167,6 +163,8 @@ class Watch:
         rules = {address for each in differing for _, address in each.rules}
         rules = rules if len(rules) <= _MAX_MEMBERS else {""}  # So many are a change of the firewall itself.
         fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
+        # Attributes are read less often, and may trail a request that has ended.
+        spent = asked_for.get(change.thing.id, 0) if change.thing in self._at_once else 0
         return Question(
             id=change.thing.id,
             index=change.states[-1].position,
@@ -180,6 +178,7 @@ class Watch:
             ),
             members=sorted(rules - {""}),
             words=change.words,
+            since=clock.now(world.state) - clock.age_s(world.state, spent) if spent else 0,
         )
 
 
@@ -187,6 +186,16 @@ def _others(change: Change) -> list[_State]:
     """Returns the states that count at once."""
     states = change.states if change.thing.table in OF_GUESTS else ()
     return [state for state in states if columns(state.row) != columns(change.old)]
+
+
+def _is_otherwise(change: Change) -> bool:
+    """Returns whether it differs now, in more than a column that the host could not see then or cannot now."""
+    table, old, new = change.thing.table, change.old, change.new
+    if not (old and new):
+        return bool(old or new)
+    unseen = {*blanks.lacking(table, old), *blanks.lacking(table, new)}
+    sides = zip((*COLUMNS[table], LINK_DOWN), columns(old) or (), columns(new) or (), strict=True)
+    return any(before != after and name not in unseen for name, before, after in sides)
 
 
 def _shut_itself_down(old: Row | None, new: Row | None) -> bool:
