@@ -30,6 +30,14 @@ from rollcall.maps.verified import write_verified
 at = Path(sys.argv[1])
 print(write_verified(read_map(at / "map.sql"), at / "dump", lambda: at, at / "repair", Ed25519PrivateKey.generate())[1])
 """
+REHEARSE = """
+import sys
+from pathlib import Path
+from rollcall.maps.mapfile import read_map
+from rollcall.maps.rehearsal import rehearse
+at = Path(sys.argv[1])
+print(rehearse(read_map(at / "map.sql"), at / "dump", at, at / "dump", None))
+"""
 VMS_OF_A_SUBNET, DARK_HOSTS = 120, 40
 TABLES = {
     "hosts": "host kind rack",
@@ -82,6 +90,8 @@ def fill(server, vms, hosts, subnets):
             app.run(f"INSERT INTO {table} VALUES {', '.join(values[at : at + 5000])}")
     app.run("UPDATE counters SET last_id = ?", vms)
     app.run("COMMIT")
+    app.run("ANALYZE TABLE servers" if app.engine == "mysql" else "ANALYZE")
+    app.resize(1, 2)  # Which sums the sizes on each node.
     if app.engine == "postgresql":
         app.run("SELECT setval('customers_id_seq', ?), setval('nodes_id_seq', ?)", vms, hosts)
 
@@ -117,6 +127,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("engine", choices=servers.ENGINES)
     parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--rehearsal", action="store_true", help="time the nightly one, with the dump as --earlier too")
     options = parser.parse_args()
     vms, hosts = int(120_000 * options.scale), int(4000 * options.scale)
     with tempfile.TemporaryDirectory() as name, servers.installed(options.engine):
@@ -126,7 +137,7 @@ def main():
         write_export(folder, vms, vms * 21 // 20, hosts)
         hosting.map_for(options.engine, folder)
         began, most = time.monotonic(), 0
-        with psutil.Popen([sys.executable, "-c", REPAIR, folder]) as process:
+        with psutil.Popen([sys.executable, "-c", REHEARSE if options.rehearsal else REPAIR, folder]) as process:
             while process.poll() is None:
                 with suppress(psutil.NoSuchProcess):
                     family = process, *process.children(recursive=True)

@@ -144,3 +144,5 @@ def test_each_wrong_map_fails_and_the_right_one_then_passes(night):
             missed[name] = said
     assert not missed, "\n\n".join(f"{name}:\n{said}" for name, said in missed.items())
     assert night(code=0)["result"] == "ok"
+    check = night("rc_released", "(SELECT * FROM rc_withheld WHERE false)", code=0)
+    assert check["result"] == "warning" and "no later repair can release" in check["evidence"][0]

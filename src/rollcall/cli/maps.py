@@ -56,9 +56,8 @@ def try_map(client: "Client", map: Path, dumps: list[Path], earlier: Path | None
             passed = rehearse(read_map(map), dump, Path(scratch), earlier, judge)
         except (BadInput, Refused) as error:
             return trial_note(False, error.message, error.evidence)
-    return trial_note(
-        True, "the repair verifies" + ", but some of it is unproven" * bool(passed.unproven), passed.unproven
-    )
+    summary = "the repair verifies" + ", but some of it is unproven" * bool(passed.unproven)
+    return trial_note(True, summary, passed.unproven, has_gaps=bool(passed.unproven))
 
 
 @app.callback()

@@ -58,7 +58,7 @@ def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.T
         raise Refused("Another backup has taken this one's place.", code="other-backup")
 
 
-def trial_note(verified: bool, summary: str, evidence: list[str]) -> NoteTrial:
+def trial_note(verified: bool, summary: str, evidence: list[str], *, has_gaps: bool = False) -> NoteTrial:
     """Returns how a trial of the repair has ended, as the store takes it."""
     summary, *evidence = (one_line(line)[:MAX_TEXT] for line in (summary, *evidence[:MAX_EVIDENCE]))
-    return NoteTrial(verified=verified, summary=summary, evidence=evidence)
+    return NoteTrial(verified=verified, summary=summary, evidence=evidence, has_gaps=has_gaps)

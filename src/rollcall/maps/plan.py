@@ -115,8 +115,8 @@ class _Planner:
         vms = self._dump.rows["vms"]
         open = {id for id, vm in vms.items() if self._fact("vms", id)["state"] == "unknown" and not uuid_of(vm)}
         macs = {digits(port["mac"]): port["vm"] for port in self._dump.rows["ports"].values() if port["vm"] in open}
-        domains = {vms[id]["domain"]: id for id in open}
-        found = {vm["vm"]: domains[vm["domain"]] for vm in self._facts("vms") if vm["domain"] in domains.keys() - {""}}
+        domains = {vms[id]["domain"]: id for id in open if vms[id]["domain"]}
+        found = {vm["vm"]: domains[vm["domain"]] for vm in self._facts("vms") if vm["domain"] in domains}
         ports = self._facts("ports") if macs else ()
         found |= {
             port["vm"]: macs[digits(port["mac"])] for port in ports if port["mac"] and digits(port["mac"]) in macs

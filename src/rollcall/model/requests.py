@@ -271,6 +271,7 @@ class NoteTrial(Act, frozen=True, kw_only=True):
     verified: bool
     summary: Id
     evidence: Annotated[list[Text], Meta(max_length=MAX_EVIDENCE)] = []
+    has_gaps: bool = False  # It verifies, but the evidence lists what it could not try.
 
 
 class RollCall(Act, frozen=True, kw_only=True):

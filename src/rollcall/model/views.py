@@ -156,12 +156,13 @@ class Sample(View, kw_only=True):
 
 
 class Trial(View, kw_only=True):
-    """Of OpenStack's repair."""
+    """Of the repair."""
 
     at: float  # Unix time.
     verified: bool
     summary: str
     evidence: list[str]
+    has_gaps: bool = False  # As in `NoteTrial`.
 
 
 class Status(View, kw_only=True):

@@ -114,10 +114,11 @@ def _repair(world: World, now: float) -> list[Check]:
         never = Check(name="repair", result="warning", detail="never tried: run `rollcall readiness --dump DUMP`")
         return [never] * world.state.backup.is_a_dump
     age_s = max(now - trial.at, 0)
+    is_weak = trial.has_gaps or age_s > TRIAL_LASTS_S
     return [
         Check(
             name="repair",
-            result="failed" if not trial.verified else "warning" if age_s > TRIAL_LASTS_S else "ok",
+            result="failed" if not trial.verified else "warning" if is_weak else "ok",
             detail=f"{trial.summary} ({age_s / 3600:,.1f} h ago)",
             evidence=trial.evidence,
         )

@@ -165,6 +165,8 @@ def on_drift(world: World, what: requests.OnDrift, who: str, why: str, ruling: R
 
 
 def note_trial(world: World, what: requests.NoteTrial, ruling: Ruling) -> Result:
-    trial = Trial(at=world.state.at, verified=what.verified, summary=what.summary, evidence=what.evidence)
+    trial = Trial(
+        at=world.state.at, verified=what.verified, summary=what.summary, evidence=what.evidence, has_gaps=what.has_gaps
+    )
     ruling.effects.append(effects.Tried(trial))
-    return f"Tried OpenStack's repair: {what.summary}", 0
+    return f"Tried the repair: {what.summary}", 0
