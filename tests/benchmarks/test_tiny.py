@@ -47,6 +47,7 @@ LONG = {
     "gaps": ["gaps 10 100"],
     "large_hosts": ["large_hosts"],
     "namespaces": ["namespaces power --scale 0.01 --seed 1 --setup 15 --out TMP/out"],
+    "mapped_repair": ["mapped_repair sqlite --scale 0.05", "mapped_repair sqlite --scale 0.05 --rehearsal"],
     "overload": ["overload reads --seconds 5 --logs TMP/logs"],
     "ovn_repair": ["ovn_repair 200 TMP/ovn"],
     "point_reads": ["point_reads 100"],
