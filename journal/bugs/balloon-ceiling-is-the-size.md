@@ -24,3 +24,12 @@ That a real driver sets it at once is from reading QEMU and Linux, since the lab
 A transient guest with no driver that has grown since the backup gets its old size.
 
 **Tests.** tests/ledger/test_what_was_sold.py, and `test_a_balloon_may_move_and_its_ceiling_may_not` in tests/handback/test_batches.py.
+
+## The first fix asked too often
+
+It asked each guest with no driver every 30 s. On a starved machine the lab of a hold beside a hung guest then outlasted those 30 s, and failed. A
+profiler showed why: the agent's own question had taken the hung guest's job lock, so every later scan searched that QEMU's sockets for a
+migration, and one took over 5 s. We had first suspected a call that waits for the lock. The pauses now double.
+
+Reading that code showed a worse fault. While one question hung, no other guest was asked, and each counted as having a driver, and so as sold
+its ceiling. A guest now counts as having none until it has shown one. tests/real/machines/test_balloons.py has both cases.

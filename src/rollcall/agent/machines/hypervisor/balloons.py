@@ -15,12 +15,13 @@ from rollcall.agent.machines.hypervisor import jobs
 from rollcall.agent.machines.hypervisor.domain import Domain
 from rollcall.model.made_up import MAX_RAM
 
-_PATIENCE_S, _ASK_AGAIN_S = 0.5, 30.0
+_PATIENCE_S, _FIRST_PAUSE_S = 0.5, 30.0
 
 
 class Balloons:
     def __init__(self) -> None:
-        self._deaf: dict[str, tuple[bool, float]] = {}  # By UUID: whether it had no driver, and when that was asked.
+        self._due: dict[str, tuple[float, float]] = {}  # By UUID: when to ask again, and the pause before that.
+        self._has_driver: set[str] = set()
         self._call: Future[dict[str, int]] | None = None
 
     def mark(self, handle: libvirt.virDomain, domain: Domain) -> None:
@@ -32,15 +33,21 @@ class Balloons:
             domain.fields[MAX_RAM] = domain.fields["ram_mb"]
 
     def keep(self, uuids: Collection[str]) -> None:
-        self._deaf = {uuid: known for uuid, known in self._deaf.items() if uuid in uuids}
+        self._due = {uuid: due for uuid, due in self._due.items() if uuid in uuids}
+        self._has_driver.intersection_update(uuids)
 
     def _is_deaf(self, handle: libvirt.virDomain, domain: Domain) -> bool:
-        """A driver tells its statistics as it loads. Only one call is open at a time, since QEMU may hang."""
-        is_deaf, asked = self._deaf.get(domain.uuid, (False, None))
-        is_due = asked is None or (is_deaf and time.monotonic() > asked + _ASK_AGAIN_S)
-        if is_due and domain.power == "running" and (not self._call or self._call.done()):
-            self._call = jobs.apart(handle.memoryStats)
+        """Returns whether it has yet to show a driver, which tells its statistics as it loads.
+
+        The call takes the guest's job lock, for good if QEMU hangs. So only one is open at a time, and since a driver
+        loads at boot, each pause is twice the last.
+        """
+        uuid, now = domain.uuid, time.monotonic()
+        due_at, pause_s = self._due.get(uuid, (now, _FIRST_PAUSE_S / 2))
+        is_due = uuid not in self._has_driver and now >= due_at and domain.power == "running"
+        if is_due and (not self._call or self._call.done()):
+            self._call, self._due[uuid] = jobs.apart(handle.memoryStats), (now + 2 * pause_s, 2 * pause_s)
             with contextlib.suppress(TimeoutError, libvirt.libvirtError):
-                is_deaf = not self._call.result(_PATIENCE_S).get("last_update")
-                self._deaf[domain.uuid] = is_deaf, time.monotonic()
-        return is_deaf
+                if self._call.result(_PATIENCE_S).get("last_update"):
+                    self._has_driver.add(uuid)
+        return uuid not in self._has_driver
