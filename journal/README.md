@@ -24,6 +24,9 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [what-ends-with-an-incident](what-ends-with-an-incident.md) | What ends with an incident |
 | [contradictions](contradictions.md) | Where the manual contradicted itself or the product, which side was wrong? |
 | **The rules of evidence** | |
+| [who-can-know-it](who-can-know-it.md) | When a machine and the backup both have a value, which counts? |
+| [ids-need-an-era](ids-need-an-era.md) | Why is a request id with no era turned down? |
+| [record-of-steps](record-of-steps.md) | How does a host show that it still knows its queue? |
 | [claims-and-verdicts](claims-and-verdicts.md) | How can an answer not depend on the order of reports? **Partly replaced** by the entries below |
 | [moved-hosts](moved-hosts.md) | Which hosts exist, and where may a silent one be? |
 | [address-spaces](address-spaces.md) | What makes two addresses the same one? |
@@ -38,6 +41,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
 | **The ledger** | |
+| [switches](switches.md) | How does an old entry keep its meaning? |
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
 | [pending-actions](pending-actions.md) | How is no action forgotten that may yet take effect? |
 | [eras](eras.md) | How does a request keep one outcome through a restore that nobody notices? |
@@ -100,6 +104,8 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
+| [handing-back-a-live-cloud](handing-back-a-live-cloud.md) | How is a cloud handed back while customers use it? |
+| [maps](maps.md) | How is any schema repaired? |
 | [standby](standby.md) | What may a standby forget, what is drift, and how does it foretell a rebuild? |
 | [handback](handback.md) | How is a cloud given back, so that a stale database costs one batch and no crash leaves one unwatched? |
 | [agent-bundle](agent-bundle.md) | How does an agent get onto thousands of hosts? |
@@ -114,6 +120,9 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [reading-backups](reading-backups.md) | How are CSV backups read quickly and exactly? |
 | [export-formats](export-formats.md) | How is one archive streamed, and how does it become every export? |
 | **Real systems** | |
+| [security-groups](security-groups.md) | How does the repair get Open vSwitch's groups right, when no host knows a group? |
+| [report-as-data](report-as-data.md) | How does a program learn what a repair doubts? |
+| [whole-readings](whole-readings.md) | How does a repair avoid readings from before the hold? |
 | [naming-addresses](naming-addresses.md) | How do sources that see different things agree on an address's key? |
 | [what-a-source-cannot-see](what-a-source-cannot-see.md) | What should a source say about what it does not understand? |
 | [creating-domains](creating-domains.md) | How is a VM created so that its outcome is never wrong? |
@@ -138,6 +147,8 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [containers](containers.md) | How does an agent read a cloud that runs in containers? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
+| [gate-on-work](gate-on-work.md) | What stops a fix from slowing the store unnoticed? |
+| [invariants](invariants.md) | How can the simulator object when a rule for lost history is missing? |
 | [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |
 | [lab-on-current-releases](lab-on-current-releases.md) | How does the lab run today's OpenStack, with OVN and cells? |
 | [quick-ci](quick-ci.md) | How does CI fit into 20 minutes? |

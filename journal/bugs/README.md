@@ -29,6 +29,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [done-step-is-pending-again](done-step-is-pending-again.md)
 - [early-advance-revives-refused](early-advance-revives-refused.md)
 - [early-repeat-makes-a-vm-again](early-repeat-makes-a-vm-again.md)
+- [empty-queue-was-misjudged](empty-queue-was-misjudged.md)
 - [every-record-of-a-step-is-lost](every-record-of-a-step-is-lost.md)
 - [first-witnesses-are-not-awaited](first-witnesses-are-not-awaited.md)
 - [forgetful-host-is-missed](forgetful-host-is-missed.md)
@@ -39,6 +40,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [host-named-late-after-a-restore](host-named-late-after-a-restore.md)
 - [lapse-erases-a-reservation](lapse-erases-a-reservation.md)
 - [lapse-hides-its-binding](lapse-hides-its-binding.md)
+- [lapse-omits-a-queued-binding](lapse-omits-a-queued-binding.md)
 - [lapsed-request-makes-its-vm](lapsed-request-makes-its-vm.md)
 - [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
 - [leads-about-restores](leads-about-restores.md)
@@ -123,6 +125,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [arrival-then-deletion](arrival-then-deletion.md)
 - [arrival-while-agent-down](arrival-while-agent-down.md)
 - [arrival-while-down](arrival-while-down.md)
+- [created-vm-leaves-before-a-scan](created-vm-leaves-before-a-scan.md)
 - [deleted-after-an-abort](deleted-after-an-abort.md)
 - [deleted-vm-stays-moving](deleted-vm-stays-moving.md)
 - [departure-lost-in-restart](departure-lost-in-restart.md)
@@ -208,6 +211,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [pools-forgotten](pools-forgotten.md)
 - [queue-offers-anothers-vm](queue-offers-anothers-vm.md)
 - [rack-decision-takes-moved-host](rack-decision-takes-moved-host.md)
+- [readiness-ends-at-the-rebuild](readiness-ends-at-the-rebuild.md)
 - [ready-but-declined](ready-but-declined.md)
 - [ready-but-no-address](ready-but-no-address.md)
 - [refused-after-it-was-built](refused-after-it-was-built.md)
@@ -224,10 +228,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [silent-dhcp-server](silent-dhcp-server.md)
 - [silent-former-client](silent-former-client.md)
 - [silent-keepers-are-not-awaited](silent-keepers-are-not-awaited.md)
-- [unknown-in-a-complete-subnet](unknown-in-a-complete-subnet.md)
 - [silent-registrar-revives-address](silent-registrar-revives-address.md)
 - [start-beside-dark-storage](start-beside-dark-storage.md)
 - [step-done-unseen](step-done-unseen.md)
+- [stopped-vm-is-written-off](stopped-vm-is-written-off.md)
 - [subnet-absent-with-its-registrar](subnet-absent-with-its-registrar.md)
 - [suspended-roster-blocks-cabled-racks](suspended-roster-blocks-cabled-racks.md)
 - [tgtd-forgets](tgtd-forgets.md)
@@ -235,6 +239,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unbuilt-reservation-reads-created](unbuilt-reservation-reads-created.md)
 - [undescribed-subnet-overlaps](undescribed-subnet-overlaps.md)
 - [unexport-under-unsure-guest](unexport-under-unsure-guest.md)
+- [unknown-in-a-complete-subnet](unknown-in-a-complete-subnet.md)
 - [unnamed-disk-after-tgt-restart](unnamed-disk-after-tgt-restart.md)
 - [unsure-dhcp-server](unsure-dhcp-server.md)
 - [unsure-hides-addresses](unsure-hides-addresses.md)
@@ -261,6 +266,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [held-address-reads-absent](held-address-reads-absent.md)
 - [hold-hides-an-addresses-port](hold-hides-an-addresses-port.md)
 - [hosts-holds-miss-the-backups-subnet](hosts-holds-miss-the-backups-subnet.md)
+- [image-is-a-second-volume](image-is-a-second-volume.md)
 - [leftovers-miss-a-holder](leftovers-miss-a-holder.md)
 - [local-volume-reads-absent](local-volume-reads-absent.md)
 - [mapped-range-never-ends](mapped-range-never-ends.md)
@@ -282,6 +288,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [relay-answers-late](relay-answers-late.md)
 - [renamed-volume-loses-its-export](renamed-volume-loses-its-export.md)
 - [renaming-takes-back-a-read](renaming-takes-back-a-read.md)
+- [replaced-card-gets-the-old-port](replaced-card-gets-the-old-port.md)
 - [resolve-in-overlapping-subnets](resolve-in-overlapping-subnets.md)
 - [resolve-lapses-half-way](resolve-lapses-half-way.md)
 - [resolve-unbinds-under-another-id](resolve-unbinds-under-another-id.md)
@@ -306,6 +313,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## An agent misread its machine, or acted wrongly on it
 
 - [addresses-a-definition-names](addresses-a-definition-names.md)
+- [balloon-ceiling-is-the-size](balloon-ceiling-is-the-size.md)
 - [built-card-keeps-its-first-mac](built-card-keeps-its-first-mac.md)
 - [built-guest-passes-for-filtered](built-guest-passes-for-filtered.md)
 - [built-vm-resumes-stale-memory](built-vm-resumes-stale-memory.md)
@@ -319,6 +327,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [created-vm-leases](created-vm-leases.md)
 - [created-vm-saved-volume](created-vm-saved-volume.md)
 - [created-vm-serial](created-vm-serial.md)
+- [daemons-under-a-real-systemd](daemons-under-a-real-systemd.md)
 - [data-file-at-a-start](data-file-at-a-start.md)
 - [data-file-at-an-exit](data-file-at-an-exit.md)
 - [delete-erases-the-tpm](delete-erases-the-tpm.md)
@@ -372,6 +381,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [novas-data-file](novas-data-file.md)
 - [novas-disk-on-a-file-server](novas-disk-on-a-file-server.md)
 - [numa-template-sets-the-memory](numa-template-sets-the-memory.md)
+- [one-odd-guest-or-image-blinds-its-agent](one-odd-guest-or-image-blinds-its-agent.md)
 - [open-target-kept-its-volume](open-target-kept-its-volume.md)
 - [ovn-address-with-prefix](ovn-address-with-prefix.md)
 - [ovn-cut-off-follower](ovn-cut-off-follower.md)
@@ -392,6 +402,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rbd-image-in-use-reads-absent](rbd-image-in-use-reads-absent.md)
 - [ready-though-it-cannot-hold](ready-though-it-cannot-hold.md)
 - [refused-create-keeps-address](refused-create-keeps-address.md)
+- [released-nova-erases-base-images](released-nova-erases-base-images.md)
 - [remote-volume-taken-as-raw](remote-volume-taken-as-raw.md)
 - [reserved-address-is-leased](reserved-address-is-leased.md)
 - [running-data-file](running-data-file.md)
@@ -441,6 +452,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backend-guessed-by-majority](backend-guessed-by-majority.md)
 - [cache-loses-dhcp-and-floating-ips](cache-loses-dhcp-and-floating-ips.md)
 - [cdrom-volume-made-read-only](cdrom-volume-made-read-only.md)
+- [clustered-cinder-loses-newer-volumes](clustered-cinder-loses-newer-volumes.md)
 - [custom-resource-is-given-twice](custom-resource-is-given-twice.md)
 - [dark-hosts-port-regains-a-rule](dark-hosts-port-regains-a-rule.md)
 - [deleted-members-range-returns](deleted-members-range-returns.md)
@@ -458,8 +470,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [held-volumes-owner-is-not-named](held-volumes-owner-is-not-named.md)
+- [host-settings-lock-every-newer-vm](host-settings-lock-every-newer-vm.md)
 - [hybrid-firewall-hides-pairs](hybrid-firewall-hides-pairs.md)
 - [hypervisors-dhcp-loses-its-address](hypervisors-dhcp-loses-its-address.md)
+- [idle-groups-deleted-rule-returns](idle-groups-deleted-rule-returns.md)
 - [lifted-lock-keeps-its-reason](lifted-lock-keeps-its-reason.md)
 - [link-local-hop-refused](link-local-hop-refused.md)
 - [locked-vms-port-is-unnamed](locked-vms-port-is-unnamed.md)
@@ -473,6 +487,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [newer-rule-for-an-empty-group-is-lost](newer-rule-for-an-empty-group-is-lost.md)
 - [newer-subnet-loses-its-settings](newer-subnet-loses-its-settings.md)
 - [newer-vm-loses-its-topology](newer-vm-loses-its-topology.md)
+- [novas-copies-lag-behind-neutron](novas-copies-lag-behind-neutron.md)
+- [old-ports-keep-stale-statuses](old-ports-keep-stale-statuses.md)
 - [old-rebuild-passes-for-new](old-rebuild-passes-for-new.md)
 - [old-unshelving-locks](old-unshelving-locks.md)
 - [one-joiner-holds-a-large-group](one-joiner-holds-a-large-group.md)
@@ -555,6 +571,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 - [added-subnet-outranks-backups](added-subnet-outranks-backups.md)
 - [audit-drops-records](audit-drops-records.md)
+- [backslash-escapes](backslash-escapes.md)
 - [backup-from-the-future](backup-from-the-future.md)
 - [backup-hides-its-limits](backup-hides-its-limits.md)
 - [backup-of-hosts-replaces-an-export](backup-of-hosts-replaces-an-export.md)
@@ -606,8 +623,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [first-backup-drops-reserved-addresses](first-backup-drops-reserved-addresses.md)
 - [foreign-backup-replaces-an-export](foreign-backup-replaces-an-export.md)
 - [formula-after-a-semicolon](formula-after-a-semicolon.md)
+- [gateway-blocks-the-hand-back](gateway-blocks-the-hand-back.md)
 - [get-names-a-volumes-former-owner](get-names-a-volumes-former-owner.md)
 - [hold-ends-with-its-ports-row](hold-ends-with-its-ports-row.md)
+- [ironic-drops-its-controller](ironic-drops-its-controller.md)
 - [kept-back-misspelt](kept-back-misspelt.md)
 - [late-unexport-cuts-off-a-new-vm](late-unexport-cuts-off-a-new-vm.md)
 - [left-host-stays-held](left-host-stays-held.md)
@@ -626,9 +645,11 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rebuild-drops-standbys-backup](rebuild-drops-standbys-backup.md)
 - [refused-foreign-backup-replaces-good-one](refused-foreign-backup-replaces-good-one.md)
 - [release-excuses-other-addresses](release-excuses-other-addresses.md)
+- [reports-disagree-with-each-other](reports-disagree-with-each-other.md)
 - [reserved-address-has-no-port](reserved-address-has-no-port.md)
 - [reserved-vm-loses-its-owner](reserved-vm-loses-its-owner.md)
 - [restart-hides-drift](restart-hides-drift.md)
+- [restore-changed-mysqls-collation](restore-changed-mysqls-collation.md)
 - [restore-fails-on-view-with-function](restore-fails-on-view-with-function.md)
 - [restore-takes-a-partial-dump](restore-takes-a-partial-dump.md)
 - [retire-omits-a-newer-backup](retire-omits-a-newer-backup.md)
@@ -637,6 +658,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [shared-address-holders](shared-address-holders.md)
 - [shelved-volume-after-a-standby](shelved-volume-after-a-standby.md)
 - [sites-table-passes-for-an-export](sites-table-passes-for-an-export.md)
+- [sound-dumps-were-refused](sound-dumps-were-refused.md)
 - [spaced-gateway-range](spaced-gateway-range.md)
 - [sql-export-as-a-backup](sql-export-as-a-backup.md)
 - [sqlite-guard-goes-by-generation](sqlite-guard-goes-by-generation.md)
@@ -676,6 +698,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [half-done-delete-loses-last-copy](half-done-delete-loses-last-copy.md)
 - [hand-back-cuts-the-feed](hand-back-cuts-the-feed.md)
 - [hand-back-forgets-a-reservation](hand-back-forgets-a-reservation.md)
+- [hand-back-freezes-a-build](hand-back-freezes-a-build.md)
 - [held-address-judged-by-chance](held-address-judged-by-chance.md)
 - [held-for-after-a-release](held-for-after-a-release.md)
 - [history-that-is-gone](history-that-is-gone.md)
@@ -692,6 +715,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [leads-about-a-new-key](leads-about-a-new-key.md)
 - [leftovers-plan-can-never-run](leftovers-plan-can-never-run.md)
 - [lying-agent](lying-agent.md)
+- [neighbour-cache-stops-the-hand-back](neighbour-cache-stops-the-hand-back.md)
 - [new-bundle-keeps-revoked-certificate](new-bundle-keeps-revoked-certificate.md)
 - [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
@@ -749,6 +773,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [watch-counts-a-dead-daemon](watch-counts-a-dead-daemon.md)
 - [watch-misses-a-second-role](watch-misses-a-second-role.md)
 - [watch-passes-a-cut-link](watch-passes-a-cut-link.md)
+- [watch-passes-before-the-harm](watch-passes-before-the-harm.md)
+- [watch-stops-at-a-repaired-firewall](watch-stops-at-a-repaired-firewall.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
 - [wrong-database-acts-before-the-watch](wrong-database-acts-before-the-watch.md)
 
@@ -869,6 +895,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [match-all-never-ends](match-all-never-ends.md)
 - [much-used-volume](much-used-volume.md)
 - [subnet-ids-are-kept](subnet-ids-are-kept.md)
+- [undescribed-subnets-are-spelt-again](undescribed-subnets-are-spelt-again.md)
 - [wide-rows](wide-rows.md)
 
 ## Slips in commands, code or tests, and unknown causes
@@ -917,6 +944,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [revoked-agent-is-never-told](revoked-agent-is-never-told.md)
 - [second-command-drops-its-options](second-command-drops-its-options.md)
 - [second-hand-back-erases-reports](second-hand-back-erases-reports.md)
+- [true-causes-went-unnamed](true-causes-went-unnamed.md)
 - [two-stories-for-the-operator](two-stories-for-the-operator.md)
 - [volume-of-a-gone-vm-is-not-named](volume-of-a-gone-vm-is-not-named.md)
 - [volume-of-another-project](volume-of-another-project.md)
