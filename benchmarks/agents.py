@@ -47,7 +47,9 @@ def main() -> int:
         command = [sys.executable, "-m", "rollcall", "drill", "--out", out, "--preset", "larkspur"]
         command += ["--script", "quiet", "--keep", *options]
         drill = psutil.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        is_kept = False
         for line in drill.stdout:
+            is_kept |= line.startswith("Every promise")
             if line.startswith(("Agents connected", "Settled after", "VIOLATED", "Every promise", "The drill")):
                 print(line[:100].rstrip(), flush=True)
             if line.startswith("Agents connected"):
@@ -61,7 +63,8 @@ def main() -> int:
                 time.sleep(began + IDLE_S - time.monotonic())
                 show("At rest, µs a second for each agent", before, spent(watched), agents * IDLE_S)
                 drill.send_signal(signal.SIGTERM)
-    return drill.wait()
+    drill.wait()
+    return int(not is_kept)
 
 
 if __name__ == "__main__":
