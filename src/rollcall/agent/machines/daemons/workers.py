@@ -1,0 +1,57 @@
+"""A daemon's workers that lack its name, as those do that it starts anew instead of forking, or that take a title."""
+
+import contextlib
+import os
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass
+from functools import cache
+
+from rollcall.agent.machines import daemon_names, keeper, processes
+from rollcall.agent.machines.processes import Process
+
+
+@dataclass(frozen=True, slots=True)
+class Worker(Process):
+    daemon: str
+
+
+def find(everyone: list[Process], daemons: Mapping[int, str], with_helpers: Collection[str]) -> list[Worker]:
+    """Returns the descendants of these daemons that run their daemon's own executable, and are no guests.
+
+    One that runs another script may serve guests. It is left out if it has a session of its own, or if its daemon is
+    one of those `with_helpers`, whose workers are known to run none."""
+    programs, parent_of = {pid: _executable(pid) for pid in daemons}, cache(processes.parent_of)
+    wanted, found = set(programs.values()) - {""}, []
+
+    def above(pid: int) -> Iterator[int]:
+        seen = {0, pid}  # A number may be given again while we look.
+        while (pid := parent_of(pid)) not in seen:
+            seen.add(pid)
+            yield pid
+
+    for process in everyone if wanted else ():
+        if process.pid in daemons or process.pid == os.getpid() or (own := _executable(process.pid)) not in wanted:
+            continue
+        if daemon := next((pid for pid in above(process.pid) if programs.get(pid) == own), 0):
+            may_serve = daemons[daemon] in with_helpers or _session(process.pid) != _session(daemon)
+            if not ((may_serve and daemon_names.of_daemon(process)) or _is_guest(process.pid, daemon)):
+                found.append(Worker(process.pid, process.arguments, daemons[daemon]))
+    return found
+
+
+def _is_guest(pid: int, daemon: int) -> bool:
+    """Returns whether it is a guest's monitor, or in a container that its daemon is not in."""
+    return keeper.is_guest(pid) or processes.namespace(pid, "pid") != processes.namespace(daemon, "pid")
+
+
+def _executable(pid: int) -> str:
+    """Returns its path, which an upgrade does not change, or nothing if it has ended or is not ours to see."""
+    with contextlib.suppress(OSError):
+        return os.readlink(f"/proc/{pid}/exe").removesuffix(" (deleted)")
+    return ""
+
+
+def _session(pid: int) -> int:
+    with contextlib.suppress(OSError):
+        return os.getsid(pid)
+    return 0
