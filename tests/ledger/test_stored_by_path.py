@@ -4,10 +4,12 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.replica.queries.scopes import Scopes
+from rollcall.replica.rules.grants import owners
 from tests.handback.compared import findings
 from tests.ledger.desk import rows
 from tests.ledger.plain import PLACES, cloud, exported, guest, listed, load, refusal, states, uuid
 from tests.sim.truth import merged
+from tests.standby.nights import Nights
 
 PATH = "volumes/vm-1-disk-0"
 TOLD = {
@@ -61,3 +63,51 @@ def test_one_that_is_reported_later_is_joined_and_the_next_backup_decides_anew()
 @pytest.mark.parametrize("told", [{"volume": "vm-1-disk-0", "source": "other/vm-1-disk-0"}, {"volume": "disk-0"}])
 def test_one_at_another_path_is_another_volume(told):
     assert states(cloud(backup(), st=stored(told)), "volume") == {"7": "absent", told["volume"]: "live"}
+
+
+IMAGES = rows(volumes=[{"volume": f"img{n}", "host": "st", "multiattach": "false", "source": f"p/{n}"} for n in "12"])
+
+
+def two(*places, column="path", ids="78"):
+    own = zip(ids, ("acme", "bolt"), places, strict=True)
+    alike = {"host": "st", "multiattach": "false"}
+    return rows(volumes=[{"volume": id, "project": project, column: place} | alike for id, project, place in own])
+
+
+@pytest.mark.parametrize(("column", "places"), [("path", ["p/1", "p/2"]), ("backend_id", ["img1", "img2"])])
+def test_a_database_that_gives_a_volume_the_image_of_another_does_not_match(column, places):
+    node = rows(hosts=[{"host": "st", "kind": "storage"}])
+    desk = cloud(merged(node, two(*places, column=column)), st=IMAGES)
+    assert findings(desk, PLACES, node, two(*places, column=column)) == {}
+    assert set(findings(desk, PLACES, node, two(*places[::-1], column=column))) == {"volume 7", "volume 8"}
+
+
+@pytest.mark.parametrize("ids", [("5", "6"), ("img2", "img1")])
+def test_nor_does_one_that_gives_the_image_to_another_project_under_another_id(ids):
+    node = rows(hosts=[{"host": "st", "kind": "storage"}])
+    desk = cloud(merged(node, two("p/1", "p/2")), st=IMAGES)
+    assert {"volume 7", "volume 8"} <= set(findings(desk, PLACES, node, two("p/2", "p/1", ids=ids)))
+
+
+def standing_by(images=IMAGES):
+    desk = Nights(two("p/1", "p/2"), hosts=("a", "st"))
+    desk.join("a")
+    desk.join("st", images)
+    return desk
+
+
+@pytest.mark.parametrize(("images", "places"), [(IMAGES, ["", ""]), (IMAGES, ["", "p/2"]), ({}, ["", ""])])
+def test_a_standby_refuses_a_backup_that_has_lost_a_path(images, places):
+    desk = standing_by(images)
+    before = desk.state.backup.id
+    desk.night(two(*places))
+    assert desk.state.backup.id == before and "path" in desk.state.backup.next.lacks[0]
+
+
+@pytest.mark.parametrize(("path", "trust"), [("", True), ("elsewhere/1", False)])
+def test_an_image_stays_its_owners_when_the_next_backup_no_longer_leads_to_it(path, trust):
+    desk = standing_by()
+    desk.night(two(path, "p/2"), trust=trust)
+    assert not desk.state.backup.next
+    desk.rebuild()
+    assert owners.of_volume(desk.world, "img1") == ["acme"]

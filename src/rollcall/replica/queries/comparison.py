@@ -26,7 +26,7 @@ from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.requests.state import Reservation
 from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
-from rollcall.replica.queries import census, diff, readings, reservations, set_apart, shorthand
+from rollcall.replica.queries import census, diff, images, readings, reservations, set_apart, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
 from rollcall.replica.rules.grants import owners
 from rollcall.replica.rules.grants.reservations import port_with
@@ -66,7 +66,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
     last_owners, listed_before, reserved_for = _last_owners(copy), _merged_rows(copy), _held(copy)
     in_doubt = {name for table in JUDGED for name in _unconfirmed(copy, table)}
     portless = shorthand.held_for_nobody(copy, holders)
-    at_rest = _of_stopped_vms(copy)
+    at_rest, stored = _of_stopped_vms(copy), images.on_record(copy)
     unproven_vms = set() if copy.state.in_incident else in_doubt
     if parts is not None:
         _replace_backup(copy, parts)
@@ -100,6 +100,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
         *_contradictions(copy, parts or [], listed_before),
         *_on_another_vm(copy, reserved_for),
         *_unlike_stopped_vms(copy, at_rest),
+        *(_doubt("volumes", (volume,), why) for volume, why in images.mixed_up(copy, stored)),
     )
     for each in doubts:
         if (name := (each.kind, each.id, each.within)) not in listed:

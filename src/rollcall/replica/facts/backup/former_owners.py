@@ -6,6 +6,7 @@ from rollcall.model.made_up import attribute
 from rollcall.model.rows import VolumeRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
+from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.rows.chains import Flags, within
@@ -43,6 +44,8 @@ def projects_after(facts: Facts, new: Columns) -> dict[str, str]:
     for row in changed(owned, np.ones_like(is_moved)):
         known[facts.claims.names.own("volumes", row[:1])[0]] = row.project
         known |= dict.fromkeys(stored_as.get(row.volume, ()), row.project)
+    for row in changed([*owned, attributes], within(view(old.keys["volumes"]), hash_keys(list(zip(stored_as))))):
+        known |= dict.fromkeys(stored_as.get(row.volume, ()), row.project)  # Its path may lead elsewhere now.
     for row in changed([*owned, attributes], is_moved):
         known[attribute(row, "backend_id") or row.volume] = row.project
     return {volume: known[volume] for volume in sorted(known) if _is_needed(facts, new, volume)}

@@ -56,6 +56,11 @@ def domain_uuids(vm: Row) -> list[str]:
     return [digits(text) for text in _cells(vm, _UUID_COLUMNS)]
 
 
+def paths_of(row: Row) -> list[str]:
+    """Returns where a row of a volume or an attachment says that its data is."""
+    return _cells(row, PATH_COLUMNS)
+
+
 def is_uuid(text: str) -> bool:
     return bool(_HEX.fullmatch(digits(text)))
 
@@ -206,7 +211,7 @@ class Joins:
     def stored(self, row: VolumeRow) -> str:
         """Returns the backup's id for a node's volume, or nothing. If the node gives no path, the volume's id may be
         one, or the last part of one that the backup puts on that node."""
-        if paths := _cells(row, PATH_COLUMNS):
+        if paths := paths_of(row):
             return next(filter(None, map(self._by_path.get, paths)), "")
         return self._by_path.get(row.volume) or self._by_image.get(f"{row.host}\0{row.volume}", "")
 
@@ -229,7 +234,7 @@ class Joins:
         """By volume, for those that have any."""
         found = defaultdict(list)
         for row in (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL)):
-            for path in _cells(row, PATH_COLUMNS):
+            for path in paths_of(row):
                 found[row[0]].append(path)
         return dict(found)
 
