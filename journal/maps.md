@@ -72,4 +72,7 @@ with no store. One run each, on three cores of a busy machine, which other tests
 | PostgreSQL 15 | 91 s | 3.2 GiB |
 | MariaDB 10.11 | 171 s | 3.1 GiB |
 
+The whole rehearsal took 328 s and 4.8 GiB on PostgreSQL. It had the same dump as the earlier one, and said that the application bore out one row, which was the leap of a counter.
+Two dumps with the same VMs now count as no proof, and are not compared.
+
 Nothing was tuned. The restore into PostgreSQL uses one connection, and three readings of the addresses are in Python's memory at once.

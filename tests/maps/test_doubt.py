@@ -10,6 +10,7 @@ from rollcall.maps.identity import under_the_dumps_ids
 from rollcall.maps.imagined import as_it_reads
 from rollcall.maps.mapfile import read_map
 from rollcall.maps.reading import restored
+from rollcall.maps.rehearsal import rehearse
 from rollcall.maps.repair import Site, repair
 from tests.maps import hosting
 
@@ -72,3 +73,8 @@ def test_a_vm_that_the_stores_backup_lacked_is_found_in_a_newer_dump_by_its_uuid
     done = repair(site, under_the_dumps_ids(evidence, site.dump))
     assert done.repaired.rows["vms"] == site.dump.rows["vms"] | {"5": site.dump.rows["vms"]["5"].but(host="hv3")}
     assert done.repaired.rows["ports"] == site.dump.rows["ports"]
+
+
+def test_an_earlier_dump_with_the_same_vms_proves_nothing(site, tmp_path):
+    passed = rehearse(site.map, tmp_path / "db", None, tmp_path / "db", None)
+    assert any("--earlier" in line for line in passed.unproven)

@@ -41,7 +41,8 @@ def check(later: Site, earlier: Path) -> int:
         with scratch.connect() as session:
             tables = session.tables()
             before = {name: dict(_keyed(session, tables[name])) for name in map.changed_tables if name in tables}
-        repair(site, as_it_reads(later.dump, site.dump))
+        if not repair(site, as_it_reads(later.dump, site.dump)).plan.rows["vms"]:
+            return 0  # Only the counters would differ.
         with scratch.connect() as repaired, later.scratch.connect() as written:
             now = written.tables()
             for name in (name for name in before if name not in now or now[name].columns != tables[name].columns):
