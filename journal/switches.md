@@ -32,3 +32,9 @@ give each stored field a value. Tests replay them, compare every field that 0.6.
 
 Our first harvest reached only six of the twelve switches. It watched the tests' desk, but the tests of lost history apply their cold starts
 past it. The second watched `apply` itself, and followed a log through snapshots.
+
+## A wrong guess
+
+The fuzzer of snapshots failed soon after the format became 7. We guessed that one flipped bit had turned that digit into a 5, and put the format
+into the header too. It still failed. The snapshot was not damaged at all: a new field of type `float` had the default `0`, which is written as an
+integer and read back as a float. We mended the default, and took the other change out.

@@ -70,6 +70,13 @@ def request_id(cloud):
     return f"{era}-{uuid.uuid4().hex}" if status == 200 else uuid.uuid4().hex
 
 
+def same_request(cloud):
+    """Returns the command of one provision, under the id that this cloud's first call has made."""
+    if not hasattr(cloud, "same_id"):
+        cloud.same_id = request_id(cloud)
+    return "provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--request", cloud.same_id, "--json"
+
+
 def provision(cloud, **terms):
     wish = {"request": request_id(cloud), "vm": str(uuid.uuid4()), "vcpus": 1, "ram_mb": 1, "subnet": "s"} | terms
 

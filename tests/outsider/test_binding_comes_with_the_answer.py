@@ -4,17 +4,17 @@ import json
 import uuid
 
 from tests.outsider.cloud import until
-from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, provision, rebuilt, roll_call, same_request, setting_up
 from tests.outsider.test_lost_vm_made_beside_its_binding import MACHINES, creates
-from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, SUBNET, settle
+from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, settle
 
 
 def test_a_repeat_makes_no_second_vm_if_the_registrars_answer_to_it_brings_the_binding(tmp_path):
     """The first VM runs on a host that the new store has never heard. The registrar scans only when it is called."""
-    command = (*COMMAND, "--vm", uuid.uuid4())
     for name in ("lost", "new"):
         (tmp_path / name).mkdir()
     with setting_up(), rebuilt(tmp_path / "lost", MACHINES, {"subnets": [SUBNET]}) as cloud:
+        command = (*same_request(cloud), "--vm", uuid.uuid4())
         first = json.loads(cloud.cli(*command))
         bindings, machines = cloud.tables("sw")["ips"], MACHINES.copy()
         machines[first["host"]] = "hypervisor", cloud.tables(first["host"])

@@ -7,8 +7,8 @@ import pytest
 
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row, write_tables
-from tests.outsider.small_cloud import CONTROL, SUBNET, decide, guest, roll_call, setting_up
-from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, restart_the_store, restore, settle
+from tests.outsider.small_cloud import CONTROL, SUBNET, decide, guest, roll_call, same_request, setting_up
+from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 FULL = guest("old", "a", "10.1.0.200") | {"vms": [row("vms", "old", "a", "old", "p", 100_000, 1, "running")]}
 CABLES = {"links": [row("links", "sw", "a")]}
@@ -29,7 +29,7 @@ def lose_a_new_host_and_its_vm(cloud):
         tables["links"].append(row("links", "sw", "new"))
     cloud.start_agent("new")
     settle(cloud, 3)
-    first = json.loads(cloud.cli(*COMMAND))
+    first = json.loads(cloud.cli(*same_request(cloud)))
     assert first["host"] == "new"
     cloud.kill("new")
     with cloud.editing("a") as tables:
@@ -56,6 +56,6 @@ def test_a_repeat_is_neither_refused_nor_made_again_if_the_switch_was_silent_at_
             if is_attested:
                 until(lambda: decide(cloud, "attest", hosts=["new"]).get("count"))
                 roll_call(cloud)
-            second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))
+            second = json.loads(cloud.cli(*same_request(cloud), codes=(0, 3, 6)))
         made = [host for host in ("a", "new") if first["vm"] in json.dumps(cloud.tables(host))]
         assert made == ["new"] and second["outcome"] != "refused", json.dumps([first, second])

@@ -5,9 +5,9 @@ import shutil
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, same_request, setting_up
 from tests.outsider.test_restore_loses_a_departure import lose_a_departure
-from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, restart_the_store, restore, settle
+from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 
 def test_a_vm_that_left_a_host_whose_disk_was_then_wiped_is_not_absent_after_a_restore(tmp_path):
@@ -46,7 +46,7 @@ def test_the_address_of_a_vm_that_a_lost_history_made_is_not_given_out_while_it_
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 2)
-            first = json.loads(cloud.cli(*COMMAND))
+            first = json.loads(cloud.cli(*same_request(cloud)))
             lose_a_departure(cloud, first["host"], first["vm"], 2)
             another = ("provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--ip", first["ip"], "--json")
             second = json.loads(cloud.cli(*another, codes=(0, 3, 6)))

@@ -4,9 +4,9 @@ import json
 
 from tests.outsider.cloud import until
 from tests.outsider.scripted import LONG_GAP_S, change, rebuilt, verdict
-from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, setting_up
-from tests.outsider.test_restored_store_makes_a_vm_again import COMMAND, copy, restart_the_store, restore, settle
+from tests.outsider.small_cloud import CONTROL, SUBNET, guest, roll_call, same_request, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET as BOUND
+from tests.outsider.test_restored_store_makes_a_vm_again import copy, restart_the_store, restore, settle
 
 
 def lose_a_departure(cloud, host, vm, hosts):
@@ -31,10 +31,10 @@ def test_a_repeat_makes_no_second_vm_while_the_first_is_between_hosts_and_its_po
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 3)
-            first = json.loads(cloud.cli(*COMMAND))
+            first = json.loads(cloud.cli(*same_request(cloud)))
             lose_a_departure(cloud, first["host"], first["vm"], 3)
             assert [cells["port"] for cells in cloud.tables("sw")["ips"]] == [first["port"]]
-            second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))
+            second = json.loads(cloud.cli(*same_request(cloud), codes=(0, 3, 6)))
         assert not [host for host in "ab" if cloud.tables(host).get("vms")], (first, second)
 
 

@@ -5,10 +5,9 @@ import shutil
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, rebuilt, roll_call, same_request, setting_up
 
 SUBNET = row("subnets", "s", "n", "10.1.0.0/24", "", "sw")
-COMMAND = ("provision", "--subnet", "s", "--vcpus", 1, "--ram-mb", 1, "--json", "--request")
 
 
 def restart_the_store(cloud, with_each_folder):
@@ -41,13 +40,13 @@ def test_a_repeated_request_makes_no_second_vm_while_the_registrar_binds_the_fir
         with setting_up():
             restart_the_store(cloud, copy)
             settle(cloud, 3)
-            first = json.loads(cloud.cli(*COMMAND, request := cloud.cli("request-id").strip()))
+            first = json.loads(cloud.cli(*same_request(cloud)))
             if not CONTROL:
                 cloud.kill(first["host"])
             restart_the_store(cloud, restore)
             until(lambda: cloud.get(0, "status")[1].get("phase") == "rolled-back")
             cloud.advance()
             settle(cloud, 3 if CONTROL else 2)
-            second = json.loads(cloud.cli(*COMMAND, request, codes=(0, 3, 6)))
+            second = json.loads(cloud.cli(*same_request(cloud), codes=(0, 3, 6)))
         made = [host for host in "ab" if cloud.tables(host).get("vms")]
         assert made == [first["host"]] and second["outcome"] != "refused", (first, second)

@@ -4,9 +4,8 @@ import json
 
 from tests.outsider.cloud import until
 from tests.outsider.estate import row
-from tests.outsider.small_cloud import CONTROL, decide, guest, rebuilt, roll_call, setting_up
+from tests.outsider.small_cloud import CONTROL, decide, guest, rebuilt, roll_call, same_request, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import (
-    COMMAND,
     SUBNET,
     copy,
     restart_the_store,
@@ -26,7 +25,7 @@ MACHINES = {
 def make_a_vm_whose_host_goes_dark(cloud):
     restart_the_store(cloud, copy)
     settle(cloud, 4)
-    first = json.loads(cloud.cli(*COMMAND))
+    first = json.loads(cloud.cli(*same_request(cloud)))
     cloud.kill(first["host"])
     return first
 
@@ -47,7 +46,7 @@ def change_the_registrar(cloud, **tables):
 
 def check_a_repeat(cloud, first):
     with setting_up():
-        second = json.loads(cloud.cli(*COMMAND, codes=(0, 3, 6)))
+        second = json.loads(cloud.cli(*same_request(cloud), codes=(0, 3, 6)))
     made = [host for host in "ab" if cloud.tables(host).get("vms")]
     assert made == [first["host"]] and second["outcome"] != "refused", json.dumps([first, second])
 

@@ -63,5 +63,5 @@ class HandBack(msgspec.Struct):
     left: dict[str, str] = {}  # By host: why the last hand-back did not finish with it.
     scripted: dict[str, list[str]] = {}  # By host: the daemons that its scripts reported when it was told to hold.
     acted: int = 0  # When the store last granted something, or sent or heard the end of an order on a guest's things.
-    closed_at: float = 0
+    closed_at: float = 0.0
     control_plane: str = ""  # The kind that keeps its scheduler from hosts until a hand-back says otherwise.
