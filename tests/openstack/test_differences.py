@@ -267,3 +267,11 @@ def test_a_port_that_has_left_its_vm_locks_that_also_while_an_unseen_host_may_ha
     script, report = repair(complete, approve=f"port {port}")
     assert f"  {vm} (port {port} seems to have left it)" in section(report, "VMs locked")
     assert port not in listed_as_gone(tmp_path) and not statements(script, port, "`device_id`")
+
+
+def test_and_once_that_is_approved_the_groups_that_it_leaves_lock_no_vm(complete, repair):
+    vm, port = complete.vm("steady"), port_of(complete, "steady")
+    complete.change("ports", {"port": port}, state="absent")
+    complete.change("ips", {"port": port}, state="reserved", source="backup")
+    complete.list_members()
+    assert vm not in locked(repair(complete, approve=f"port {port}")[1])
