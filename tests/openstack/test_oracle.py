@@ -89,3 +89,12 @@ def test_a_member_that_leaves_its_group_closes_something():
 )
 def test_a_flow_may_change_only_to_what_the_lost_records_say(before, now, is_right):
     assert bool(access.rewiring(set(before), set(now), LOST, set())) != is_right
+
+
+def test_what_a_first_repair_withheld_must_be_stated_again_unless_it_is_a_rule():
+    first = report(
+        ("volume", "v", "status", "withheld", "maintenance"), ("security-group-rule", "r1", "exists", "withheld", False)
+    )
+    now = changed(("volume", "v"), status="maintenance") | {("security-group", "g"): {"id": "g", "rules": {}}}
+    (line,) = Comparison(LOST, now, [LOST], Report(report().whole, first), set()).unnamed()
+    assert line.startswith("volume v")

@@ -3,6 +3,7 @@
 import json
 
 LASTING = ("lost", "made-safe", "seen")  # A later repair finds these in its dump, and cannot name them again.
+_RULE_WITHHELD = "security-group-rule", "withheld"
 
 
 class Report:
@@ -26,7 +27,9 @@ class Report:
         """Those that speak of this field, with an earlier report's that still hold."""
         own = (self.own.get((kind, resource, name)) for name in (field, "*"))
         earlier = self._earlier.get((kind, resource, field))
-        return [each for each in (*own, earlier and earlier["standing"] in LASTING and earlier) if each]
+        # A withheld rule is in the earlier repair's own file, and stays out until an operator applies that.
+        lasts = earlier and (earlier["standing"] in LASTING or (kind, earlier["standing"]) == _RULE_WITHHELD)
+        return [each for each in (*own, lasts and earlier) if each]
 
     def states(self, kind, resource, field, value):
         return any(each.get("value", ...) == value for each in self.entries(kind, resource, field))
