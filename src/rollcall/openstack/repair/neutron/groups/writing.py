@@ -217,7 +217,8 @@ class Writing:
         else:
             work.note(Topic.LOST, f"Port {port} leaves security group {group}: no host has it in that.")
             is_read = port in self.scene.model.running or port in self.scene.past
-            if not is_read and port not in self.scene.newer and self._vm(port) in work.servers:
+            is_plugged = work.evidence.ports.get(port, Fact()).reported and self._vm(port) in work.servers
+            if is_plugged and not is_read and port not in self.scene.newer:
                 work.doubt(self._vm(port), Doubt.INEXACT, f"port {port} has changed its security groups")
 
     def _guard_addresses(self) -> None:
