@@ -59,6 +59,7 @@ def test_a_search_jumps_to_its_one_match_only_on_a_new_answer(page, replicas):
     replicas.script(search=[first])
     page.goto("#/search?text=web")
     page.wait_for_url("**/#/explain?kind=vm&id=one")
+    expect(page.get_by_role("heading", name="Search: web")).to_have_count(0)  # Drawing the next page moves the focus.
     replicas.script(search=[first, second])
     page.keyboard.type("/web\n")
     expect(page.get_by_role("link", name="two")).to_be_visible()

@@ -88,5 +88,7 @@ def test_a_restore_in_a_release_stops_it_with_commands_that_hold_the_daemon_agai
         )
         assert not cloud.tables("a")["legacy"]
         until(lambda: not cloud.read(0, "handback")["unheld"])
+        cloud.cli("roster", "confirm")  # The restore has put the list of hosts in doubt, which the comparison finds.
+        roll_call(cloud)
         ended = json.loads(cloud.cli("handback", *signed, "--again", "--watch", 0, "--json"))
         assert (ended["in_incident"], ended["left"], cloud.tables("a")["legacy"]) == (False, {}, ["site-daemon"])
