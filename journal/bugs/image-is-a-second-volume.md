@@ -19,6 +19,9 @@ And no project gets a volume with no known owner until the request names one wit
 after which a stopped VM's image had no owner. Each backup made the join anew, and nothing set it against the last. Now `compare` does (queries/images.py, for `backend_id` too), a night
 that loses a path in use is refused, and an image keeps its owner when a trusted or changed night no longer leads to it. A path that merely changes is taken, since volumes move. Nine cases failed before.
 
+**Two rows with one path** joined neither, so a stale row freed a stopped VM's disk. Unless they name different nodes, both now read `unknown`, their attachments stay, and the image goes to nobody. Nine cases failed before.
+Making them one volume with two names was tried first, and lost the attachment of whichever was not the ledger's name for it.
+
 **Cost.** A census judges each volume with two names singly, as it does those with a `backend_id`. With 30,000, a census took 3.4 s against 0.01 s, in one run on shared cores. A backup with no path costs one look at its distinct attributes.
 
 **Tests.** tests/ledger/test_stored_by_path.py and test_volume_owners.py. Twelve cases failed before. test_promised_volumes.py now names the owner in its first request.

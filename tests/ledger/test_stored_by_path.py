@@ -111,3 +111,22 @@ def test_an_image_stays_its_owners_when_the_next_backup_no_longer_leads_to_it(pa
     assert not desk.state.backup.next
     desk.rebuild()
     assert owners.of_volume(desk.world, "img1") == ["acme"]
+
+
+@pytest.mark.parametrize("stale", ["6", "8"])
+@pytest.mark.parametrize("told", TOLD.values(), ids=TOLD)
+def test_a_stale_row_with_the_same_path_frees_no_disk(told, stale):
+    old = merged(
+        backup(), backup(stale, project="bolt"), rows(attachments=[{"volume": "7", "vm": uuid(1), "host": "a"}])
+    )
+    desk = cloud(merged(old, listed(1), listed(2)), a=guest(2, "a"), st=stored(told))
+    assert set(states(desk, "attachment").values()) == {"reserved"}
+    assert states(desk, "volume") == {"7": "unknown", stale: "unknown", told["volume"]: "live"}
+    for name in ("7", stale, told["volume"]):
+        for project in ("", "acme", "bolt"):
+            assert refusal(desk, name + project, volume=name, project=project)
+
+
+def test_one_path_on_two_nodes_is_two_volumes():
+    desk = cloud(merged(backup(), backup("8", host="b")), st=stored(TOLD["source"]))
+    assert states(desk, "volume")["7"] == "live" and desk.world.claims.names.all("8") == ("8",)

@@ -31,10 +31,11 @@ def details(each: Difference) -> str:
     """Returns what differs, why it is unknown, or else the thing's columns."""
     if each.change == "changed":
         sides = ((name, was or "(none)", each.after.get(name) or "(none)") for name, was in each.before.items())
-        return "; ".join(f"{name}: {was} in the database, {now} on the machine" for name, was, now in sides)
-    fields = each.after or each.before
+        told = [f"{name}: {was} in the database, {now} on the machine" for name, was, now in sides]
+        return "; ".join(filter(None, [*told, each.after.get("why")]))
+    fields = each.after if each.after.keys() - {"why"} else each.before
     shown = (f"{name}={value}" for name, value in fields.items() if name in _ANY_COLUMN and value and name != each.kind)
-    return fields.get("why") or " ".join(shown)
+    return "; ".join(filter(None, [" ".join(shown), each.after.get("why")]))
 
 
 def _line(each: Difference) -> str:
@@ -49,7 +50,7 @@ def _by_heading(found: Collection[Difference]) -> dict[str, dict[str, Difference
     for each in found:
         what = f"{each.kind} {FINDINGS[each.change]}"
         if each.change == "changed":
-            what += f" in {', '.join(each.before)}"
+            what += f" in {', '.join(each.before)}" + ", and in what no machine shows" * ("why" in each.after)
         elif each.kind != "host" and (each.after.get("host") or each.before.get("host")) in unseen:
             what += ", on hosts that are unknown"
         alike[what][_line(each)] = each

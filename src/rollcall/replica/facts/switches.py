@@ -27,7 +27,7 @@ class Switch(Enum):
     IDS_NEED_AN_ERA = 5, "A request whose id has no era opens no job, and gets no refusal."
     REPORTS_KEEP_PROOFS = 5, "A hand-back keeps its incident's proofs of absence, for the customers' reports."
     OTHER_VERSIONS_NOTED = 5, "An agent that a gateway turns away for its version is noted."
-    PATHS_ARE_GUARDED = 5, "A next backup is refused if it has lost the paths of its volumes."
+    PATH_AND_POWER_GUARDED = 5, "A next backup is refused if it has lost its volumes' paths or its VMs' power."
     BACKUP_PROVES_NO_ABSENCE = 5, "A next backup frees no address of a card that hides its own, nor of an unheard host."
 
     def __init__(self, first_format: int, meaning: str) -> None:

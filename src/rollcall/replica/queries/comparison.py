@@ -91,7 +91,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
             each.change = "unknown"
         if (table, key) not in {"gone": may_stay, "unknown": excused, "created": needs_no_row}.get(each.change, ()):
             found.append(each)
-    listed = {(each.kind, each.id, each.within) for each in found}
+    listed = {(each.kind, each.id, each.within): each for each in found}
     doubts = *_unvouched(copy, reserved, on_record), *_further_rows(copy), *_given_away(copy, last_owners)
     doubts += (
         *_reassigned(copy, holders, attached, shared),
@@ -103,13 +103,19 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
         *(_doubt("volumes", (volume,), why) for volume, why in images.mixed_up(copy, stored)),
     )
     for each in doubts:
-        if (name := (each.kind, each.id, each.within)) not in listed:
-            listed.add(name)
+        if (first := listed.setdefault((each.kind, each.id, each.within), each)) is each:
             found.append(each)
+        elif first.change != "created":  # The operator signs for a line, so that must tell of all that is wrong.
+            _add_why(first, each.after["why"])
     totals: dict[str, dict[str, int]] = {}
     for (kind, change), count in Counter((each.kind, each.change) for each in found).items():
         totals.setdefault(kind, {})[change] = count
     return Comparison(index, totals, sorted(found, key=lambda each: each.change == "unknown"))
+
+
+def _add_why(finding: Difference, why: str) -> None:
+    if why not in (said := finding.after.get("why", "")):
+        finding.after = finding.after | {"why": f"{said}; {why}" if said else why}
 
 
 def _reserved(world: World) -> set[tuple[str, Key]]:
@@ -208,8 +214,9 @@ def _last_owners(world: World) -> dict[str, list[str]]:
 
 def _given_away(copy: World, last_owners: dict[str, list[str]]) -> Iterator[Difference]:
     for volume, projects in sorted(last_owners.items()):
-        if projects and any(row.project not in ("", *projects) for row in copy.backup.find("volumes", (volume,))):
-            yield _doubt("volumes", (volume,), f"the store has project {projects[0]}, which no machine shows")
+        for row in copy.backup.find("volumes", (volume,)) if projects else ():
+            if row.project not in ("", *projects):
+                yield _unshown("volumes", (volume,), [("project", projects[0], row.project)])
 
 
 def _doubt(table: str, key: Key, why: str) -> Difference:
@@ -224,8 +231,15 @@ def _unvouched(copy: World, reserved: set[tuple[str, Key]], on_record: list[_Rec
             yield _doubt(table, key, "the store holds it reserved. Add it to the database, or release it")
     for table, key, values in on_record:
         for fields in (row_fields(table, row) for row in copy.backup.find(table, key)):
-            if other := [f"{name} {value}" for name, value in values.items() if fields[name] != value]:
-                yield _doubt(table, key, f"the store has {', '.join(other)}, which no machine shows")
+            if other := [(name, value, fields[name]) for name, value in values.items() if fields[name] != value]:
+                yield _unshown(table, key, other)
+
+
+def _unshown(table: str, key: Key, columns: list[tuple[str, str, str]]) -> Difference:
+    """Returns the doubt about these columns, each given with the store's value and the database's."""
+    ours = ", ".join(f"{name} {value}" for name, value, _ in columns)
+    theirs = ", ".join(f"{name} {value or '(none)'}" for name, _, value in columns)
+    return _doubt(table, key, f"the store has {ours}, which no machine shows, and the database has {theirs}")
 
 
 def _holders(world: World, reserved: set[tuple[str, Key]]) -> dict[Key, set[str]]:
@@ -299,8 +313,7 @@ def _unlike_stopped_vms(copy: World, on_record: dict[tuple[str, Key], Row]) -> I
         elif not new:
             yield _doubt(table, key, "the store keeps it, as stopped or a stopped VM's. Add it, or abandon the VM")
         elif other := _unrecorded(copy, table, old, new):
-            values = ", ".join(f"{COLUMNS[table][at]} {old[at]}" for at in other)
-            yield _doubt(table, key, f"the store has {values}, which no machine shows")
+            yield _unshown(table, key, [(COLUMNS[table][at], old[at], new[at]) for at in other])
 
 
 def _unrecorded(copy: World, table: str, old: Row, new: Row) -> list[int]:

@@ -265,6 +265,8 @@ class Likeness:
         if table in ("volumes", "attachments") and by_path.applies(self._world):
             alone = at[within(side.hashes(table, 0, rows), self._world.joins.with_paths)]
             self._traits.add(alone, self._keys[alone])
+        if table in ("volumes", "attachments") and (sharing := self._world.joins.sharing_a_path):
+            self._traits.add(at, within(side.hashes(table, 0, rows), suspects.hashed([*sharing])))
         if table == "ips":
             self._traits.add(at, _by_text(side, table, 0, rows, self._subnet))
             if len(anywhere := unplaced.addresses(self._world)):

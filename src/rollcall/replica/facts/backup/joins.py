@@ -9,7 +9,7 @@ Where the backup lacks a VM or a card, its reservation gives the port's id, and 
 
 import re
 import weakref
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from functools import cached_property, lru_cache, partial
 from urllib.parse import unquote
@@ -208,18 +208,42 @@ class Joins:
         ports = self.backup.rows("ports", _ALL, len(COLUMNS["ports"]))
         return _unique((card_id(vm, mac), port) for port, _, vm, _, mac in ports if vm and mac)
 
-    def stored(self, row: VolumeRow) -> str:
-        """Returns the backup's id for a node's volume, or nothing. If the node gives no path, the volume's id may be
-        one, or the last part of one that the backup puts on that node."""
-        if paths := paths_of(row):
-            return next(filter(None, map(self._by_path.get, paths)), "")
-        return self._by_path.get(row.volume) or self._by_image.get(f"{row.host}\0{row.volume}", "")
+    def stored(self, row: VolumeRow) -> list[str]:
+        """Returns the backup's ids that a node's volume may have. If the node gives no path, the volume's id may be
+        one, or the last part of one that the backup puts on that node. Of several rows with one path, only that node's
+        count if it has any."""
+        paths = paths_of(row)
+        found = next(filter(None, map(self._at_path.get, paths or [row.volume])), [])
+        if not (found or paths):
+            found = self._by_image.get((row.host, row.volume), [])
+        return sorted({id for id, host in found if host in ("", row.host)} or {id for id, _ in found})
 
     @cached_property
-    def _by_image(self) -> dict[str, str]:
-        rows = map(VolumeRow._make, self.backup.rows("volumes", _ALL))
-        places = ((row, path) for row in rows for path in self.paths.get(row.volume, ()))
-        return _unique((f"{row.host}\0{path.rpartition('/')[2]}", row.volume) for row, path in places)
+    def _at_path(self) -> dict[str, list[tuple[str, str]]]:
+        """By path, each volume with its host, which is blank if the backup gives none."""
+        hosts, found = {row[0]: row[1] for row in self.backup.rows("volumes", _ALL, 2)}, defaultdict(list)
+        for volume, paths in self.paths.items():
+            for path in paths:
+                found[path].append((volume, hosts.get(volume, "")))
+        return dict(found)
+
+    @cached_property
+    def sharing_a_path(self) -> set[str]:
+        """The volumes whose path another has too, where they may be on one host."""
+        found = set[str]()
+        for volumes in map(set, self._at_path.values() if self.backup.layout and self.has_paths else ()):
+            hosts = Counter(host for _, host in volumes)
+            found.update(id for id, host in volumes if len(volumes) > 1 and (hosts[host] > 1 or hosts[""]))
+        return found
+
+    @cached_property
+    def _by_image(self) -> dict[tuple[str, str], list[tuple[str, str]]]:
+        """Likewise, by the host and the path's last part."""
+        found = defaultdict(list)
+        for path, volumes in self._at_path.items():
+            for volume, host in volumes:
+                found[host, path.rpartition("/")[2]].append((volume, host))
+        return dict(found)
 
     @cached_property
     def has_paths(self) -> bool:

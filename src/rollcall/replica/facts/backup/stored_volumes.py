@@ -25,7 +25,7 @@ def follow(facts: Facts) -> None:
     if first == claims.length("volumes") or not joins.has_paths:
         return
     rows = map(VolumeRow._make, claims.columns.rows("volumes", _unlisted(facts, facts.backup.columns, first)))
-    found = {(volume, row.volume) for row in rows if (volume := joins.stored(row))}
+    found = {(volume, row.volume) for row in rows if len(ids := joins.stored(row)) == 1 for volume in ids}
     if new := sorted(pair for pair in found if pair[1] not in claims.names.all(pair[0])):
         backup.stored_as += new
         claims.join_volumes(new)

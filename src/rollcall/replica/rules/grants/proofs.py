@@ -26,7 +26,7 @@ from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.grants import forgotten, holders, novelty, owners, records, room
 from rollcall.replica.rules.moves import former_holders
-from rollcall.replica.rules.verdicts import foreign, identity, left_out, verdicts
+from rollcall.replica.rules.verdicts import by_path, foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
 from rollcall.replica.rules.world import World
 
@@ -444,6 +444,9 @@ def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
             "volume-unknown", message, next_step, verdict.waiting_for, passing=not world.state.epoch.has_settled
         )
     row = verdict.shown[0].row
+    if rivals := by_path.rivals(world, volume):
+        message = f"The backup gives the path of volume {volume} to both {rivals[0]} and {rivals[1]}"
+        return Obstacle("volume-unknown", message, "Choose another volume, or load a backup without the stale row.")
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
     kind = holders.volume_kind(world, volume)

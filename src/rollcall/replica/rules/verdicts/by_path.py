@@ -50,6 +50,15 @@ def host_not_listing(facts: Facts, backup: list[VolumeRow]) -> str:
     return ""
 
 
+def rivals(facts: Facts, volume: str) -> list[str]:
+    """Returns the backup's volumes that a node's image may be, if its path leads to several."""
+    joins = facts.joins
+    if not (joins.backup.layout and joins.has_paths) or facts.backup.find("volumes", (volume,)):
+        return []
+    found = (joins.stored(claim.row) for claim in facts.claims.current("volumes", (volume,)))
+    return next((ids for ids in found if len(ids) > 1), [])
+
+
 def _has_storage(facts: Facts) -> bool:
     return KIND_CODES["storage"] in facts.topology.kinds
 

@@ -28,6 +28,7 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
     elif not (_vanished(world, key) if claims.find("vms", (vm,)) else _was_never_seen(world, backup)):
         return False
     is_gone = not claims.current("volumes", (volume,)) and absences.anywhere(world, "volumes").whole()
+    is_gone = is_gone and volume not in world.joins.sharing_a_path
     return not (is_gone or claims.current("attachments", (volume,)))
 
 

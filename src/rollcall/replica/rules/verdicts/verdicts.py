@@ -104,6 +104,9 @@ def judge(world: World, table: str, key: Key) -> Verdict:
     if table in ("vms", "ports") and verdict.state == "absent" and (vm := stopped.keeps(world, table, key)):
         because = f"no host has it, but the backup has VM {vm} as stopped, and its cloud may keep no domain for that"
         return Verdict("reserved", "", because, shown, backup)
+    if table == "volumes" and verdict.state == "absent" and key[0] in world.joins.sharing_a_path:
+        because = "no agent reports it, but the backup gives its path to another volume too, so neither is joined"
+        return Verdict("unknown", "unconfirmed", because, shown, backup)
     if table == "attachments" and verdict.state == "absent" and put_away.keeps(world, key, rows, backup):
         because = "no host has its VM, but nobody saw that deleted, so it may be shelved or stopped with no domain"
         return Verdict("reserved", "", because, shown, backup)
