@@ -10,3 +10,9 @@
 The simulator showed neither. Its hosts lose /run with no reboot, and keep their settings.
 
 **Tests.** tests/sim/test_forgetful_host_is_missed.py and tests/machines/test_exec.py.
+
+## A third shape
+
+The same tester then installed the host afresh without the source that acts. Its other source listed an empty queue, as both had before, so the request
+lapsed and its address was given out again. A report now carries a digest of its sources' settings in place of a flag, and an empty queue counts
+only under the same digest. Any change of those settings around a restore costs one `abandon HOST`, but only if the agent's files were lost too.

@@ -262,4 +262,4 @@ def test_a_create_that_broke_off_is_not_traceless_while_the_machine_has_it_queue
 def test_an_agent_with_no_record_tells_its_first_store_what_the_machine_has_queued():
     (machine := Queueing([])).acts.append(("create", NEW))
     baseline = started(machine)[1].sent(Report)[0]
-    assert baseline.lists_its_queue and baseline.pending == for_report(of_create(NEW))
+    assert baseline.queue_listed_by and baseline.pending == for_report(of_create(NEW))

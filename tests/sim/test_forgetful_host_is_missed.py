@@ -3,7 +3,9 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from rollcall.agent.core.core import AgentCore
 from rollcall.agent.core.record import Record, recovered
 from tests.sim import agents, chaos
 from tests.sim.owed import Violation
@@ -121,3 +123,14 @@ def test_random_seeds_notice_a_record_that_keeps_its_name_through_a_loss():
     ):
         for seed in range(17, 100):
             chaos.run(seed, "late")
+
+
+def test_nor_does_it_count_if_the_host_is_installed_afresh_with_other_sources(monkeypatch):
+    sim, copy = printing(True)
+    agent, scanned = sim.agents["hv1"], AgentCore.scanned
+    monkeypatch.setattr(
+        AgentCore, "scanned", lambda core, scan, *rest: scanned(core, replace(scan, sources="fewer"), *rest)
+    )
+    lose_folders(sim, agent.disk, "emptied")
+    restore(sim, copy)
+    assert sim.world.state.gaps.forgetful == {"hv1"}

@@ -74,6 +74,7 @@ class Scan(msgspec.Struct, frozen=True):
     maybe_left: list[Change] = []  # Changes that were told before, and that may have happened once more.
     rests_s: float = 0  # The next scan is put off by this much, since this one was slow.
     queued: list[Queued] | None = None  # All of them, whichever agent gave them. None: the machine cannot tell.
+    sources: str = "its own"  # Names the sources that were asked for those. Other sources may have other queues.
     gap_is_assumed: bool = False  # `gap_s` is only a default, and so nobody's word.
 
 

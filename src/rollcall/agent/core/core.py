@@ -496,7 +496,7 @@ class AgentCore:
         for line in self.lines.values():
             if line.session:
                 line.session.disk_trouble, line.session.notes = self._disk_trouble, self.fence.synced_notes
-                line.session.pending, line.session.lists_its_queue = self.pending.uncertain, self.pending.is_listed
+                line.session.pending, line.session.queue_listed_by = self.pending.uncertain, self.pending.listed_by
             if line.dial_at <= now.steady:
                 self._effects.append(line.dial(now.steady))
             elif line.hello_at <= now.steady:

@@ -23,7 +23,7 @@ class PendingSteps:
         self.uncertain = frozenset(fence.memory.pending if fence.memory else ())
         self.revision = 0  # The memory should soon be on disk up to here.
         self.record = ""  # Its name.
-        self.is_listed = False  # The machine said at the last scan what it has in its queue.
+        self.listed_by = ""  # The sources that said at the last scan what the machine has in its queue, if all did.
         self._done_revision = 0
         self._may_queue = True  # A script may hand its order on. libvirt keeps no second copy of one.
 
@@ -81,7 +81,7 @@ class PendingSteps:
 
     def review(self, rows: Rows, scan: Scan) -> None:
         """After each good scan. A VM that was deleted gets no further part."""
-        self.is_listed = scan.queued is not None
+        self.listed_by = "" if scan.queued is None else scan.sources
         self._hear(rows, scan.queued or [])
         self._may_queue = "overlap" not in rows.says("migrations")
         removed = (row[0] for each in scan.changes if each.why == "deleted" for row in each.removed.get("vms", ()))

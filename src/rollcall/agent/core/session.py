@@ -60,7 +60,7 @@ class Session:
         self.notes: dict[str, str] = {}  # Those on its disk.
         self._told_notes: dict[str, str] = {}
         self.pending = self._told_pending = frozenset[Pending]()
-        self.lists_its_queue = self._told_listing = False
+        self.queue_listed_by = self._told_listing = ""
         self._base = welcome.digest
         self._heard = self.version if welcome.heard is None else welcome.heard
         self._in_doubt = in_doubt
@@ -149,7 +149,7 @@ class Session:
             return None
         changed = inventory.legacy != self._legacy or inventory.holds.told != self._holding or self.owes_fitness
         changed |= self.notes != self._told_notes or self.pending != self._told_pending
-        changed |= self.lists_its_queue != self._told_listing
+        changed |= self.queue_listed_by != self._told_listing
         news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
@@ -204,9 +204,9 @@ class Session:
             inventory.made_up,
             notes=changes_of_notes(self._told_notes, self.notes),
             pending=for_report(self.pending - self._told_pending),
-            lists_its_queue=self.lists_its_queue,
+            queue_listed_by=self.queue_listed_by,
         )
-        self._told_notes, self._told_pending, self._told_listing = self.notes, self.pending, self.lists_its_queue
+        self._told_notes, self._told_pending, self._told_listing = self.notes, self.pending, self.queue_listed_by
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""
         size = len(msgspec.msgpack.encode(report))
         self._awaits_slot = size > SLOT_BYTES

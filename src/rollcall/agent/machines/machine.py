@@ -1,9 +1,12 @@
 """Joins a machine's sources into one collector and one actuator."""
 
 import contextlib
+import hashlib
 import time
 from collections.abc import Sequence
 from itertools import chain
+
+import msgspec
 
 from rollcall.agent.machines import processes, programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
@@ -51,6 +54,7 @@ class Machine:
         self._host = host
         self._described = described
         self._sources = sources
+        self._sources_digest = hashlib.sha256(msgspec.json.encode(described.sources, enc_hook=str)).hexdigest()[:16]
         self._legacy = Legacy(DAEMONS[described.kind] if described.legacy is None else described.legacy)
         self._scripted: list[Source] = []  # Those whose daemons ran until the last hold.
         self._deltas = Deltas()
@@ -111,7 +115,8 @@ class Machine:
             unwatched=self._hides_visits(stretch),
             maybe_left=self._maybe_left,
             rests_s=self._rhythm.rests_s,
-            queued=self._queued(),
+            queued=(queued := self._queued()),
+            sources="" if queued is None else self._sources_digest,
             gap_is_assumed=self._described.gap_is_assumed,
         )
         self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0

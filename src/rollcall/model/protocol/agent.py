@@ -138,7 +138,7 @@ class Report(Message, frozen=True):
     notes: dict[str, str] = {}  # As in `Keep`: what has changed on its disk since the session's last report.
     # By action: the rows of steps that may yet take effect, if this session has not told of them.
     pending: dict[str, list[bytes]] = {}
-    lists_its_queue: bool = False  # The machine itself has said which steps those are, so none can be forgotten.
+    queue_listed_by: str = ""  # A digest of its sources, if they have said which steps those are.
 
 
 class Answer(Message, frozen=True):

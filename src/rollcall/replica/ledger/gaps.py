@@ -54,8 +54,8 @@ def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report, *,
         is_whole = hello.record == source.record
     else:  # Its last report is from 0.6.0 or earlier, when only the age of its memory and of its key could tell.
         is_whole = report.creates_from <= max(recovered_in, last.log_index) or not facts.since(Switch.FORGETFUL_HOSTS)
-    # One that could not list its queue before may have been installed afresh without the source that has it.
-    is_listed = source.lists_its_queue and report.lists_its_queue and not is_another_machine
+    # One that has other sources than before may have been installed afresh without the one that has the queue.
+    is_listed = report.queue_listed_by == source.queue_listed_by != "" and not is_another_machine
     if not (is_whole or is_listed):
         state.gaps.forgetful.add(source.host)
 

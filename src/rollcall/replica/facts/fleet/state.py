@@ -120,7 +120,7 @@ class Source(msgspec.Struct):
     serial: str = ""  # Of the certificate that `last_report` came with.
     keyed_at: int = 0  # Of its `Hello` then,
     record: str = ""  # as is this.
-    lists_its_queue: bool = False  # By `last_report`.
+    queue_listed_by: str = ""  # By `last_report`.
 
     @property
     def heard_version(self) -> int | None:
