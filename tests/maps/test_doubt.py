@@ -78,3 +78,13 @@ def test_a_vm_that_the_stores_backup_lacked_is_found_in_a_newer_dump_by_its_uuid
 def test_an_earlier_dump_with_the_same_vms_proves_nothing(site, tmp_path):
     passed = rehearse(site.map, tmp_path / "db", None, tmp_path / "db", None)
     assert any("--earlier" in line for line in passed.unproven)
+
+
+def test_a_vm_that_was_deleted_before_the_dump_is_not_added_for_a_dark_host(site):
+    """The store cannot prove it gone, and its deleted row still has its UUID."""
+    evidence = evidence_with(site, "6", "unknown", "unknown", "unconfirmed")
+    addresses = {key for key, (holder,) in site.dump.ips.items() if holder.port == "6"}
+    Panel(site.scratch.environment["ROLLCALL_DATABASE_URL"]).delete(6)
+    done = repair(later := Site.of(site.map, None, site.scratch), evidence)
+    assert done.repaired.rows["vms"] == later.dump.rows["vms"] and "VM 6 " in done.plan.left_out[0]
+    assert addresses and addresses <= done.repaired.ips.keys() and done.locks("volumes").keys() == {"3"}

@@ -18,5 +18,5 @@ def as_it_reads(reading: Reading, earlier: Reading | None = None) -> Evidence:
 
 
 def _shown(row: Row) -> Row:
-    standing = {"state": "unknown", "reason": "unconfirmed"} if row["locked"] == "true" else {"state": "live"}
+    standing = {"state": "unknown", "reason": "unreachable"} if row["locked"] == "true" else {"state": "live"}
     return row.but(source="agent:imagined", proof="sealed", locked="", pooled="", **standing)

@@ -104,6 +104,9 @@ class _Planner:
             if is_new and id in lookalikes:
                 old = lookalikes[id]
                 self.plan.left_out.append(f"VM {id} may be the dump's {old}. If so, run {command('match', id, old)}")
+            elif is_new and (fact["state"], fact["reason"]) == ("unknown", "unconfirmed"):
+                # It may have been deleted before the dump, whose deleted row would then still have its UUID.
+                self.plan.left_out.append(f"VM {id} is not in the dump, and no machine shows it. It may be deleted")
             elif fact["state"] == "live" or (is_new and fact["state"] != "absent"):
                 self._follow("vms", id, fact, uuid=uuid_of(fact), name=fact["name"] or fact["domain"] or id)
         for id in self._dump.rows["vms"] | self.plan.rows["vms"]:
