@@ -186,6 +186,46 @@ Three to six labs ran at a time on six cores, and took 525 to 2,280 s. Each chec
 In 3040 nova moved six VMs from one host in turn, at 40 to 70 s each on cores that another load shared. The oracle asks for all at once, and gives each 300 s. That is the likely cause in 3036, 3038 and 4000 too. The limit is unchanged.
 No seed has run on the code as it is since those two changes were taken back. The oracle had passed both: its tenants make no rule that names another group.
 
+## With no excuses
+
+An independent tester (a model) listed what the checks hid. Each went.
+
+| Was | Now |
+| --- | --- |
+| The report's prose was read by patterns, and no new value was checked | Each difference needs an entry of [report.json](report-as-data.md) with that very value |
+| With a dark host, any newer resource could be missing | Only one that is on that host, with its addresses or volume withheld |
+| Since 2025.1, any admission could be lost after the migrations | neutron's agents are restarted first, which ends their forgetting. None may be lost |
+| A member's admission was right whatever its protocol and port | Flows are parsed into traffic, for egress too. A change must agree with the lost records |
+| A named difference could admit anyone | access.py works out who may reach each port, group and volume. Nothing may open, whatever the report says |
+| The operator released every detached volume | Not one that was transferred |
+| All migrations had 300 s at once | Those from one host are asked for in turn |
+| Rules named no group, and all were for ingress | Seeds from 4002 on draw both, and ports that leave the default group |
+| The loss came between calls | In 4 seeds of 13, nova's conductors end during a boot, attachment, reboot, stop or deletion |
+
+Four things are not counted as opened: a dark host's ports, a stopped VM that is locked, a resting port's egress, and what a running port's flows passed before the loss.
+The last two were not exempt when 4002 first ran. A resting port's peers have rules of their own, and no repair can tell a stale flow from a true one.
+
+Up to five labs ran at a time on six cores, and whole seeds took 463 to 1,411 s. Each ran on the code of its moment. The commits are from before a rebase, but for 13f749f0, 954e7080 and 05f5d98d.
+
+| Seed and cloud | Code | Verdict |
+| --- | --- | --- |
+| 4002 2026.1-ovs, dark | ee784df1 | **Fails.** report.json lacked the groups that the repair made, and unseen volumes. A port admitted a member that the lost records did not, but that its flows had |
+| 4003 2026.1-ovn | ee784df1 | **Fails.** It could not state one kept attachment beside a seen one |
+| 4004 2025.2-ovs-cells, in a stop | ee784df1 | **Fails.** The same groups, and two deleted rules came back, which the old oracle had excused |
+| 4005 2025.2-ovn-cells, dark | ee784df1 | **Fails.** As 4002's volumes |
+| 4006 2025.1-ovs-cells | caaaf7f1 | Clean |
+| 4007 2025.1-ovn, in a stop | 9282628f | Clean |
+| 4008 zed-ovs, dark | caaaf7f1 | **Fails.** A port had left its VM, and the repair said nothing, since the dark host might have it. `verify` then put the VM in `ERROR` |
+| | c4f58bd2 | **Fails.** The second repair locked that VM for the groups of the port that it had just unplugged. Oracle: as 4012. Stopped before the reboots ended |
+| 4009 zed-ovn | 4af32ef0 | Clean |
+| 4010 2026.2-ovs, in a stop | 13f749f0 | **Fails.** The repair kept a stopped VM's port out of a group, and the hand-back's watch stopped for that |
+| | 05f5d98d | The first repair and hand-back were right. Stopped there, to spare the machine |
+| 4011 2026.2-ovn, dark | 13f749f0 | Clean |
+| 4012 2026.1-ovs | 954e7080 | **Fails.** Oracle: it wanted the second report to name a rule that the first had withheld, and that no later dump has. Stopped before the reboots ended |
+| 4013 2026.1-ovn, in a deletion | 05f5d98d | Clean |
+
+So five of twelve were clean, one of them under Open vSwitch. Each failure has had a fix, but no failed seed has been run to its end since. No seed drew a loss in a boot, an attachment or a reboot.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
@@ -204,7 +244,7 @@ neutron's API took 102, nova's services about 150 and Rollcall's replicas 50. A 
 
 ## What it does not cover
 
-Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No call makes trunks, or comes between
+Under Open vSwitch, routers and floating IPs change only before the dump, since the repair refuses later changes and does not restore them. No loss comes in a migration. No call makes trunks, or comes between
 the two repairs. There is one network node, and no machine has two agents. nova adds a USB keyboard at a VM's second start even with its true database, so that is left out.
 
 Over half of the seeds under Open vSwitch found a fault in the repair, so more probably will too. Its file is not called `test_…`, and so is not in CI.
