@@ -25,9 +25,11 @@ It failed with every rule on, in 9 of 150 seeds. None was the product's fault.
 
 | Seeds | What happened | Change to the story |
 | --- | --- | --- |
-| 14 | The copy was from before the rebuild, every other agent lost its disk, and a caller used its UUID again | No record of the first VM was left within reach, so this is a new store's first rebuild. Such a copy no longer meets emptied disks |
-| 102, 118 | The same with no backup, and so no list of hosts. Only the dark host had heard of the rebuild | Such a copy is made only where there is a list. Both rest on the assumption that a caller's UUID is new |
+| 14 | The copy was from before the rebuild, every other agent lost its disk, and a caller used its UUID again | No record of the first VM was left within reach, so this is a new store's first rebuild. The caller then reuses no random UUID |
+| 102, 118 | The same with no backup, and so no list of hosts. Only the dark host had heard of the rebuild | The same. Both rest on the assumption that a caller's UUID is new |
 | 44 and five more | A retired host came back, was given nothing, and went away again. The oracle did not know that the copy's word on it was true | The story says so, but only if the host is empty |
+
+We first left out those cases whole. An independent tester (a model) pointed out that this dropped addresses and derived ids too, which the assumption does not cover.
 
 ## The invariants
 

@@ -24,12 +24,13 @@ class Returns:
 
     def play(self):
         self.sim.start().clock.run(1)
-        is_early = self._maybe(0.25) and bool(self.sim.backup)  # With no list of hosts, no majority can be asked.
+        is_early = self._maybe(0.25)
         copy = self._before_the_rebuild() if is_early else self._around_a_word()
         made = [self._ask(self.host) for _ in range(self.random.randint(1, 2))]
         self._wait_for_answers()
-        self._lose(copy, may_wipe=not is_early)
-        self._ask_again(made)
+        is_wiped = self._lose(copy)
+        # Only a majority of a list of hosts can tell such a copy from a new store, which takes a UUID to be new.
+        self._ask_again(made, reuses_uuids=not is_early or (bool(self.sim.backup) and not is_wiped))
 
     def _maybe(self, share):
         return self.random.random() < share
@@ -80,8 +81,8 @@ class Returns:
     def _wait_for_answers(self):
         self.clock.run(SETTLE_S, until=lambda: not self.sim.clients.waiting)
 
-    def _lose(self, copy, may_wipe):
-        """Only agents can tell a copy from before the rebuild from a new store. If they forget, no record is left."""
+    def _lose(self, copy):
+        """Returns whether agents may have lost their disks."""
         sim, random = self.sim, self.random
         self.given = {id: answer.ip for id, answer in sim.clients.answers.items()}
         sim.agents[self.host].kill()
@@ -91,7 +92,7 @@ class Returns:
         restarted, wiped = random.choice([(0, 0), (0, 0), (1, 0), (1, 0.5), (1, 1)])
         for agent in (sim.agents[host] for host in self.others if self._maybe(restarted)):
             agent.kill()
-            if self._maybe(wiped) and may_wipe:
+            if self._maybe(wiped):
                 agent.swap_disk(None)
             agent.start()
         roll_back(sim, *copy)
@@ -105,14 +106,17 @@ class Returns:
             sim.network.heal() if step == "heal" else sim.operator.epoch(advance=True)
             self.clock.run(5)
         self.clock.run(SETTLE_S)
+        return bool(wiped)
 
-    def _ask_again(self, made):
+    def _ask_again(self, made, reuses_uuids):
         """For each VM's id under a new request, for its address, and then each request as it was."""
         sim = self.sim
         sim.clients.survey()
         for request in made:
             sim.cut(self.host)  # So that a new range is used.
-            self._ask(self.random.choice(self.hypervisors), request.vm)
+            self._ask(
+                self.random.choice(self.hypervisors), request.vm if reuses_uuids or request.vm[14] != "4" else None
+            )
             if request.subnet == "flat" and (ip := self.given.get(request.request)):
                 self._ask(self.random.choice(self.hypervisors), subnet="flat", ip=ip)
             self._wait_for_answers()

@@ -48,8 +48,8 @@ def test_a_volume_that_is_plugged_in_after_a_slow_detach_is_kept(hv1, bare, how)
             with pytest.raises(CommandFailed, match="uncertain"):
                 site.carry_out("plan", "detach", vm, "--volume", "data")
             virsh(hv1, "reset", vm)  # The guest has no system that could agree.
-            wait_for("the disk to leave", lambda: "volume-data" not in virsh(hv1, "dumpxml", vm))
+            wait_for("the disk to leave", lambda: "volume-data" not in virsh(hv1, "domblklist", vm))
             plain.wait_until_complete(site)
             virsh(hv1, "attach-device", vm, "/dev/stdin", how, input=DISK)
         rival = rival_during_a_stop(site, vm, volume="data")
-    assert (rival, "volume-data" in virsh(hv1, "dumpxml", vm)) == ("refused", True)
+    assert (rival, "volume-data" in virsh(hv1, "domblklist", vm)) == ("refused", True)

@@ -33,6 +33,7 @@ class Act:
     at: float
     done: float
     exit: int
+    printed: str = ""
 
     @property
     def ok(self) -> bool:
@@ -45,8 +46,9 @@ class Act:
 
     @property
     def sealed_nothing(self) -> bool:
-        """It asked for every subnet that qualifies, and none did."""
-        return self.exit == 1 and self.args[0] == "seal" and "--all" in self.args
+        """It asked for every subnet that qualifies, and was told that none did. A crash also exits with 1."""
+        is_told = any(words in self.printed for words in ("Nothing was sealed", "Sealed 0 subnets"))
+        return self.exit == 1 and self.args[0] == "seal" and "--all" in self.args and is_told
 
 
 @dataclass(eq=False)
@@ -234,7 +236,13 @@ class Fleet:
         events = [event for event in self.files.events if "operator" in event]
         records = self.files.operator if len(self.files.operator) == len(events) else [{}] * len(events)
         return [
-            Act(event["operator"], event["at"], record.get("done", event["at"] + LAG_S), record.get("exit") or 0)
+            Act(
+                event["operator"],
+                event["at"],
+                record.get("done", event["at"] + LAG_S),
+                record.get("exit") or 0,
+                record.get("stdout", ""),
+            )
             for event, record in zip(events, records, strict=True)
         ]
 
