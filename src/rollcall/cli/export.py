@@ -235,14 +235,16 @@ def _repair_through_a_map(
     """Closes provisioning, and writes a verified repair of the dump."""
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
+    from rollcall.maps.leaps import LEAPS
     from rollcall.maps.mapfile import read_map
     from rollcall.maps.reading import only_dump
     from rollcall.maps.verified import REPORT, VERIFIED, write_verified
 
     parsed, dump, client = read_map(map), only_dump(dumps), connect(config)
     key = operator_key(client.config)
+    record = client.config.operator_key and client.config.operator_key.with_name(LEAPS)
     with closed_for_a_repair(client), exporting(client, None) as take_export:
-        verdict, counts = write_verified(parsed, dump, take_export, out, key, after, delete)
+        verdict, counts = write_verified(parsed, dump, take_export, out, key, after, delete, record)
     if as_json:
         done = {"format": "map", "out": str(out), "index": verdict.index, "generation": verdict.generation}
         return print_json(done | {"repair": counts, "verdict": verdict})

@@ -1,5 +1,6 @@
 """Ids for new rows. The lost database went on counting after the dump, so every counter leaps past what it gave out."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from rollcall.database.session import Counter, Session
@@ -17,17 +18,31 @@ class Numbering:
     leaps: dict[Counter, int] = field(default_factory=dict)  # The last number that each counts as given out.
     last: dict[str, int] = field(default_factory=dict)  # The same, for each read that says where its ids are from.
     is_idle: bool = False  # For the check that stages nothing, not even a leap.
+    leap: int = LEAP  # For the counters that only the map knows.
+
+    def reached(self) -> dict[str, int]:
+        """Returns all leaps, by the name of a counter or a read."""
+        reads = {f"read {table}": last for table, last in self.last.items()}
+        return reads | {counter.name: last for counter, last in self.leaps.items()}
 
 
 def _is_number(id: str) -> bool:
     return id.isascii() and id.isdigit()
 
 
-def number(map: Map, plan: Plan, dump: Reading, session: Session) -> Numbering:
-    """Returns an id for each new row, in the form of the dump's, and how far each counter leaps."""
+def number(map: Map, plan: Plan, dump: Reading, session: Session, reached: Mapping[str, int]) -> Numbering:
+    """Returns an id for each new row, in the form of the dump's, and how far each counter leaps.
+
+    None leaps from below what earlier repairs have `reached`."""
     numbering, counters = Numbering(), [_with_its_rows(each, session) for each in session.counters()]
+
+    def leapt(name: str, last: int, limit: int) -> int:
+        start = max(last, min(reached.get(name, last), limit))
+        numbering.leap = max(numbering.leap, start - last + LEAP)
+        return _leapt(start, limit)
+
     for counter in counters:
-        numbering.leaps[counter] = _leapt(counter.last, counter.limit)
+        numbering.leaps[counter] = leapt(counter.name, counter.last, counter.limit)
     for table, column in ID.items():
         if not (section := map.reads.get(table)):
             continue
@@ -36,7 +51,7 @@ def number(map: Map, plan: Plan, dump: Reading, session: Session) -> Numbering:
             own = next((each for each in counters if (each.table, each.column) == section.ids_from), None)
             seen = [int(id) for id in (*old, *new) if _is_number(id)]
             highest = max(*seen, highest_id(map, section, session), own.last if own else 0)
-            last = _leapt(highest, own.limit if own else 2**63)
+            last = leapt(own.name if own else f"read {table}", highest, own.limit if own else 2**63)
             for id in new:
                 last += not _is_number(id)
                 numbering.ids[column][id] = id if _is_number(id) else str(last)

@@ -1,6 +1,6 @@
 """Plans a repair, applies it to a scratch server, and checks what comes of it."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -46,6 +46,7 @@ class Repair:
     repaired: Reading
     locked_by_the_map: list[str]
     holds: sequel.Holds
+    reached: dict[str, int]  # By each counter's leap.
 
     def locks(self, table: str) -> dict[str, str]:
         """Returns why each VM or volume is locked, by the id that it has in the repaired database."""
@@ -59,7 +60,11 @@ def require_steps(map: Map) -> None:
 
 
 def repair(
-    site: Site, evidence: Evidence, earlier: sequel.Holds | None = None, deleted: Collection[str] = ()
+    site: Site,
+    evidence: Evidence,
+    earlier: sequel.Holds | None = None,
+    deleted: Collection[str] = (),
+    reached: Mapping[str, int] | None = None,
 ) -> Repair:
     """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
     map, earlier = site.map, earlier or sequel.Holds()
@@ -69,7 +74,7 @@ def repair(
     sequel.lift(changes, earlier, evidence, dump)
     with prepared(map, site.scratch) as session:
         staging.mark_taken_names(map, changes, dump, session)
-        numbering = number(map, changes, site.dump, session)
+        numbering = number(map, changes, site.dump, session, reached or {})
         script = site.script(changes, numbering, session)
         before = Snapshot.of(session, map.writes, map.deletes)
     script.run(site.scratch)
@@ -85,7 +90,7 @@ def repair(
         read_back.locked_by_the_map(changes, ids, repaired),
         sequel.holds_after(changes, ids, earlier, evidence, dump),
     )
-    return Repair(changes, script, ids, repaired, own, holds)
+    return Repair(changes, script, ids, repaired, own, holds, numbering.reached())
 
 
 def check_idle(site: Site) -> None:

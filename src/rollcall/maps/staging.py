@@ -10,7 +10,6 @@ from rollcall.maps.mapfile import ID, Map
 from rollcall.maps.numbering import Numbering
 from rollcall.maps.plan import Plan
 from rollcall.maps.reading import blaming
-from rollcall.model.ids import LEAP
 
 _OF_ITS_VM = "vm uuid domain"
 _SPAN = "family first_ip last_ip first_hex last_hex first_number last_number"
@@ -89,7 +88,7 @@ class _Rows:
 
     def all(self) -> dict[str, Iterable[Row]]:
         plan, last = self._plan, self._numbering.last
-        leap = Row({f"last_{ID[table]}": str(id) for table, id in last.items()}, leap=str(LEAP))
+        leap = Row({f"last_{ID[table]}": str(id) for table, id in last.items()}, leap=str(self._numbering.leap))
         tables: dict[str, Iterable[Row]] = {table: rows.values() for table, rows in plan.rows.items()}
         tables |= {
             "subnets": map(self._subnet, tables["subnets"]),

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rollcall.backup.verdict import VERDICT, Verdict
 from rollcall.common.display import one_line
 from rollcall.export.staging import staged_file
-from rollcall.maps import ranges, sequel
+from rollcall.maps import leaps, ranges, sequel
 from rollcall.maps.checks import agreement
 from rollcall.maps.cloud import read_export
 from rollcall.maps.identity import under_the_dumps_ids
@@ -34,10 +34,12 @@ def write_verified(
     key: Ed25519PrivateKey,
     after: Path | None = None,
     delete: Path | None = None,
+    record: Path | None = None,
 ) -> tuple[Verdict, dict[str, int]]:
     """Returns the verdict, and how much was changed. Nothing is written unless every check has passed.
 
-    `after` is the folder of an earlier repair, and `delete` a file of the deletions that are approved."""
+    `after` is the folder of an earlier repair, and `delete` a file of the deletions that are approved.
+    `record` is the file of all repairs' leaps."""
     require_steps(map)
     if delete and (out / sequel.GONE).exists() and delete.samefile(out / sequel.GONE):
         raise BadInput(f"{delete} is written anew at each run", next_step="Give a copy of the lines that you approve.")
@@ -53,7 +55,12 @@ def write_verified(
         evidence = under_the_dumps_ids(read_export(take_export()), site.dump)
         agreement.check(map, evidence, site.dump, is_fresh=False)
         deleted = approved & sequel.gone(evidence, site.dump, earlier)
-        done = repair(site, evidence, earlier, deleted)
+        done = repair(site, evidence, earlier, deleted, leaps.before(record, evidence.generation) if record else {})
+    try:
+        if record:
+            leaps.record(record, evidence.generation, done.reached)
+    except BadInput as error:  # The key may be on a read-only disk, and this repair is right without the record.
+        done.plan.left_out.append(f"The record of this leap, so dump the database at once: {error.message}")
     spared = sorted(approved - deleted & site.dump.rows["vms"].keys())
     done.plan.left_out += [
         f"VM {id} is not deleted: it is not proven gone with all of its parts, or needs --after" for id in spared
