@@ -23,7 +23,12 @@ _TABLES = """(
 
 class Postgres(Session):
     client_opening = "\\set ON_ERROR_STOP on\n\\set QUIET on\n"
-    opening = ("SET client_encoding = 'UTF8'", "SET standard_conforming_strings = on", "SET statement_timeout = 0")
+    opening = (
+        "SET client_encoding = 'UTF8'",
+        "SET standard_conforming_strings = on",
+        "SET statement_timeout = 0",
+        "SET row_security = off",  # A statement then fails where a policy would hide rows from it.
+    )
 
     def __init__(self, connection: "psycopg.Connection[Any]") -> None:
         self._cursor = connection.cursor()

@@ -1,0 +1,56 @@
+"""A verified script on a PostgreSQL server that differs from the scratch server, applied by the owner of the tables."""
+
+import pytest
+
+from rollcall.database.applied import require_applied
+from rollcall.maps.imagined import as_it_reads
+from rollcall.maps.mapfile import read_map
+from rollcall.maps.reading import restored
+from rollcall.maps.repair import Site, repair
+from tests.maps import servers
+
+SCHEMA = """
+CREATE SCHEMA app; CREATE TABLE app.guest (id text PRIMARY KEY, name text, held boolean);
+INSERT INTO app.guest VALUES ('a', 'a', false), ('b', 'b', false);
+"""
+MAP = """-- rollcall: map 1 postgresql
+-- rollcall: writes app.guest
+-- rollcall: read vms
+SELECT id AS vm, name, 'running' AS power, held AS locked FROM app.guest;
+-- rollcall: repair VMs
+UPDATE app.guest SET name = r.name, held = r.locked FROM rc_vms r WHERE id = r.vm;
+"""
+ROW_SECURITY = """
+ALTER TABLE app.guest ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY reading ON app.guest FOR SELECT USING (true);
+"""
+HELD = "SELECT id FROM app.guest WHERE held"
+
+
+@pytest.fixture
+def server(tmp_path):
+    with servers.installed("postgresql"), servers.server("postgresql", tmp_path / "db") as server:
+        server.must(SCHEMA)
+        yield server
+
+
+def script_for(server, folder):
+    """Returns the text and the stamp of a script that locks `a`, and gives `b` a name with a euro sign."""
+    (folder / "map.sql").write_text(MAP)
+    with restored(map := read_map(folder / "map.sql"), dump := server.dump(folder / "dump")) as scratch:
+        evidence = as_it_reads((site := Site.of(map, dump, scratch)).dump)
+        evidence.rows["vms"]["a"].update(state="unknown", reason="unreachable")
+        evidence.rows["vms"]["b"].update(name="5 \N{EURO SIGN}")
+        script = repair(site, evidence).script
+    return "".join(script.text()), script.stamp
+
+
+def test_it_stops_where_row_security_would_hide_rows_from_a_step(server, tmp_path):
+    text, stamp = script_for(server, tmp_path)
+    server.must(ROW_SECURITY)  # Only a superuser could dump the table now.
+    done = server.apply(text)
+    assert done.returncode and b"row-level security" in done.stderr
+    server.must("ALTER TABLE app.guest NO FORCE ROW LEVEL SECURITY")
+    server.must(text)
+    require_applied(stamp, server.url, None)
+    assert server.must(HELD) == "a\n"
