@@ -1,5 +1,7 @@
 """A verified script on a PostgreSQL server that differs from the scratch server, applied by the owner of the tables."""
 
+import subprocess
+
 import pytest
 
 from rollcall.database.applied import require_applied
@@ -54,3 +56,24 @@ def test_it_stops_where_row_security_would_hide_rows_from_a_step(server, tmp_pat
     server.must(text)
     require_applied(stamp, server.url, None)
     assert server.must(HELD) == "a\n"
+
+
+def test_it_needs_no_right_to_the_public_schema(server, tmp_path):
+    text, stamp = script_for(server, tmp_path)
+    server.must("REVOKE CREATE ON SCHEMA public FROM pg_database_owner, CURRENT_USER, PUBLIC")
+    assert b"permission denied" in server.apply("CREATE TABLE public.t ()").stderr
+    server.must(text)
+    require_applied(stamp, server.url, None)
+    assert server.must(HELD) == "a\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/script-needs-utf8.md")
+def test_a_name_that_the_databases_encoding_lacks_does_not_stop_it(server, tmp_path):
+    administer = [*server.client[:-1], server.url.replace("rollcall@", "postgres@"), "-c"]
+    subprocess.run(
+        [*administer, "CREATE DATABASE old OWNER rollcall ENCODING LATIN1 LOCALE 'C' TEMPLATE template0"], check=True
+    )
+    for command in (server.client, server.dumper):
+        command[-1] = server.url.replace("/scratch?", "/old?")
+    server.must(SCHEMA)
+    server.must(script_for(server, tmp_path)[0])

@@ -51,7 +51,9 @@ def write_script(
 ) -> Script:
     """Returns the script. The session must be on the dump as it was restored."""
     leaps = [each for counter, last in numbering.leaps.items() for each in session.advancing(counter, last)]
-    stamps = f"public.{STAMPS}" if map.engine_name == "postgresql" else STAMPS
+    # The owner of the tables may have no right to any schema but theirs.
+    schema = min((name.rpartition(".")[0] for name in map.changed_tables), default="") or "public"
+    stamps = f"{session.name(schema)}.{STAMPS}" if map.engine_name == "postgresql" else STAMPS
     begin = [_part("All of the rest, or none", ["BEGIN"])]
     is_early = session.rolls_back_definitions  # Otherwise a definition would end the transaction.
     parts = [

@@ -34,7 +34,7 @@ class Snapshot:
     def of(cls, session: Session, may_change: Collection[str], may_shrink: Collection[str]) -> "Snapshot":
         snapshot = cls({}, {})
         for name, table in session.tables().items():
-            if name == STAMPS or name in may_shrink or not table.columns:
+            if name.rpartition(".")[2] == STAMPS or name in may_shrink or not table.columns:
                 continue
             if name not in may_change:
                 snapshot.fingerprints[name] = session.value(session.fingerprint(table.sql, table.columns))
