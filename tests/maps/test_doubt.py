@@ -12,6 +12,7 @@ from rollcall.maps.mapfile import read_map
 from rollcall.maps.reading import restored
 from rollcall.maps.rehearsal import rehearse
 from rollcall.maps.repair import Site, repair
+from rollcall.model.errors import Refused
 from tests.maps import hosting
 
 SUSPENDED = "23"
@@ -88,3 +89,12 @@ def test_a_vm_that_was_deleted_before_the_dump_is_not_added_for_a_dark_host(site
     done = repair(later := Site.of(site.map, None, site.scratch), evidence)
     assert done.repaired.rows["vms"] == later.dump.rows["vms"] and "VM 6 " in done.plan.left_out[0]
     assert addresses and addresses <= done.repaired.ips.keys() and done.locks("volumes").keys() == {"3"}
+
+
+def test_a_step_must_not_free_what_the_application_withholds(site, tmp_path):
+    with site.scratch.connect() as session:
+        session.execute("UPDATE subnets SET closed = true WHERE NOT pooled")
+    edit = "SET closed = false WHERE id IN (SELECT subnet FROM rc_released)", "SET closed = false"
+    careless = Site.of(read_map(hosting.map_for("sqlite", tmp_path, *edit)), None, site.scratch)
+    with pytest.raises(Refused, match="read withheld"):
+        repair(careless, as_it_reads(careless.dump))

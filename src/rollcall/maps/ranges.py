@@ -52,8 +52,13 @@ def without(spans: Iterable[Span], taken: Iterable[Span]) -> list[Span]:
 
 def holds(spans: list[Span], point: int) -> bool:
     """Returns whether spans that are in order, and apart, include a number."""
-    at = bisect_right(spans, point, key=lambda span: span[0])
-    return at > 0 and spans[at - 1][1] >= point
+    return overlap(spans, (point, point))
+
+
+def overlap(spans: list[Span], other: Span) -> bool:
+    """Returns whether spans that are in order, and apart, include any number of another."""
+    at = bisect_right(spans, other[1], key=lambda span: span[0])
+    return at > 0 and spans[at - 1][1] >= other[0]
 
 
 def _joined(spans: Iterable[Span]) -> list[Span]:

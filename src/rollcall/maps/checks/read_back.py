@@ -176,6 +176,21 @@ class _Comparison:
             yield f"address {ranges.address(span[0])} of subnet {subnet} is not proven free, but can be given out"
         closed = {row["subnet"] for row in self._repaired.withheld} - {row["subnet"] for row in self._dump.withheld}
         yield from (f"subnet {subnet} is proven, but has been withheld" for subnet in sorted(closed - spans.keys()))
+        for subnet, (span, *_) in ranges.unguarded(self._repaired, self._still_withheld()).items():
+            yield f"address {ranges.address(span[0])} of subnet {subnet} was withheld and not released, but is free"
+
+    def _still_withheld(self) -> dict[str, list[ranges.Span]]:
+        """Returns the ranges that the dump withholds, of which the plan releases no part."""
+        kept: dict[str, list[ranges.Span]] = {}
+        for row in self._dump.withheld:
+            subnet, released = row["subnet"], self._plan.released
+            if row["first_ip"] and row["last_ip"]:
+                span = ranges.span((row["first_ip"], row["last_ip"]))
+                if not ranges.overlap(released.get(subnet, []), span):
+                    kept.setdefault(subnet, []).append(span)
+            elif subnet not in released and (cidr := self._dump.rows["subnets"].get(subnet, _NONE)["cidr"]):
+                kept.setdefault(subnet, []).append(ranges.usable(cidr))
+        return kept
 
     def of_releases(self) -> Iterator[str]:
         free = ranges.unguarded(self._repaired, self._plan.released)
