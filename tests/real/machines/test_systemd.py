@@ -152,6 +152,16 @@ def test_a_daemon_between_two_starts_is_free_until_it_is_held(node, agent, unit,
     assert not agent.scan().legacy and "T" in node.run("ps", "-o", "stat=", *pids(node))
 
 
+def test_also_one_that_systemd_has_forked_and_not_yet_executed(node, agent):
+    node.run("mkfifo", "/run/output")  # Opening it blocks, as a busy machine would.
+    node.service("cloud", f"ExecStart={write(node, DAEMON, IDLE)}", "StandardOutput=file:/run/output")
+    wait_for("the fork", lambda: node.show("cloud", "SubState") == "running")
+    assert not pids(node) and agent.scan().legacy == ["cinder-volume"]
+    node.run("sh", "-c", "(sleep 2; cat /run/output) >/dev/null 2>&1 &")
+    agent.act("hold", {})
+    assert not agent.scan().legacy and "T" in node.run("ps", "-o", "stat=", *pids(node))
+
+
 def test_also_one_that_waits_for_another_unit(node, agent):
     node.service("database", "Type=oneshot", "ExecStart=/bin/sleep 1000")
     node.service("cloud", f"ExecStart={write(node, DAEMON, IDLE)}", "[Unit]", "After=database.service")
