@@ -15,6 +15,7 @@ from rollcall.agent.machines.processes import Process
 _BETWEEN = ("auto-restart", "auto-restart-queued", "condition", "start-pre")  # Phases with no daemon in the service.
 _LAUNCH_S = 15  # A script or a container engine may take this long to come to the daemon.
 _LONGEST_PAUSE_S = 70  # Docker's between two tries is a minute.
+_NEW_PER_SCAN = 100  # Services whose commands are read, so that systemd answers in time.
 _STEADY_S = 300  # A daemon that has run for so long is in no loop.
 
 
@@ -31,6 +32,7 @@ class Restarting:
     def __init__(self, names: Collection[str]) -> None:
         self._names = names
         self._homes: dict[str, set[str]] = {}  # The daemons that each service has been seen to run.
+        self._launches: dict[str, set[str]] = {}  # Those that the commands of each listed service name.
         self._lives: dict[tuple[str, int | str], _Life] = {}  # By name, and its parent or container.
 
     def find(self, running: Mapping[int, str]) -> dict[str, str]:
@@ -47,15 +49,19 @@ class Restarting:
             self._homes.setdefault(unit, set()).add(running[pid])
         listed = {each.unit: each for each in systemd.services() if each.unit not in serving.values()}
         absent = set(self._names).difference(running.values())
-        suspects = [
-            unit
-            for unit, each in listed.items()
-            if each.is_queued or each.state.endswith("ing") or (each.phase == "running" and self._of(unit) & absent)
-        ]
+        self._launches = {unit: names for unit, names in self._launches.items() if unit in listed}
+        # systemd calls a service running from its fork on, when no process has the daemon's name yet.
+        begun = [unit for unit, each in listed.items() if each.phase == "running"]
+        suspects = {
+            *(unit for unit, each in listed.items() if each.is_queued or each.state.endswith("ing")),
+            *(unit for unit in begun if absent & self._of(unit).union(self._launches.get(unit, ()))),
+            *[unit for unit in begun if unit not in self._launches][:_NEW_PER_SCAN],
+        }
         found: dict[str, str] = {}
         properties = ("ExecStart", "Type", "Restart", "ExecMainStartTimestampMonotonic")
         for unit, values in systemd.show(suspects, *properties).items():
             each, names = listed[unit], self._of(unit, values["ExecStart"])
+            self._launches[unit] = set(names)
             began = int(values["ExecMainStartTimestampMonotonic"] or 0) / 1e6
             if each.is_queued or each.phase in _BETWEEN:
                 is_due = True
