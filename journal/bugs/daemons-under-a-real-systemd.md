@@ -39,3 +39,8 @@ The `ExecStop` names the held processes, and kills one only if it is stopped and
 **Cost.** A `daemon-reload` at the hold and one at the release.
 
 **Tests.** tests/real/machines/test_systemd.py boots Debian 12's systemd for each case, with none of the machine's own units.
+
+**Between fork and exec.** On a machine with a load of 200, a hold ended well and the next scan found the daemon free. systemd calls a simple service `running` from its fork on,
+and the agent read the commands only of services that were between two starts or had the daemon's name. So until the exec the host read fenced, and the hold had nothing to wait for.
+An output file that is a FIFO holds the child there, which made it repeatable. The agent now reads the commands of each running service once, 100 a scan, and remembers them.
+A daemon that ends between the listing and the look at its state no longer passes for held either; that race was seen only by reading.

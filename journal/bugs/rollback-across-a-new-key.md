@@ -20,3 +20,6 @@ The agent could have followed that word to the new key instead. It would then re
 **Cost.** Two checks of a signature for each refusal, at a site that has changed its key.
 
 **Test.** tests/agent/test_succession.py, with a real agent and gateway.
+
+**An agent with no memory** (found later by an independent tester, a model) has no store's name to compare, so one that was enrolled afresh with the old key ignored /run's generation.
+It now checks the word in /run with the root's certificate, and heeds a generation of any key that the word names.

@@ -123,8 +123,8 @@ def test_an_agent_whose_files_went_back_heeds_what_its_host_obeyed_under_a_later
     assert not isinstance(agent.core.fence.judge(advanced, None, TODAY), Decline)
 
 
-@pytest.mark.parametrize("root", ["the site's", "a stranger's"])
-def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tmp_path, monkeypatch, root):
+@pytest.mark.parametrize(("root", "has_memory"), [("the site's", True), ("a stranger's", True), ("the site's", False)])
+def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tmp_path, monkeypatch, root, has_memory):
     """Only /run has not gone back to before the key was replaced."""
     (run := tmp_path / "run").mkdir()
     monkeypatch.setattr(witness, "PLACES", [run])
@@ -141,6 +141,8 @@ def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tm
             agent.kill()
             shutil.rmtree(credentials)
             (tmp_path / "copy").rename(credentials)
+            if not has_memory:
+                shutil.rmtree(agent._config.state)
             site.start_agent(machine, witness=witness.find(credentials))
             await until(lambda: site.store.logged(Declined))
             declined = site.store.logged(Declined)[0]

@@ -413,3 +413,15 @@ def test_a_binding_stays_if_its_port_has_the_address_again_under_any_id(subnet):
     desk.report("b", {"ips": loser["ips"]})
     answer(desk)
     assert sent(desk) == []
+
+
+def test_a_plan_that_deletes_a_stopped_vm_is_believed_where_an_undefine_is_not():
+    stopped = vm("v", "a", "stopped")
+    (desk := Desk(merged(rows(hosts=[host_row("a")]), stopped))).connect("a")
+    desk.report("a", merged(rows(hosts=[host_row("a") | {"omits": "deletions stopped"}]), stopped))
+    desk.settle()
+    start(desk, approved(desk, requests.Goal(goal="delete", ref=VM)))
+    answer(desk)
+    finish(desk, "a")
+    desk.roll_call()
+    assert desk.read("vm", "v") == "absent"

@@ -136,3 +136,64 @@ def test_a_standby_finds_nothing_wrong_with_one_that_it_saw_powered_off(host, wh
     desk.rebuild()
     Desk.decide(desk, requests.Release())
     assert all_of_it(desk) == ["reserved"] * 4 and findings(desk, database(idle(host))) == {}
+
+
+LIBVIRT = rows(hosts=[host_row("a") | {"omits": "deletions stopped"}])
+
+
+def undefined(listed, own=LIBVIRT):
+    desk = rebuilt(database(listed), running := idle("a", "running"), own=own)
+    desk.report("a", removed=running, why="deleted")
+    desk.roll_call()
+    return desk
+
+
+@HOSTS
+def test_an_undefine_may_be_its_clouds_way_to_stop_it(host):
+    desk = undefined(idle(host))
+    desk.decide(requests.Release())
+    assert all_of_it(desk) == ["reserved"] * 4 and findings(desk, database(idle(host))) == {}
+    desk.decide(requests.Abandon(vm="idle"))
+    desk.roll_call()
+    desk.decide(requests.Release())
+    assert all_of_it(desk) == ["absent"] * 4
+
+
+def test_one_that_ran_in_the_backup_keeps_its_volume_after_an_undefine():
+    desk = undefined(idle("a", "running"))
+    assert [row["state"] for row in exported(desk, "attachments")] == ["reserved"]
+    assert refusal(desk, subnet="s", volume="disk")
+
+
+@pytest.mark.parametrize("power", ["stopped", "running"])
+@pytest.mark.parametrize(("more", "own"), [({"keeps_domain": "true"}, LIBVIRT), ({}, OMITTING)])
+def test_a_deletion_is_believed_of_a_script_and_of_a_cloud_that_keeps_domains(power, more, own):
+    desk = undefined(idle("a", power, **more), own)
+    assert (states(desk, "vm")["idle"], desk.read("attachment", "idle", "disk")) == ("absent", "absent")
+
+
+@HOSTS
+def test_it_keeps_a_volume_that_no_agent_lists(host):
+    disk = rows(volumes=[{"volume": "disk", "host": host, "multiattach": "false"}])
+    desk = Desk(merged(rows(hosts=[host_row("a")], subnets=[SUBNET]), WEB, disk, idle("a")))
+    desk.connect("a")
+    desk.report("a", merged(rows(hosts=[host_row("a") | {"omits": "stopped volumes"}]), WEB))
+    desk.settle()
+    assert (states(desk, "volume"), all_of_it(desk)) == ({"disk": "unknown"}, ["reserved"] * 4)
+    assert [row["state"] for row in exported(desk, "attachments")] == ["reserved"]
+
+
+@pytest.mark.parametrize(
+    ("had", "has", "size", "passes"),
+    [("", "", "1", True), ("", "", "2", False), ("st", "", "1", False), ("", "a", "1", False)],
+)
+def test_a_database_need_not_name_a_volumes_host_if_the_backup_did_not(had, has, size, passes):
+    def disk(host, size="1"):
+        return rows(volumes=[{"volume": "disk", "host": host, "size_gb": size, "multiattach": "false"}])
+
+    rest = database() | {"volumes": []}
+    (desk := Desk(merged(rest, disk(had)))).connect("a")
+    desk.report("a", merged(OMITTING, WEB))
+    desk.join("st", disk("st"))
+    desk.settle()
+    assert list(findings(desk, merged(rest, disk(has, size)))) == ["volume disk"] * (not passes)

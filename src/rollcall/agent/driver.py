@@ -135,11 +135,12 @@ class Agent:
         since = max(tls.enrolled_at(config.credentials), lasts_from)
         self._core.fence.freshness = Freshness(place.kernel(), since, witnessed_from)
         self._core.fence.trust(self._trusted.key, self._trusted.ended)
+        self._note_succession()
+        self._core.fence.later_keys = self._trusted.later_keys(self._succession)
         self._core.fence.recall(self._generation.read())
         self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
         for signed in self._of_namesakes:
             self._core.fence.recall_witnessed(signed)
-        self._note_succession()
         self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recover(self._record.recover())
         self._set_deadline()

@@ -30,6 +30,14 @@ class Trusted:
         named = (each for each in self.revocations.documents if lasting_kind(each) is Succession)
         return next((each for each in named if contents(each, Succession).public_key == self.key), None)
 
+    def later_keys(self, word: Signed | None) -> list[Ed25519PublicKey]:
+        """Returns the site's keys by this word of the root's, if the agent's files lack it."""
+        if word is None or word == self.succession:
+            return []
+        from rollcall.common.net import succession  # Large, and seldom needed.
+
+        return succession.keys_named(succession.root_key(self._credentials), word)
+
     def follow(self, documents: Iterable[Signed]) -> bool:
         """Returns whether they replace the key."""
         own = self.key.public_bytes_raw().hex()

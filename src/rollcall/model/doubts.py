@@ -17,7 +17,7 @@ HIDES: dict[str, tuple[str, ...]] = {
 ANYTHING = (*HIDES["vms"], "volumes")  # What any other word may mean.
 _WORDS = {
     "unsure": re.compile("|".join(HIDES)),
-    "omits": re.compile("cables|service-ports|volumes|stopped"),
+    "omits": re.compile("cables|service-ports|volumes|stopped|deletions"),
     "unseen": re.compile("(?!true$)[^,;]+"),  # The name of any column or attribute.
     "unfiltered": re.compile("(?!true$)[^,;]+"),  # Any network.
 }

@@ -23,7 +23,9 @@ def test_a_new_agent_lists_the_folders_that_a_dead_nova_left_on_shared_storage(h
     assert host["resizing"] == B.vm
 
 
-@pytest.mark.parametrize(("output", "omits"), [("{}", "stopped volumes"), ('{"volumes": []}', "stopped")])
+@pytest.mark.parametrize(
+    ("output", "omits"), [("{}", "deletions stopped volumes"), ('{"volumes": []}', "deletions stopped")]
+)
 def test_a_hypervisor_omits_volumes_unless_a_script_lists_them(hv1, output, omits):
     sources = {"type": "libvirt"}, {"type": "exec", "gap_s": 0, "command": ["echo", output]}
     with RemoteMachine(hv1, "hypervisor", *sources) as machine:

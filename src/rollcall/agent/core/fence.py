@@ -59,8 +59,9 @@ class Fence:
         self._latest_session = 0  # Of the remembered generation.
         self.operator = operator
         self._ended: Sequence[Ed25519PublicKey] = ()
+        self.later_keys: Sequence[Ed25519PublicKey] = ()  # Of this site. They are a reason to refuse, never to obey.
         self._recalled: list[Signed] = []
-        self._witnessed: list[Signed] = []  # Of this store. This host has checked them, maybe with a later key.
+        self._witnessed: list[Signed] = []  # Of this site. This host has checked them, maybe with a later key.
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
         self.freshness = Freshness()
@@ -89,7 +90,12 @@ class Fence:
         Another site's has a number that says nothing here, but also a date."""
         known = self.generation
         with suppress(Forbidden):
-            if signed and contents(signed, Generation).store == self._store and signed not in self._witnessed:
+            is_ours = any(past_generation(signed, key) for key in self.later_keys)
+            if (
+                signed
+                and (is_ours or contents(signed, Generation).store == self._store)
+                and signed not in self._witnessed
+            ):
                 self._witnessed.append(signed)
         self.recall(signed)
         with suppress(Forbidden):

@@ -258,10 +258,12 @@ class Machine:
             fields[name] = " ".join(
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
+        omitted = set(fields["omits"].split())
+        if described.kind == "hypervisor":  # Its cloud may keep nothing here for a stopped VM, and images in files.
+            omitted |= {"stopped", "volumes"}
         if any("volumes" in reading.tables for reading in readings):
-            fields["omits"] = " ".join(word for word in fields["omits"].split() if word != "volumes")
-        if described.kind == "hypervisor":  # Its cloud may keep nothing here for a stopped VM.
-            fields["omits"] = " ".join(sorted({*fields["omits"].split(), "stopped"}))
+            omitted.discard("volumes")
+        fields["omits"] = " ".join(sorted(omitted))
         fields |= {"unheld": " ".join(active), "report_format": REPORT_FORMAT} | unnamed_disks(readings)
         fields["extensions"] = fields.get("extensions") or extensions.loaded([*active, *held])
         fields[DEFAULT_DNS] = fields.get(DEFAULT_DNS) or default_dns.servers([*active, *held])

@@ -78,7 +78,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
     found = [*unseen.values(), *_of_hosts(copy, unseen), *_of_subnets(copy), *_of_reservations(copy)]
     for each in diff.diff(copy, "", sys.maxsize, with_reservations=False).differences:
         table, key = readings.TABLE[each.kind], (each.within, each.id) if each.within else (each.id,)
-        if shorthand.explains(copy, table, key, each):
+        if shorthand.explains(copy, table, key, each) or shorthand.names_no_host(baseline, each):
             ports = shorthand.unbound_holders(baseline, key) if table == "ips" else []
             if ports and each.before["port"] not in ports:
                 found.append(_doubt(table, key, f"the store's backup has port {ports[0]}, which no machine shows"))

@@ -286,11 +286,19 @@ class Likeness:
         """Few VMs of the backup vanish while their host is watched, or are abandoned. Those are judged one by one."""
         world, columns = self._world, self._world.claims.columns
         ends = world.claims.notes.endings["vms"].items()
-        rows = [number for number, end in ends if traces.is_in_doubt(end) or put_away.outlives(world, end)]
+        rows = [number for number, end in ends if traces.is_in_doubt(end) or put_away.may_outlive(world, end)]
         left = view(columns.keys["vms"])[np.array(rows, np.int64)]
         left = left[(world.backup.columns.index["vms"].newest(left) >= 0) & ~within(left, self._running(left))]
         alone = at[within(vms, np.append(left, suspects.hashed([*world.state.operator.abandoned])))]
         self._traits.add(alone, self._keys[alone])
+        if omitting := world.topology.omitting["volumes"]:  # Nobody may have looked for its volume.
+            listed = world.backup.columns
+            known = np.flatnonzero((places := listed.index["volumes"].newest(volumes)) >= 0)
+            hosts = listed.hashes("volumes", whereabouts.HOST_COLUMN["volumes"], places[known])
+            self._traits.add(at[known], _looked_up(hosts, dict.fromkeys(zip(("", *omitting)), 1)))
+            several = known[listed.index["volumes"].before(places[known]) >= 0]
+            self._traits.add(at[several], volumes[several])
+            self._traits.add(at, within(volumes, world.joins.with_paths))
         seen, crowded = layers(columns.index["vms"], vms, view(world.claims.status["vms"]))
         self._traits.add(at[crowded], vms[crowded])
         self._traits.add(at[seen[0].at] if seen else at[:0])

@@ -2,11 +2,14 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from rollcall.model.made_up import attribute
-from rollcall.model.rows import IpRow, PortRow
+from rollcall.model.rows import IpRow, PortRow, VolumeRow
 from rollcall.model.tables import Key, Row
 from rollcall.model.views import Difference
 from rollcall.replica.columns.tables import Columns
+from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.backup.contradictions import on_offer
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows import cards
@@ -38,6 +41,16 @@ def explains(copy: World, table: str, key: Key, found: Difference) -> bool:
     if table == "ips" and found.before not in ({"port": port} for port in unbound_holders(copy.backup.columns, key)):
         return False
     return bool(rows) and all(is_told_otherwise(copy, table, row, min(listed, default=None)) for row in rows)
+
+
+def names_no_host(baseline: Columns, found: Difference) -> bool:
+    """Returns whether a volume only lacks its host, as in the store's backup. A newer one may if all there did."""
+    if found.kind != "volume" or found.change != "changed" or found.before != {"host": ""}:
+        return False
+    if rows := baseline.find("volumes", (found.id,)):
+        return not any(VolumeRow._make(row).host for row in rows)
+    everything = np.arange(len(baseline.keys["volumes"]))
+    return bool(len(everything) and blanks.are_empty(baseline, "volumes", "host", everything).all())
 
 
 def held_for_nobody(world: World, holders: dict[Key, set[str]]) -> dict[Key, bool]:

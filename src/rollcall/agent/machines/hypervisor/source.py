@@ -125,7 +125,7 @@ class Hypervisor(Source):
         leased = networks.dhcp_ranges(self._described.networks, look.layouts, cards)
         reading.about_host |= spread("dhcp_ranges", " ".join(leased))
         reading.say("unseen", "vcpus", "ram_mb")  # It cannot tell how much of them the site sells.
-        reading.say("omits", "volumes")  # It sees an image only as a guest's disk.
+        reading.say("omits", "deletions")  # It sees a domain undefined, which some clouds do at every stop.
         reading.about_host["migrations"] = "overlap"  # The destination has the domain before this host loses it.
         reading.about_host["starts"] = "last"  # A domain is defined with all its devices, and only then started.
         add_switch(reading, around.switch, self._described.timeout_s, reads_guests=True)

@@ -221,8 +221,12 @@ def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]
         kept += [claim for claim in ended if _displaces_the_backup(world, table, claim)]
     if table == "attachments":  # Or a VM that was put away would lose a volume that is newer than the backup.
         last = {claim.row.vm: claim for claim in ended}
+        undefining = world.topology.omitting["deletions"]
         kept += [
-            claim for vm, claim in last.items() if _why(claim) in ("", "migrated") and world.backup.find("vms", (vm,))
+            claim
+            for vm, claim in last.items()
+            if (_why(claim) in ("", "migrated") or (_why(claim) == "deleted" and claim.source.host in undefining))
+            and world.backup.find("vms", (vm,))
         ]
     if table in ("vms", "ports"):
         kept += Travels(world.state, world.claims, table, key[0], rows).grounds(is_listed)

@@ -33,7 +33,7 @@ def to_judge(world: World, volume: str, granted: int) -> list[str]:
     ended = sorted((claim.ending.log_index, claim.row.vm, claim.ending.why) for claim in rows if claim.ending)
     wanted.update({why: vm for _, vm, why in ended}.values(), (row[1] for row in listed))
     ends = ((claim.row.vm, claim.ending) for claim in rows if claim.ending)
-    living = (vm for vm, end in ends if end.why != "deleted" or put_away.outlives(world, end))
+    living = (vm for vm, end in ends if end.why != "deleted" or put_away.may_outlive(world, end))
     wanted.update(vm for vm in living if world.backup.find("vms", (vm,)))
     found, keys = traced.find(world), np.array([hash_texts(claim.row[:2]) for claim in rows], np.uint64)
     doubted = found.holds("attachments", keys) | found.awaits("attachments", keys)

@@ -9,19 +9,24 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from rollcall.model.made_up import attribute
+from rollcall.model.rows import VmRow
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Key
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
+from rollcall.replica.facts.plans import Run
 from rollcall.replica.facts.rows.chains import under, within
+from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.world import World
 
 STOPPED = "stopped"  # A VM's power, and the word in `omits` of a host that may have such a VM unseen.
+DELETIONS = "deletions"  # The word in `omits` of a host that sees only a VM's domain deleted.
 TABLES = ("vms", "ports", "ips", "attachments")
 _listed = WeakKeyDictionary[Columns, Numbers]()  # A backup's columns never change.
+_planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], Run]]]()
 
 
 def is_kept(world: World, vm: str) -> bool:
@@ -31,10 +36,37 @@ def is_kept(world: World, vm: str) -> bool:
         return False
     if (abandoned := world.state.operator.abandoned.get(vm)) and not backup_is_newer(world, abandoned):
         return False
-    ends = [claim.ending for claim in world.claims.find("vms", (vm,))]
-    told = (end for end in ends if end and end.why in ("", "deleted"))
-    last = max(told, key=lambda end: end.log_index, default=None)
-    return all(ends) and not (last and last.why and not may_precede_the_backup(world, last))
+    claims = world.claims.find("vms", (vm,))
+    told = (claim for claim in claims if claim.ending and claim.ending.why in ("", "deleted"))
+    last = max(told, key=lambda claim: last_mention([claim]), default=None)
+    is_deleted = last and last.ending and last.ending.why and not outlives_its_deletion(world, last)
+    return all(claim.ending for claim in claims) and not is_deleted
+
+
+def outlives_its_deletion(world: World, claim: Claim[VmRow]) -> bool:
+    """Returns whether a VM of the backup may live on although a host reported it deleted.
+
+    The backup may be newer. Or the host saw only an undefine, which oVirt also does to stop a VM."""
+    if not claim.ending or claim.ending.why != "deleted":
+        return False
+    if may_precede_the_backup(world, claim.ending):
+        return True
+    rows = (claim.row, *world.backup.find("vms", (claim.row.vm,)))
+    if claim.source.host not in world.topology.omitting[DELETIONS] or any(_keeps_domain(row[-1]) for row in rows):
+        return False
+    run = _planned_deletions(world).get((claim.source.host, claim.row.vm))
+    return not (run and run.began < claim.ending.log_index and run.progress.state != "failed")
+
+
+def _planned_deletions(world: World) -> dict[tuple[str, str], Run]:
+    """Returns the last plan that deletes each VM, by its host and id."""
+    runs = world.state.plans.runs
+    basis = len(runs), next(reversed(runs), "")
+    if (known := _planned.get(world.claims.columns)) is None or known[0] != basis:
+        steps = ((run.step(place), run) for run in runs.values() for place in range(len(run.approvals)))
+        found = {(step.host, step.resource): run for step, run in steps if step.action == "delete"}
+        known = _planned[world.claims.columns] = basis, found
+    return known[1]
 
 
 def _keeps_domain(attributes: str) -> bool:

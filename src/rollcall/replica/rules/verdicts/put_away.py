@@ -13,7 +13,7 @@ from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.moves import stopped, traces
-from rollcall.replica.rules.verdicts import whereabouts
+from rollcall.replica.rules.verdicts import by_path, whereabouts
 from rollcall.replica.rules.world import World
 
 
@@ -29,7 +29,10 @@ def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequ
         return False
     is_gone = not claims.current("volumes", (volume,)) and absences.anywhere(world, "volumes").whole()
     is_gone = is_gone and volume not in world.joins.sharing_a_path
-    return not (is_gone or claims.current("attachments", (volume,)))
+    is_unlisted = not claims.find("volumes", (volume,)) and by_path.host_not_listing(
+        world, world.backup.find("volumes", (volume,))
+    )
+    return not ((is_gone and not is_unlisted) or claims.current("attachments", (volume,)))
 
 
 def _vanished(world: World, key: Key) -> bool:
@@ -37,17 +40,18 @@ def _vanished(world: World, key: Key) -> bool:
     vm = key[1]
     if world.claims.current("vms", (vm,)) or not world.backup.find("vms", (vm,)):
         return False
-    ends = [claim.ending for claim in world.claims.find("vms", (vm,)) if claim.ending]
-    last = max(ends, key=lambda end: end.log_index)
-    if not (outlives(world, last) or traces.travels(world, "vms", vm).vanished()):
+    ends = [(claim.ending, claim) for claim in world.claims.find("vms", (vm,)) if claim.ending]
+    last, claim = max(ends, key=lambda end: end[0].log_index)
+    if not (stopped.outlives_its_deletion(world, claim) or traces.travels(world, "vms", vm).vanished()):
         return False
     is_listed_since = stopped.may_precede_the_backup(world, last) and bool(world.backup.find("attachments", key))
     return is_listed_since or key in traces.belongings(world, vm)["attachments"]
 
 
-def outlives(world: World, ending: Ending) -> bool:
-    """Whether a VM of the backup lives on although its row ended so. A host sees only its domain deleted."""
-    return ending.why == "deleted" and stopped.may_precede_the_backup(world, ending)
+def may_outlive(world: World, ending: Ending) -> bool:
+    """Returns False only if `stopped.outlives_its_deletion` does so for every row that ended so."""
+    is_unproven = bool(world.topology.omitting[stopped.DELETIONS])
+    return ending.why == "deleted" and (is_unproven or stopped.may_precede_the_backup(world, ending))
 
 
 def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
