@@ -33,6 +33,6 @@ A census looks at the backup's stopped VMs as columns, and judges singly only th
 
 - A cloud that undefines a domain at each stop had the VM written off and its volumes freed, because the agent reports an undefine as `deleted`. libvirt's source now says `omits=deletions`.
   The store then believes the deletion only with `keeps_domain`, of nova's VMs, or after a plan of its own. A script's `deleted` is still believed: it can ask its cloud.
-  Having the agent give no cause instead lost, since each deletion would then be held as a possible flight. The store remembers 1,000 plans. A stopped VM that an older one deleted reads `reserved` again, until `abandon`.
+  Having the agent give no cause instead lost, since each deletion would then be held as a possible flight. The plan's deletion is known from the record of deeds, since a plan that has ended keeps no steps.
 - With no agent for storage, "every storage node has answered" was true of no nodes, so a kept VM's attachment read `absent`. Only libvirt's source said `omits=volumes`, and the rule for attachments did not ask.
   Now every hypervisor that lists no volumes says so. The volume reads `unknown`, and the attachment `reserved`.

@@ -4,6 +4,7 @@ CloudStack, oVirt and OpenNebula keep no domain for a stopped VM, so no roll cal
 all that the backup gives it, until it is seen deleted or the operator abandons it.
 """
 
+from math import inf
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -15,7 +16,6 @@ from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.columns.hashing import hash_keys
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup import blanks
-from rollcall.replica.facts.plans import Run
 from rollcall.replica.facts.rows.chains import under, within
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.reported import CURRENT
@@ -25,8 +25,9 @@ from rollcall.replica.rules.world import World
 STOPPED = "stopped"  # A VM's power, and the word in `omits` of a host that may have such a VM unseen.
 DELETIONS = "deletions"  # The word in `omits` of a host that sees only a VM's domain deleted.
 TABLES = ("vms", "ports", "ips", "attachments")
+_TOLD_WITHIN_S = 60  # A row that ends later than this after a plan's deletion may be a newer domain's.
 _listed = WeakKeyDictionary[Columns, Numbers]()  # A backup's columns never change.
-_planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], Run]]]()
+_planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], float]]]()
 
 
 def is_kept(world: World, vm: str) -> bool:
@@ -54,17 +55,16 @@ def outlives_its_deletion(world: World, claim: Claim[VmRow]) -> bool:
     rows = (claim.row, *world.backup.find("vms", (claim.row.vm,)))
     if claim.source.host not in world.topology.omitting[DELETIONS] or any(_keeps_domain(row[-1]) for row in rows):
         return False
-    run = _planned_deletions(world).get((claim.source.host, claim.row.vm))
-    return not (run and run.began < claim.ending.log_index and run.progress.state != "failed")
+    return claim.ending.at > _planned_deletions(world).get((claim.source.host, claim.row.vm), -inf) + _TOLD_WITHIN_S
 
 
-def _planned_deletions(world: World) -> dict[tuple[str, str], Run]:
-    """Returns the last plan that deletes each VM, by its host and id."""
-    runs = world.state.plans.runs
-    basis = len(runs), next(reversed(runs), "")
+def _planned_deletions(world: World) -> dict[tuple[str, str], float]:
+    """Returns when a plan last deleted each VM, by its host and id."""
+    records = world.state.deeds.last, world.state.deeds.present
+    basis = [(len(record.deeds), record.deeds[-1:]) for record in records]
     if (known := _planned.get(world.claims.columns)) is None or known[0] != basis:
-        steps = ((run.step(place), run) for run in runs.values() for place in range(len(run.approvals)))
-        found = {(step.host, step.resource): run for step, run in steps if step.action == "delete"}
+        deeds = (deed for record in records for deed in record.deeds if deed.action == "delete" and deed.certain)
+        found = {(deed.host, deed.subject.id): deed.at for deed in deeds if deed.subject.kind == "vm"}
         known = _planned[world.claims.columns] = basis, found
     return known[1]
 
