@@ -81,3 +81,19 @@ test_withheld_member had the same race. It changes three ports on hv2, and waite
 It now waits for hv2's flows too. test_groups_at_the_edges does not wait for hv2 either, but passed with that agent paused.
 
 A pause of 25 s is no way to delay that agent: it loses its connection to the switch, and then hangs in os-ken.
+
+## A full run beside eight other loads
+
+One run shared its 32 cores with other tests, at a load of 200 to 300, and was stopped after 36 minutes. We traced each of its failures, and those of the process tests that ran beside it.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| test_hold_with_a_hung_guest | The agent's own question [took the hung guest's lock](bugs/balloon-ceiling-is-the-size.md). Reproduced by a pause of 36 s | It asks ever less often |
+| test_systemd | systemd calls a service running before any process has the daemon's name. The product's, and reproduced | The agent reads the services' commands |
+| test_stop_undoes_a_live_change | It looked for a disk's name anywhere in the XML, and found it in the agent's new note. It failed every time | It asks for the list of disks |
+| test_many_mounts | A scan of 100 VMs took over 5 s. Starvation is inferred | None |
+| Three clouds | RabbitMQ did not start within 300 s, before Rollcall ran. Starvation is inferred | None |
+| test_old_answers | It typed while the next page was yet to take the focus. Inferred | It waits for that page |
+| Fifteen tests of lost history | They still sent an id with no era, or left the new copy of the record of steps in /run, or lacked a roster after a restore. Each failed every time | Their set-ups |
+
+Nobody had run those fifteen since changing what they rest on. Twelve import one command from another test file, whose meaning had changed.

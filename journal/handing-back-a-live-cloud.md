@@ -71,3 +71,8 @@ The first version took every blank for a column that the host could not see, and
 - The checksums of 300,000 ports and 2 million addresses take 17 s and 350 MB, before the first batch, and a question about 500 of them under a second. That is one run, on four cores of a busy machine.
   The first version summed them in SQL and kept a dictionary of names, and took 159 s and 1.2 GB on the same cores while another lab ran there.
 - A request made while no command runs, of neutron or cinder, has no evidence, and stops the batch.
+
+## What can still hide harm
+
+A customer's reboot or rebuild has nova define the domain anew, and that request excuses whatever nova builds from its record, even a wrong flavor. This is open, and has no test.
+An edit of neutron's or cinder's database by hand during a release also passes for a customer's request.

@@ -445,6 +445,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [version-blinds-a-script](version-blinds-a-script.md)
 - [veth-router-addresses](veth-router-addresses.md)
 - [volume-as-host-device](volume-as-host-device.md)
+- [workers-without-the-name](workers-without-the-name.md)
 
 ## OpenStack's repair kept a stale value, or misjudged what runs
 
@@ -539,6 +540,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-repair-completes-no-volume](second-repair-completes-no-volume.md)
 - [second-repair-trusts-old-marks](second-repair-trusts-old-marks.md)
 - [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
+- [second-repair-widens-a-kept-member](second-repair-widens-a-kept-member.md)
 - [shelved-again-loses-its-disk](shelved-again-loses-its-disk.md)
 - [shelved-vm-keeps-anothers-port](shelved-vm-keeps-anothers-port.md)
 - [skipped-host-leaves-ranges-open](skipped-host-leaves-ranges-open.md)
@@ -577,6 +579,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [backup-of-hosts-replaces-an-export](backup-of-hosts-replaces-an-export.md)
 - [backup-read-in-part](backup-read-in-part.md)
 - [backup-rows-disagree](backup-rows-disagree.md)
+- [backup-without-power](backup-without-power.md)
 - [backups-kept-back-is-dropped](backups-kept-back-is-dropped.md)
 - [blank-host-is-a-change](blank-host-is-a-change.md)
 - [built-reservation-on-no-port](built-reservation-on-no-port.md)
@@ -596,8 +599,11 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [created-vm-never-changes](created-vm-never-changes.md)
 - [cut-export-passes-for-whole](cut-export-passes-for-whole.md)
 - [cut-header-with-a-manifest](cut-header-with-a-manifest.md)
+- [deleted-vm-stops-a-maps-repair](deleted-vm-stops-a-maps-repair.md)
 - [diff-is-sure-of-a-doubted-address](diff-is-sure-of-a-doubted-address.md)
 - [diff-lacks-a-reserved-address](diff-lacks-a-reserved-address.md)
+- [differs-excuses-too-much](differs-excuses-too-much.md)
+- [disabled-host-is-not-guarded](disabled-host-is-not-guarded.md)
 - [dump-with-a-view-is-refused](dump-with-a-view-is-refused.md)
 - [dump-with-sequence-is-refused](dump-with-sequence-is-refused.md)
 - [dump-with-users-is-refused](dump-with-users-is-refused.md)
@@ -634,6 +640,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
 - [next-backup-forgets-a-volumes-owner](next-backup-forgets-a-volumes-owner.md)
 - [older-dump-with-a-fresh-date](older-dump-with-a-fresh-date.md)
+- [one-finding-hides-another](one-finding-hides-another.md)
 - [own-poorer-export-replaces](own-poorer-export-replaces.md)
 - [physical-backup-loses-routines](physical-backup-loses-routines.md)
 - [physical-backup-with-stale-view](physical-backup-with-stale-view.md)
@@ -645,6 +652,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rebuild-drops-standbys-backup](rebuild-drops-standbys-backup.md)
 - [refused-foreign-backup-replaces-good-one](refused-foreign-backup-replaces-good-one.md)
 - [release-excuses-other-addresses](release-excuses-other-addresses.md)
+- [release-frees-the-applications-ranges](release-frees-the-applications-ranges.md)
 - [reports-disagree-with-each-other](reports-disagree-with-each-other.md)
 - [reserved-address-has-no-port](reserved-address-has-no-port.md)
 - [reserved-vm-loses-its-owner](reserved-vm-loses-its-owner.md)
@@ -653,7 +661,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [restore-fails-on-view-with-function](restore-fails-on-view-with-function.md)
 - [restore-takes-a-partial-dump](restore-takes-a-partial-dump.md)
 - [retire-omits-a-newer-backup](retire-omits-a-newer-backup.md)
+- [row-security-hides-a-repair](row-security-hides-a-repair.md)
+- [script-needs-utf8](script-needs-utf8.md)
 - [second-export-loses-owners](second-export-loses-owners.md)
+- [second-loss-reuses-ids](second-loss-reuses-ids.md)
 - [second-row-drops-kept-back](second-row-drops-kept-back.md)
 - [shared-address-holders](shared-address-holders.md)
 - [shelved-volume-after-a-standby](shelved-volume-after-a-standby.md)
@@ -787,6 +798,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [mixed-builds-diverge](mixed-builds-diverge.md)
 - [old-approve-drops-kept](old-approve-drops-kept.md)
 - [old-export-with-a-misspelt-pool](old-export-with-a-misspelt-pool.md)
+- [old-id-is-told-never](old-id-is-told-never.md)
 - [retry-after-an-upgrade](retry-after-an-upgrade.md)
 - [snapshot-of-old-data-is-not-converted](snapshot-of-old-data-is-not-converted.md)
 - [upgrade-after-a-renewal](upgrade-after-a-renewal.md)
