@@ -159,3 +159,18 @@ What is left in a row is writing the repair, applying it twice, and reading the 
 - The guess that neutron's start waited for the disk was wrong: with no sync at each commit it took 265 s instead of 276.
 - Run B's create is void. The shell that had started it in the background ended during the hold, and the held nova-compute woke with a SIGHUP, as in an orphaned process group.
   Two then ran on one host. Start the benchmark in the foreground, or with `setsid`.
+
+## The whole night
+
+The benchmark had no watch, customer or dark host, so it left out most of what a real night waits for. It now plays them all. A simulated daemon
+sends its first heartbeat 70 s after its release, as an independent tester (a model) measured of a real nova-compute on a busy machine. It does nothing else.
+
+Three wrong assumptions of ours showed on the way:
+
+- The check expected every stopped VM on a host that answers to be restored. Beside a dark host, one that has stopped since the dump may run there, and the repair rightly locks it.
+- `openstack server create --wait` exits with 0 when the build fails. The first run therefore seemed to reach a VM, and failed only at a later `stop`. The benchmark now reads the server's status.
+- We suspected that the hand-back had left the host out of the scheduler. In fact neutron had no address: with one dark host and no registrar, the repair withholds every range.
+  The benchmark now declares OVN the registrar. **A site that does not is left with no address in any existing subnet until the dark host is back or attested.**
+
+One run with 4 simulated hypervisors, one of them dark, `--watch 20` and one API worker, on a busy machine, reached the first VM after 258 s and the last host after 350.
+A customer meanwhile created, stopped and deleted 5 more servers, and the databases agreed with the estate. That shows only that the benchmark works. It has not run at full size or with the default watch.

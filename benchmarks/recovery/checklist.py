@@ -169,7 +169,8 @@ class Checklist:
             "storage": {"sources": [{"type": "rbd", "pool": "{host}"}]},
             "switch": {"sources": [{"type": "daemons"}]},
             "hosts": {
-                "ovn": {"sources": [{"type": "ovn", "relay": relay}]},
+                # Without a registrar, one dark host would have every range withheld.
+                "ovn": {"sources": [{"type": "ovn", "relay": relay, "registrar": True}]},
                 "ceph1": {"sources": [{"type": "rbd", "pool": "volumes"}]},
             },
         }
