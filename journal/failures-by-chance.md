@@ -97,3 +97,9 @@ One run shared its 32 cores with other tests, at a load of 200 to 300, and was s
 | Fifteen tests of lost history | They still sent an id with no era, or left the new copy of the record of steps in /run, or lacked a roster after a restore. Each failed every time | Their set-ups |
 
 Nobody had run those fifteen since changing what they rest on. Twelve import one command from another test file, whose meaning had changed.
+
+## An attempt that was out at the deadline
+
+test_failover expected `unavailable` of a provision that one replica shed while two were dead. The client asks the dead ones again until its deadline, and
+an attempt that is still out then rightly makes the answer `uncertain`. That cause is from reading the client, which had not changed. One test now asks each
+replica once, and requires `unavailable`. Another checks Retry-After.

@@ -731,6 +731,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [note-outlives-the-incident](note-outlives-the-incident.md)
 - [observed-roster-confirmed](observed-roster-confirmed.md)
 - [old-request-makes-its-vm](old-request-makes-its-vm.md)
+- [own-backup-is-called-foreign](own-backup-is-called-foreign.md)
 - [own-definition-doubts-a-reservation](own-definition-doubts-a-reservation.md)
 - [own-neighbour-entry-bars-a-start](own-neighbour-entry-bars-a-start.md)
 - [own-volume-refused-beside-anothers](own-volume-refused-beside-anothers.md)

@@ -1,13 +1,14 @@
 """Each test runs with the blocking client and with the asyncio one."""
 
 import asyncio
+import contextlib
 import socket
 import time
 from contextlib import closing
 
 import pytest
 
-from rollcall.client import Client, aio, calls, connector, outage
+from rollcall.client import Client, aio, calls, connector, failover, outage
 from rollcall.client.aio import AsyncClient
 from rollcall.client.failover import Failover
 from rollcall.common.config import split_address
@@ -93,13 +94,23 @@ def test_being_turned_away_later_does_not_hide_a_pending_provision(replicas, ask
     assert ask(PROVISION).outcome == "uncertain"
 
 
-def test_a_provision_that_nobody_took_is_unavailable_not_refused(replicas, ask):
+def test_a_provision_that_nobody_took_is_unavailable_not_refused(replicas, ask, monkeypatch):
+    """Each replica is asked once. An attempt that was still out at the deadline would rightly make it uncertain."""
+    monkeypatch.setattr(failover, "FIRST_PAUSE_S", 60)
+    monkeypatch.setattr(failover, "LONGEST_PAUSE_S", 60)
     replicas.stop(1, 2)
     replicas.script(provision=Shed("busy"))
     with pytest.raises(Unavailable) as caught:
-        ask(PROVISION, timeout_s=1.9)
-    assert caught.value.code == "unavailable"
-    assert len(replicas.got("provision")) <= 2  # It kept to Retry-After.
+        ask(PROVISION, timeout_s=5)
+    assert (caught.value.code, len(caught.value.evidence)) == ("unavailable", 3)
+
+
+def test_a_provision_that_is_shed_keeps_to_retry_after(replicas, ask):
+    replicas.stop(1, 2)
+    replicas.script(provision=Shed("busy"))
+    with contextlib.suppress(Unavailable):
+        assert ask(PROVISION, timeout_s=1.9).outcome == "uncertain"
+    assert len(replicas.got("provision")) <= 2
 
 
 def test_an_uncertain_answer_gives_way_to_a_certain_one(replicas, ask):

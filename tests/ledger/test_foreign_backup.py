@@ -7,7 +7,7 @@ from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.queries import queue
 from rollcall.replica.rules.verdicts import foreign
-from tests.ledger.desk import KEY, Desk, host_row, rows, vm
+from tests.ledger.desk import KEY, Desk, host_row, new_id, rows, vm
 from tests.sim.truth import merged
 
 OURS, THEIRS = ["a", "b", "c"], ["p", "q", "r"]
@@ -97,3 +97,17 @@ def test_a_later_backup_with_a_higher_epoch_needs_a_higher_generation():
     assert order(desk, "second", backup(OURS), replace=True, backup_epoch=500).code == "older-generation"
     assert not order(desk, "second", backup(OURS), 501, replace=True, backup_epoch=500)
     assert (desk.world.state.epoch.generation, desk.world.state.backup.id) == (501, "second")
+
+
+@pytest.mark.parametrize("is_ours", [True, False])
+def test_a_backup_is_not_judged_while_the_reports_have_yet_to_take_its_ids(is_ours):
+    uuids, desk = [new_id(str(number)) for number in range(foreign.FEWEST_VMS)], Desk(order=False)
+    desk.order({}, observe=True)
+    desk.join("a", rows(vms=[{"vm": uuid, "host": "a", "made_up": "vm"} for uuid in uuids]), made_up=True)
+    listed = [{"vm": str(n), "host": "a", "uuid": uuid if is_ours else new_id(uuid)} for n, uuid in enumerate(uuids)]
+    order = requests.Rebuild(generation=None, backup="b", parts=1)
+    desk.commit(entries.Begin("with a backup", "operator", order))
+    desk.log_only(entries.BackupPart("b", 0, *blocks.encode(rows(vms=listed))))
+    assert desk.state.backup.unrenamed and not foreign.once_reported(desk.world)
+    desk.run(1)
+    assert not desk.state.backup.unrenamed and bool(foreign.once_reported(desk.world)) != is_ours

@@ -13,6 +13,7 @@ from rollcall.client import rebuild
 from rollcall.client.standby import stand_by, written_at
 from rollcall.common.display import clock
 from rollcall.model.errors import BadInput
+from rollcall.model.requests import Ref
 
 
 def _unix_time(text: str) -> float:
@@ -47,6 +48,7 @@ def standby(
     hosts = rebuild.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
     tell_read(read := read_backup(backup, unchecked=unchecked, exact_ids=exact_ids, converter=converter(map)))
     stand_by(client, read, date, rebuild.Terms(hosts, replace=replace, trust=trust))
+    client.read(Ref(kind="vm", id="any"))  # A read waits until the reports go by the backup's ids.
     status = rebuild.check_backup(client.status())
     if json:
         return print_json(status)

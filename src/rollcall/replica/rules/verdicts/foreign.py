@@ -72,7 +72,7 @@ def is_bare(world: World) -> bool:
 
 def _is_in_question(world: World) -> bool:
     state, known = world.state, world.state.map
-    if not state.backup.id or state.backup.id == state.backup.trusted or state.backup.missing:
+    if not state.backup.id or state.backup.id == state.backup.trusted or not state.backup.is_in:
         return False
     return known.reported_subnets.keys().isdisjoint(known.backup_subnets)
 
