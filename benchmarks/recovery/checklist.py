@@ -12,6 +12,7 @@ from pathlib import Path
 
 import tomli_w
 
+from benchmarks.recovery.clock import Finishes
 from benchmarks.recovery.cloud import NORTHBOUND, PATIENCE_S
 from rollcall.cli.common import connect
 from rollcall.cli.export import wait_out_ovns_pause
@@ -46,20 +47,20 @@ class Checklist:
         with self._phase("enrol the agents"):
             self._enrol()
         with self._phase("connect, and doctor"):
-            self._wait_for_hosts(lambda host: host["status"] != "silent")
+            self._wait_for_hosts("connected", lambda host: host["status"] != "silent")
             self._run("rollcall doctor --backup backup")
 
     def stand_by(self):
         with self._phase("stand by"):
             self._run("rollcall standby --backup backup")
-            self._wait_for_hosts(lambda host: host["status"] in ("reported", "covered"))
+            self._wait_for_hosts("reported", lambda host: host["status"] in ("reported", "covered"))
 
     def rebuild(self, from_standby):
         """The order, and steps 4 and 5."""
         with self._phase("rebuild"):
             self._run("rollcall rebuild" if from_standby else "rollcall rebuild --backup backup")
         with self._phase("every host is read"):
-            self._wait_for_hosts(lambda host: host["status"] == "covered")
+            self._wait_for_hosts("covered", lambda host: host["status"] == "covered")
         with self._phase("confirm and hold"):
             self._run("rollcall queue")
             self._run("rollcall roster confirm --why 'checked against the racks'")
@@ -67,7 +68,7 @@ class Checklist:
             steps = json.loads((self._folder / "plan.json").read_text())["plan"]["steps"]
             self._run(f"rollcall approve plan.json --count {len(steps)}")
             self._run("rollcall apply plan.json --why 'the database is being repaired'")
-            self._wait_for_hosts(lambda host: host["fenced"])
+            self._wait_for_hosts("fenced", lambda host: host["fenced"])
         if not self._dark:
             with self._phase("the cloud is complete"):
                 wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
@@ -104,9 +105,13 @@ class Checklist:
         with ThreadPoolExecutor(2) as pool:
             command = pool.submit(self._run, f"rollcall handback --repair repair{watch}")
 
+            opened, closed = Finishes(), set()
+
             def supervise_until(is_so):
                 while not is_so():
                     cloud.start_killed_daemons()
+                    closed.update(now := cloud.disabled_hosts())
+                    opened.note(closed - now)
                     if wait([command], 0.5).done:
                         command.result()
                         time.sleep(0.5)
@@ -125,6 +130,8 @@ class Checklist:
                 customer = pool.submit(self._keep_asking, command)
                 supervise_until(command.done)
                 command.result()
+        opened.note(closed - cloud.disabled_hosts())
+        opened.print("opened to customers")
         print(f"Meanwhile a customer created, stopped and deleted {customer.result()} more servers.")
 
     def _create(self, name):
@@ -180,11 +187,15 @@ class Checklist:
         real = (lambda node=node: node.run("sh", bundle, "--dir", node.folder / "agent") for node in self._nodes)
         together(lambda: self._fleet.run(bundle), *real)
 
-    def _wait_for_hosts(self, is_ready):
+    def _wait_for_hosts(self, step, is_ready):
+        finishes = Finishes()
+
         def are_ready():
-            return {host["host"] for host in self._ask("hosts") if is_ready(host)} >= self._racks.keys() - self._dark
+            finishes.note(ready := {host["host"] for host in self._ask("hosts") if is_ready(host)})
+            return ready >= self._racks.keys() - self._dark
 
         wait_for("every host", are_ready, PATIENCE_S)
+        finishes.print(step)
 
     def _ask(self, question):
         return json.loads(self._run(f"rollcall {question} --json"))

@@ -1,4 +1,7 @@
-"""Each phase's wall time, and the CPU time of every process in the lab, by what it belongs to."""
+"""Each phase's wall time, what the machine did meanwhile, and when the hosts finished it.
+
+CPU time is that of every process in the lab, by what it belongs to. The other columns are the whole machine's.
+"""
 
 import contextlib
 import os
@@ -18,7 +21,7 @@ PARTS = {
     "nova": r"nova-|uwsgi-877[48]",
     "other": r"^unshare|^nsenter|cinder|uwsgi|keystone|glance|rabbitmq|beam",
 }
-COLUMNS = ("commands", "fleet", *PARTS)
+COLUMNS = ("commands", "fleet", *PARTS, "idle", "on disk", "disk MB", "sent MB")
 
 
 class Clock:
@@ -58,10 +61,32 @@ class Clock:
                 processes[pid]["ppid"]
             )
 
-        used = Counter()
+        cores, disk = psutil.cpu_times(), psutil.disk_io_counters()
+        used = Counter({"idle": cores.idle, "on disk": cores.iowait})
+        used["disk MB"] = (disk.read_bytes + disk.write_bytes) / 1e6
+        used["sent MB"] = psutil.net_io_counters().bytes_sent / 1e6
         for pid, about in processes.items():
             used[part(pid)] += sum((about["cpu_times"] or ())[:4])
         return used
+
+
+class Finishes:
+    """When each host was first seen to have finished a step."""
+
+    def __init__(self):
+        self._began, self._after_s = time.monotonic(), {}
+
+    def note(self, hosts):
+        self._after_s = dict.fromkeys(hosts, time.monotonic() - self._began) | self._after_s
+
+    def print(self, step):
+        if ordered := sorted(self._after_s, key=self._after_s.get):
+            half, most, last = (self._after_s[ordered[(len(ordered) - 1) * share // 100]] for share in (50, 90, 100))
+            print(
+                f"  {len(ordered):,} hosts {step}: half after {half:.1f} s, 90% after {most:.1f}, "
+                f"and the last, {ordered[-1]}, after {last:.1f}.",
+                flush=True,
+            )
 
 
 def _print(name, wall_s, cpu_s):

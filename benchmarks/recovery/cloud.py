@@ -68,6 +68,9 @@ class LargeCloud(Cloud):
     def is_enabled(self, hypervisor):
         return self.database.rows("disabled", f"FROM nova.services WHERE host = '{hypervisor}'") == [[0]]
 
+    def disabled_hosts(self):
+        return {host for (host,) in self.database.rows("host", "FROM nova.services WHERE disabled")}
+
     def ports_swept(self):
         """At its start neutron sets every port's status anew, one after another."""
         return self.controller.log("neutron-api").read_text().count("OVN reports status")
