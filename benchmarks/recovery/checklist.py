@@ -93,11 +93,9 @@ class Checklist:
         with self._phase("write and verify"):
             self._copied.result()
             self._run(f"rollcall export --format openstack {inputs} --out repair --verify")
-        with self._phase("restore the dump"):
-            self._loaded.result()
-            self._run("rollcall backup restore backup.sql.gz")
         with self._phase("apply the repair"):
-            self._run("mariadb < repair/verified.sql")
+            self._loaded.result()
+            self._run("rollcall backup restore backup.sql.gz --repair repair")
 
     def reopen(self, watch_s):
         """Step 8, with a customer who begins as soon as the first hypervisor has passed."""

@@ -69,6 +69,10 @@ def restore(
     aside: Annotated[
         bool, typer.Option("--aside", help="Load under other names. A later restore then only renames the tables.")
     ] = False,
+    repair: Annotated[
+        Path | None,
+        typer.Option(metavar="FOLDER", file_okay=False, help="Also apply this verified repair of OpenStack."),
+    ] = None,
     unchecked: UncheckedOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -78,21 +82,28 @@ def restore(
     from rollcall.database.mysql.aside import load_aside, move_into_place
     from rollcall.database.mysql.client import operators_server
 
-    server = operators_server(defaults_file)
-    if aside:
-        restored = load_aside(files, server, connections, only or (), unchecked=unchecked, seems_limited=seems_limited)
+    if aside and repair:
+        raise BadInput("give --aside while the repair is being written, and --repair once it is verified")
+    server, only = operators_server(defaults_file), only or []
+
+    def load(is_aside: bool) -> restoring.Restored:
+        how = load_aside if is_aside else restoring.restore
+        return how(files, server, connections, only, unchecked=unchecked, seems_limited=seems_limited)
+
+    if repair:
+        from rollcall.openstack.verify.restoring import restore_repaired
+
+        restored = restore_repaired(files, repair, server, only, load)
     else:
-        restored = move_into_place(files, server, only or ()) or restoring.restore(
-            files, server, connections, only or (), unchecked=unchecked, seems_limited=seems_limited
-        )
+        restored = load(True) if aside else move_into_place(files, server, only) or load(False)
     if as_json:
         print_json(restored)
         return
     names = ", ".join(restored.databases)
     say(
-        f"Loaded {names} aside. Once the repair is verified, run this without --aside."
+        f"Loaded {names} aside. Once the repair is verified, run this with --repair in place of --aside."
         if aside
-        else f"Restored {names}."
+        else f"Restored {names}{f', with the repair in {repair}' if repair else ''}."
     )
     for lacking, used in restored.collations.items():
         say(f"This server lacks the collation {lacking}, so the tables have {used}.", color="yellow")

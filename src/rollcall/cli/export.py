@@ -203,7 +203,7 @@ def _repair(
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
     from rollcall.export.archive import MANIFEST, Manifest
-    from rollcall.openstack.repair.steps import REPORT, VERIFIED, write_repair
+    from rollcall.openstack.repair.steps import REPORT, write_repair
     from rollcall.openstack.verify.rehearsal import rehearsing
     from rollcall.openstack.verify.steps import verify_on
 
@@ -224,7 +224,7 @@ def _repair(
         print_json(done | {"repair": counts} | ({"verdict": msgspec.structs.asdict(verdict)} if verdict else {}))
     elif verdict:
         say_verdict(verdict, out)
-        say(f"Read {out / REPORT}, then apply {out / VERIFIED}.")
+        say(f"Read {out / REPORT}, then run `rollcall backup restore DUMP --repair {out}`.")
     else:
         say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
 

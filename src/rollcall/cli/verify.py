@@ -56,4 +56,4 @@ def verify(
         return
     say_verdict(verdict, repair)
     if dumps:
-        say(f"Apply {repair / VERIFIED}.")
+        say(f"Next: `rollcall backup restore DUMP --repair {repair}`.")

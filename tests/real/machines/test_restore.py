@@ -8,12 +8,14 @@ import subprocess
 import sys
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.database.mysql import aside, parts, restoring
 from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.repair.steps import write_repair
-from tests.openstack import samples
+from rollcall.openstack.verify import side_by_side, steps
+from tests.openstack import samples, tenants
 
 AWKWARD = r"""
 CREATE DATABASE `a``b c` CHARACTER SET latin1; USE `a``b c`;
@@ -227,3 +229,85 @@ def test_a_collation_that_the_server_lacks_gives_way_to_one_that_keeps_values_ap
     table = "CREATE TABLE `t` (n VARCHAR(9) PRIMARY KEY) CHARSET=utf8mb4 COLLATE=utf8mb4_0900_ai_ci;\n"
     dump = small_dump(tmp_path, f"{table}INSERT INTO `t` VALUES ('a 🔴'),('a 🟢'),('b'),('b ');\n")
     assert restoring.restore([dump], server, 2).collations == {"utf8mb4_0900_ai_ci": "utf8mb4_unicode_520_nopad_ci"}
+
+
+@pytest.fixture(scope="module")
+def repair(tmp_path_factory):
+    """Of a cloud with a silent host, and mended. Some texts look like the names of tables."""
+    folder = tmp_path_factory.mktemp("repair")
+    cloud = tenants.Tenants(folder / "export")
+    cloud.save()
+    cloud.darken("hv2")
+    write_repair(cloud.folder, [tenants.DUMP], folder / "out", northbound=cloud.copy)
+    script = (folder / "out/repair.sql").read_text()
+    assert "'Recovered by Rollcall'" in script
+    (folder / "out/repair.sql").write_text(script.replace("'Recovered by Rollcall'", r"'o''b \\`nova`.`x`'"))
+    (folder / "mend").write_text(
+        "use neutron; -- it's nova.x\nUPDATE networks SET name = 'o\\'b `nova`.`x` nova.x';\n"
+        'UPDATE nova . instances SET display_name = "nova.x"; /* it\'s */ UPDATE `cinder`.volumes SET display_name = 1'
+    )
+    steps.verify(
+        cloud.folder, [tenants.DUMP], folder / "out", Ed25519PrivateKey.generate(), cloud.copy, folder / "mend"
+    )
+    return folder / "out"
+
+
+def timeless(server):
+    return re.sub(rb"'\d{4}-\d\d-\d\d \d\d:\d\d:\d\d'| AUTO_INCREMENT=\d{1,5}\b", b"", dumped(server))
+
+
+@pytest.fixture(scope="module")
+def repaired(repair):
+    with scratch_server() as other:
+        other.restore(tenants.DUMP)
+        piped(other, (repair / "verified.sql").read_bytes())
+        return timeless(other)
+
+
+@pytest.mark.parametrize("before", ["nothing", "the load aside", "nova has survived"])
+def test_a_restore_with_a_repair_gives_what_its_one_transaction_gives(server, repair, repaired, before):
+    options = []
+    if before == "the load aside":
+        assert not command(server, tenants.DUMP, "--aside").returncode
+    elif before == "nova has survived":
+        restoring.restore([tenants.DUMP], server, 2, only=["nova"])
+        options = [f"--only={name}" for name in ("nova_api", "nova_cell0", "placement", "neutron", "cinder")]
+    done = command(server, tenants.DUMP, "--repair", repair, *options)
+    assert not done.returncode, done.stderr
+    assert timeless(server) == repaired
+
+
+def test_an_update_of_every_row_goes_in_slices_and_each_row_is_in_one(server, repair, repaired, monkeypatch):
+    monkeypatch.setattr(side_by_side, "_ROWS_PER_SLICE", 2)
+    server.restore(tenants.DUMP)
+    cut = side_by_side.SideBySide((repair / "verified.sql").read_text(), "the repair")
+    cut.check(server)
+    cut.apply(server)
+    assert timeless(server) == repaired
+
+
+def test_a_dump_with_a_view_is_repaired_in_place(server, repair, tmp_path):
+    server.restore(tenants.DUMP)
+    server.execute(["CREATE DEFINER = root@localhost VIEW nova.few AS SELECT 1 AS n"], "a view")
+    (dump := tmp_path / "view.sql").write_bytes(dumped(server, "--all-databases", "--dump-date"))
+    with scratch_server() as other:
+        assert not command(other, dump, "--repair", repair).returncode
+        assert b"rollcall-repair-" in dumped(other)
+
+
+def test_half_a_repair_never_gets_the_true_names(server, repair, repaired, tmp_path):
+    aside.load_aside([tenants.DUMP], server, 2)
+    script = (repair / "verified.sql").read_text()
+    (tmp_path / "verified.sql").write_text(script.replace("COUNT(*) = ", "COUNT(*) = 1 + "))
+    loaded = dumped(server)
+    assert "is_not_the_one_in_the_dump" in command(server, tenants.DUMP, "--repair", tmp_path).stderr
+    (tmp_path / "verified.sql").write_text(script[: len(script) // 2])
+    assert "cut off" in command(server, tenants.DUMP, "--repair", tmp_path).stderr and dumped(server) == loaded
+    (tmp_path / "verified.sql").write_text(script.replace("UPDATE `cinder`.volumes", "UPDATE `cinder`.none"))
+    assert "doesn't exist" in command(server, tenants.DUMP, "--repair", tmp_path).stderr
+    assert "has not finished" in command(server, tenants.DUMP, "--repair", repair).stderr
+    with pytest.raises(Refused, match="has not finished") as refusal:
+        aside.move_into_place([tenants.DUMP], server)
+    assert not re.search(rb"^USE `(?!rollcall_aside_)", dumped(server), re.MULTILINE)
+    server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
+    assert not command(server, tenants.DUMP, "--repair", repair).returncode and timeless(server) == repaired

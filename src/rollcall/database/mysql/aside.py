@@ -4,15 +4,28 @@ import hashlib
 import shlex
 from collections.abc import Collection, Iterable
 from pathlib import Path
+from typing import Protocol
 
 from rollcall.common.display import one_line
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import Server
+from rollcall.database.mysql.parts import NOT_FOR_ASIDE
 from rollcall.database.mysql.restoring import UNFINISHED, Restored, require_vacant, restore
 from rollcall.database.mysql.statements import SeemsLimited, never
 from rollcall.model.errors import BadInput, Refused
 
 PREFIX = "rollcall_aside_"
+_CHANGING = "rollcall_unfinished_change"  # A table that only one command can create, and that is never moved.
+
+
+class Change(Protocol):
+    """Of the databases that are aside. It need not be one transaction."""
+
+    def check(self, server: Server) -> None:
+        """Raises an error unless it fits them. It changes nothing."""
+
+    def apply(self, server: Server) -> None:
+        """Makes it."""
 
 
 def load_aside(
@@ -26,8 +39,8 @@ def load_aside(
 ) -> Restored:
     """Each database keeps the mark of an unfinished restore. Once all are whole, its comment says what they hold."""
     if not all(dump.is_file() for dump in dumps):
-        raise BadInput("--aside takes only files, since it must know them again")
-    if earlier := _aside(server):
+        raise BadInput("--aside takes only files, since it must know them again", code=NOT_FOR_ASIDE)
+    if earlier := databases_aside(server):
         raise _unusable(earlier, "a dump is already loaded aside, or is being loaded")
     origin = _origin(dumps, only)
     restored = restore(dumps, server, connections, only, PREFIX, unchecked=unchecked, seems_limited=seems_limited)
@@ -37,20 +50,30 @@ def load_aside(
     return restored
 
 
-def move_into_place(dumps: list[Path], server: Server, only: Collection[str] = ()) -> Restored | None:
-    """None if nothing is loaded aside."""
-    if not (databases := _aside(server)):
+def move_into_place(
+    dumps: list[Path], server: Server, only: Collection[str] = (), change: Change | None = None
+) -> Restored | None:
+    """Renames all tables in one statement, after making the change. Returns None if nothing is loaded aside."""
+    if not (databases := databases_aside(server)):
         return None
     tables = _tables(server)
     marks = sql.condition({"table_schema": [PREFIX + name for name in databases], "table_name": UNFINISHED})
     seals = [seal for (seal,) in server.select(["table_comment"], f"information_schema.tables WHERE {marks}")]
     if len(seals) < len(databases) or not all(seals):
         raise _unusable(databases, "the load with --aside has not finished")
+    if any(table == _CHANGING for _, table in tables):
+        raise _unusable(databases, "a repair of what is loaded aside has not finished")
     if set(seals) != {_seal(_origin(dumps, only), tables)}:
         raise _unusable(
             databases, "what is loaded aside is of other dumps or another --only, or its tables have changed"
         )
     require_vacant(server, databases)
+    if change:
+        change.check(server)
+        lock = f"CREATE TABLE {sql.name(PREFIX + min(databases))}.{_CHANGING} (n INT PRIMARY KEY);"
+        server.execute([*sql.SESSION, lock], "beginning the repair")
+        change.apply(server)
+        tables = [(name, table) for name, table in _tables(server) if table != _CHANGING]
     moves = (f"{sql.name(PREFIX + db)}.{sql.name(table)} TO {sql.name(db)}.{sql.name(table)}" for db, table in tables)
     script = [
         *(f"CREATE DATABASE IF NOT EXISTS {sql.name(db)} COLLATE {sql.name(kind)};" for db, kind in databases.items()),
@@ -62,8 +85,8 @@ def move_into_place(dumps: list[Path], server: Server, only: Collection[str] = (
     return Restored(list(databases), [])
 
 
-def _aside(server: Server) -> dict[str, str]:
-    """Their true names, each with its collation."""
+def databases_aside(server: Server) -> dict[str, str]:
+    """Returns their true names, each with its collation."""
     rows = server.select(["schema_name", "default_collation_name"], "information_schema.schemata")
     return {name.removeprefix(PREFIX): collation for name, collation in sorted(rows) if name.startswith(PREFIX)}
 
@@ -87,5 +110,5 @@ def _seal(origin: list[str], tables: list[tuple[str, str]]) -> str:
 
 def _unusable(databases: Iterable[str], why: str) -> Refused:
     drop = shlex.join(["mariadb", "-e", " ".join(f"DROP DATABASE {sql.name(PREFIX + name)};" for name in databases)])
-    next_step = one_line(f"Let a load that is running end. Or remove it and begin again: {drop}")
+    next_step = one_line(f"Let a command that is running end. Or remove it and begin again: {drop}")
     return Refused(f"{why}. Nothing was changed", code="restore-unfinished", next_step=next_step)

@@ -16,6 +16,7 @@ from rollcall.database.unpacking import NeedsRows
 from rollcall.model.errors import BadInput
 
 PORTION_BYTES = 16 << 20
+NOT_FOR_ASIDE = "not-for-aside"
 _STRAY_FOLDER = "#mysql50#"  # Such as lost+found. A server lists it as a database, and can make none of that name.
 _BEGIN, _END = "DELIMITER ;;\n", "DELIMITER ;\n"
 
@@ -85,7 +86,8 @@ class Parts:
                 elif piece.in_routine or not (_NEW_DATABASE.match(text) or text.startswith("USE ")):
                     if self._prefix and (piece.in_routine or not text.startswith("CREATE TABLE ")):
                         problem = f"{name} has a view, sequence, trigger or routine, and only tables can be moved"
-                        raise BadInput(one_line(problem), next_step="Skip --aside. The later restore will load it.")
+                        next_step = "Skip --aside. The later restore will load it."
+                        raise BadInput(one_line(problem), code=NOT_FOR_ASIDE, next_step=next_step)
                     _append(scripts[piece.in_routine or bool(_STORED.match(text))], text)
         self._spool.flush()
 

@@ -38,6 +38,7 @@ from rollcall.openstack.verify.domains import beyond_a_lock, unlike_their_domain
 from rollcall.openstack.verify.owners import read_owners, unfounded
 from rollcall.openstack.verify.ports import unlike_their_guests
 from rollcall.openstack.verify.rehearsal import Rehearsal, rehearsing
+from rollcall.openstack.verify.side_by_side import MENDED
 
 DIFFERENCES = "differences.txt"
 MAX_BYTES = 2 << 30
@@ -79,7 +80,7 @@ def verify_on(
     """The export is taken and read while the script is tried, so it is newer than the repair and costs no time.
 
     `acted` is the log position at which the store last granted or changed something."""
-    script = _read(repair / SCRIPT)
+    script = read_script(repair / SCRIPT)
     head, end, tail = script.rpartition(_END)
     word = re.search(f"^{PREMISES}(.*)", script, re.MULTILINE)
     if not (script.startswith(f"-- {TITLE}") and word and end):
@@ -88,7 +89,7 @@ def verify_on(
         premises = msgspec.json.decode(word[1], type=Premises)
     except msgspec.DecodeError as error:
         raise BadInput(f"{repair / SCRIPT} has damaged premises: {error}") from error
-    head += f"\n\n-- Mended by the operator\n{_read(mend)}\n;" if mend else ""
+    head += f"{MENDED}{read_script(mend)}\n;" if mend else ""
     agreed = _accepted(repair, accept) if accept else set()
     require_current(repair, premises.index, acted)
     tried = rehearsal.begin([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
@@ -142,7 +143,7 @@ def sign_for(repair: Path, key: Ed25519PrivateKey, accept: Path) -> Verdict:
 def _accepted(repair: Path, accept: Path) -> set[str]:
     if (repair / DIFFERENCES).exists() and accept.samefile(repair / DIFFERENCES):
         raise BadInput(f"{accept} is written anew at each run", next_step="Give a copy of the lines that you accept.")
-    return {line.strip() for line in _read(accept).splitlines()} - {"", *_HEADING}
+    return {line.strip() for line in read_script(accept).splitlines()} - {"", *_HEADING}
 
 
 def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
@@ -180,7 +181,7 @@ def _unallocated(work: Work) -> Iterator[str]:
         yield f"floating IP {row.id}: no subnet of network {row.floating_network_id} gives {ip} to its port {port}"
 
 
-def _read(path: Path) -> str:
+def read_script(path: Path) -> str:
     try:
         if path.stat().st_size > MAX_BYTES:
             raise BadInput(f"{path} is over {MAX_BYTES >> 30} GiB")
