@@ -103,3 +103,10 @@ Nobody had run those fifteen since changing what they rest on. Twelve import one
 test_failover expected `unavailable` of a provision that one replica shed while two were dead. The client asks the dead ones again until its deadline, and
 an attempt that is still out then rightly makes the answer `uncertain`. That cause is from reading the client, which had not changed. One test now asks each
 replica once, and requires `unavailable`. Another checks Retry-After.
+
+## A guest that was caught while it started
+
+test_live_hand_back starts a held host's stopped guest by hand, and expected the hand-back to leave that host with "power stopped -> running". Once it said "stopped -> paused".
+libvirt starts every guest paused, the agent's scan fell into that moment, and the store names the first change that it saw. Both are true, and the host stayed held either way, so the test now takes both.
+
+The same run had [a real race](bugs/lapsed-request-still-holds-its-vm-id.md).

@@ -1,6 +1,8 @@
 """A request belongs to one era. See journal/eras.md."""
 
+import asyncio
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +18,7 @@ from rollcall.model.tables import COLUMNS
 from rollcall.replica.control.node import Node
 from rollcall.replica.queries import provisions
 from rollcall.replica.queries.queue import queue
+from rollcall.replica.store.service import StoreService
 from tests.ledger.desk import Desk, host_row, new_id, rows
 from tests.ledger.test_grants import IP, advance, begin, come_back, decline, new_term, obey, sent
 
@@ -291,3 +294,28 @@ def test_a_lapse_names_a_binding_that_its_registrar_may_yet_make():
     desk.report("sw", pending=for_report(of_order(Order("lost", "bind", IP, made(request, ("ips",), "sw")))))
     found = answer(desk, request)
     assert (found.outcome, found.problem.evidence) == ("lapsed", [f"It may leave the binding of {IP} on sw."])
+
+
+def test_whoever_is_told_lapsed_may_ask_for_the_same_vm_id_at_once():
+    """See journal/bugs/lapsed-request-still-holds-its-vm-id.md."""
+    desk = cloud()
+    desk.log_only(entry_for(desk, first := wish(desk)))
+    new_term(desk, "cold")
+    come_back(desk, "a", "b", "sw", "st")
+    desk.decide(requests.Roster(hosts=HOSTS))
+    desk.settle()
+    assert provisions.answer(desk.world, first).outcome == "lapsed" and first.vm in desk.state.requests.jobs
+    (node := Node(0, Random(1))).world = desk.world
+    node.read = lambda done, now: done(True)
+
+    def work():
+        desk.run(0.5)
+        node.advance(0, 0)
+
+    async def repeat():
+        driver = SimpleNamespace(node=node, loop=asyncio.get_running_loop())
+        driver.soon = lambda: driver.loop.call_soon(work)
+        told = await StoreService(driver).provision(first, "operator", serial="1")
+        return told.outcome, told.ignored, ending(desk, wish(desk, "ERA-2"))
+
+    assert asyncio.run(repeat()) == ("lapsed", True, "created")

@@ -135,7 +135,9 @@ def test_a_watched_host_takes_no_build_and_one_that_has_changed_stays_held(cloud
     answer_for_neutron(cloud)
     others = {node.name for node, _ in cloud.daemons} - {"hv1"}
     answer = operator.hand_back(*BY_STAND_IN, "--again", "--stay", repair=repair, without=others, meanwhile=use)
-    assert list(answer["left"]) == ["hv2"] and f"vm {sleeper}: power stopped -> running" in answer["left"]["hv2"]
+    # The first change is the one named, and libvirt starts every guest paused.
+    assert list(answer["left"]) == ["hv2"]
+    assert any(f"vm {sleeper}: power stopped -> {seen}" in answer["left"]["hv2"] for seen in ("paused", "running"))
     assert sleeper in processes(hv2) and disabled(cloud) == {"hv2"}
     scene.boot("first")  # At once.
     hv2.run("virsh", "destroy", sleeper)

@@ -380,6 +380,9 @@ class StoreService:
         except Unavailable as error:
             return provisions.uncertain(request, views.Problem.of(error))
         answer = provisions.answer(world, request) if outcomes.is_of_another_era(world.state, request) else None
+        if answer and answer.outcome == "lapsed" and outcomes.job_of(world.state, request):
+            # Its sender may ask for the same VM id at once, and the job holds that until the leader has ended it.
+            await self._wait(lambda done: node.watch(request.request, done, time.monotonic() + WRITE_S))
         return None if answer and provisions.is_unsaved(world, request, answer) else answer
 
     async def provision(self, request: requests.Provision, who: str, *, serial: str) -> views.Provisioned:
