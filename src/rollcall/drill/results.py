@@ -23,7 +23,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.machine import Change
 from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 
-_RANKS = {"first": 0, "p50": 0.5, "p99": 0.99, "last": 1}
+_RANKS = {"first": 0, "p50": 0.5, "p90": 0.9, "p99": 0.99, "last": 1}
 
 
 class Command(msgspec.Struct, frozen=True):
