@@ -116,6 +116,23 @@ def test_a_silent_hosts_ports_are_restored_and_bound_to_it(cloud, repair):
     assert statements(script, "`fixed_port_id` =", IDS["newborn"]) and not section(report, "Stand-in")
 
 
+@pytest.mark.parametrize("doubt", ["", "a registrar is not trusted", "OVN lacks a port", "OVN lacks an address"])
+def test_a_silent_host_closes_no_range_whose_addresses_ovn_lists(cloud, repair, doubt):
+    port = cloud.one("ports", port=IDS["steady"])
+    for row in cloud.rows("subnets"):
+        is_doubted = doubt.startswith("a registrar") and row["network"] == port["network"]
+        cloud.change("subnets", {"subnet": row["subnet"]}, proof="", registrar="ovn" * is_doubted)
+    if doubt == "OVN lacks a port":
+        cloud.port("steady")["name"] = "11111111-2222-4333-8444-555555555555"
+    elif doubt == "OVN lacks an address":
+        address = cloud.rows("ips", port=port["port"], witness="")[0]
+        cloud.change("ips", {"subnet": address["subnet"], "ip": address["ip"]}, ip="198.51.100.28")
+    cloud.save()
+    cloud.add("hosts", host="hv9", kind="hypervisor", state="unknown", source="backup")
+    _, report = repair(cloud, dump_text(), northbound=cloud.copy)
+    assert {line.split()[-1] for line in section(report, "Ranges withheld")} == ({port["network"]} if doubt else set())
+
+
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_an_unseen_vm_is_not_left_with_a_host_that_would_take_its_port(cloud, repair, has_moved):
     vm, former = cloud.vm("steady"), Recorded(Databases([DUMP], TABLES).one("neutron"), "Zed").ports[IDS["steady"]].host

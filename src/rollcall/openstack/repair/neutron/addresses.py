@@ -7,6 +7,7 @@ later repair finds what an earlier one withheld, however the database has been u
 
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cached_property
 from itertools import product
 from sys import intern
 
@@ -16,7 +17,7 @@ from rollcall.openstack.repair.entries import made_safe, withheld
 from rollcall.openstack.repair.evidence import Address, Fact
 from rollcall.openstack.repair.neutron.networks import Networks, Subnet, unlinked
 from rollcall.openstack.repair.sql import Columns, Raw, literal
-from rollcall.openstack.repair.work import Topic, Work
+from rollcall.openstack.repair.work import Topic, Work, is_provisioned
 
 # Within these sizes a range is withheld address by address, which gives users a clear refusal and lets neutron go on to
 # the network's next subnet. Any other is cut off from the allocator, so that every request for it fails.
@@ -137,7 +138,7 @@ class Addresses:
                 continue
             if not subnet.ipam:
                 self.work.note(Topic.LOST, f"Subnet {subnet.id} has another allocator: nothing is withheld in it.")
-            elif not self._is_proven(subnet):
+            elif not (self._is_proven(subnet) or self._is_listed_in_ovn(subnet)):
                 self.work.change(
                     Topic.RANGES,
                     f"{subnet.range} of network {subnet.network}",
@@ -163,6 +164,29 @@ class Addresses:
             return not evidence.has_blind_spot
         # The store's roll call did not wait for a hypervisor that was left out.
         return bool(space["proof"]) and not (space["proof"] in ("roll-call", "attested") and evidence.left_out)
+
+    def _is_listed_in_ovn(self, subnet: Subnet) -> bool:
+        """Return whether the northbound database has every address that neutron gave out there, on any host.
+
+        neutron writes a port into it before any host can use that. A declared registrar is the store's to judge.
+        """
+        work, space = self.work, self.work.evidence.subnets.get(subnet.space, Fact())
+        if not (work.northbound and work.is_all_in_ovn) or space["registrar"] or space.disputed:
+            return False
+        return subnet.network in work.northbound.networks and subnet.network not in self._unlisted_networks
+
+    @cached_property
+    def _unlisted_networks(self) -> set[str]:
+        """Those on which a host shows a port or an address that OVN lacks, so that an unseen host may too."""
+        evidence, found = self.work.evidence, set()
+        listed = self.work.northbound.ports if self.work.northbound else {}
+        for port, fact in evidence.ports.items():
+            if fact.reported and evidence.is_in_use(fact) and not is_provisioned(port):
+                used = [each for each in evidence.addresses_by_port.get(port, ()) if each.claimed]
+                known = {each.partition("/")[0] for each in listed[port].addresses} if port in listed else set()
+                found |= {evidence.subnets.get(it.subnet, Fact())["network"] for it in used if it.ip not in known}
+                found |= set() if port in listed else {fact["network"]}
+        return found
 
     def _held_without_a_port(self) -> dict[str, set[str]]:
         found = defaultdict(set)
