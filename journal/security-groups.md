@@ -63,8 +63,7 @@ Reading for other ways in showed that a trunk's subport, and a port in mid-migra
 
 - A change that leaves every running member's flows as they were cannot be seen. If a rule is deleted from one group and its running members have the same from a newer one, a later VM in the first still gets it.
 - A host that has forgotten a member looks like one whose port has moved to a newer group of some of the same members, with the same rule. If another host's list has that port too, we take the first.
-- A rule that is made between two repairs acts on the members that the first kept. A dark host's port may have left the group before the loss, and gets the rule if its flows fit the group's older ones.
-  About 1 second repair in 400 of the simulation shows this, all beyond the seeds that the test runs.
+- A rule that is made between two repairs acts at once on the members that the first kept. An isolated port [gets it only with proof](bugs/second-repair-widens-a-kept-member.md).
 - A group with a port on an unseen host keeps its rules until the second repair, also for a new VM. Moving them to a group of the unseen ports would close that, and would shut in the VMs that replace a dark rack's.
 
 ## Costs

@@ -10,13 +10,12 @@ from random import Random
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
 SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
-OPEN_SEEDS = [bug(seed, "second-repair-widens-a-kept-member") for seed in (1665, 3342, 3951)]
 FOUND = (301, 355, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fault.
+FOUND_IN_A_SECOND = (507, 1665, 3342, 3573, 3951)
 
 
 class Incident:
@@ -97,7 +96,7 @@ def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
     incident.check_what_starts_later(now)
 
 
-@pytest.mark.parametrize("seed", [*(seed for seed in SEEDS if seed % 3 == 0), 507, *OPEN_SEEDS])
+@pytest.mark.parametrize("seed", [*(seed for seed in SEEDS if seed % 3 == 0), *FOUND_IN_A_SECOND])
 def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
     """The other hosts have followed the first repair, and tenants have gone on working."""
     incident = Incident(seed, tmp_path, calls=12)

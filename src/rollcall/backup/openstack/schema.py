@@ -434,6 +434,7 @@ class SecurityGroup(Record, frozen=True):
     id: str
     project_id: str
     stateful: str = "1"
+    standard_attr_id: str = ""
 
 
 class GroupShare(NetworkShare, frozen=True):

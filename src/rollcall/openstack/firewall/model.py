@@ -41,6 +41,7 @@ class Recent(NamedTuple):
 
     rules: set[tuple[str, Rule]]  # Each with its group.
     ports: set[str]
+    groups: set[str]
 
 
 class _Witnesses(NamedTuple):

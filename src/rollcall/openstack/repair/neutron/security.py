@@ -144,7 +144,7 @@ class Security:
                 tables.leave(port, group)
             for group in groups:
                 tables.join(port, group)
-        recent = reading.made_since_the_last_repair(work) if self._behind else Recent(set(), set())
+        recent = reading.made_since_the_last_repair(work) if self._behind else Recent(set(), set(), set())
         others = [row for port, row in ports.items() if port not in running and tables.groups.get(port)]
         unread = {port for port, (fact, *_) in self._unread.items() if evidence.is_in_use(fact)}
         return reading.Scene(

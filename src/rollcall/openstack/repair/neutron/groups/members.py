@@ -28,6 +28,7 @@ class Lists(NamedTuple):
     shorter: dict[tuple[str, str], list[Listing]]  # Likewise, members' own lists that have only some of those.
     every: dict[str, set[Peers]]  # By group. Hosts differ, since flows lag.
     sources: dict[tuple[str, Rule, Peers], set[Rule]]  # By project and flow, the rules from which ports have that.
+    isolated: dict[str, set[Peers]]  # By group, those of the hosts that may not have followed an earlier repair.
 
 
 class _Match(NamedTuple):
@@ -60,7 +61,11 @@ def find_lists(scene: Scene) -> Lists:
             known = ranks[rule.group, rule.version]
             known[listing] = max((*rank, listing.is_own, listing.is_hybrid), known.get(listing, ()))
     best = {key: _highest(listings) for key, listings in ranks.items()}
-    return Lists(best, {key: _shorter(scene, key[0], best[key], ranks[key]) for key in best}, every, sources)
+    shorter = {key: _shorter(scene, key[0], best[key], ranks[key]) for key in best}
+    isolated = defaultdict[str, set[Peers]](set)
+    for (group, _), listings in ranks.items():
+        isolated[group] |= {each.peers for each in listings if each.is_behind}
+    return Lists(best, shorter, every, sources, isolated)
 
 
 def _highest(ranks: dict[Listing, tuple[int, ...]]) -> Listing:

@@ -30,7 +30,7 @@ class Doubted(Enum):
 
 
 class HeldOut(NamedTuple):
-    """A port that passes no traffic now, and that no host shows in a group which would open it to others."""
+    """A port that is kept out of a group which would open it to others, since no host bears that out."""
 
     port: str
     group: str

@@ -129,7 +129,8 @@ def made_since_the_last_repair(work: Work) -> Recent:
     rules = (row for row in neutron.rows(schema.SecurityRule) if row.standard_attr_id not in older)
     ports = {row.id for row in neutron.rows(schema.Port) if row.standard_attr_id not in older}
     ports -= {port for port in ports if work.evidence.ports.get(port, Fact()).absent}
-    return Recent({(row.security_group_id, rule_of(row)) for row in rules}, ports)
+    groups = {row.id for row in neutron.rows(schema.SecurityGroup) if row.standard_attr_id not in older}
+    return Recent({(row.security_group_id, rule_of(row)) for row in rules}, ports, groups)
 
 
 def doubted_before(work: Work) -> set[str] | None:

@@ -11,6 +11,7 @@ from rollcall.openstack.firewall.model import Gain
 from rollcall.openstack.firewall.rules import Rule, View
 from rollcall.openstack.repair.neutron.groups import members
 from rollcall.openstack.repair.neutron.groups.exact import Exact
+from rollcall.openstack.repair.neutron.groups.newer_rules import unproven_gains
 from rollcall.openstack.repair.neutron.groups.plan import Departure, Doubted, HeldOut, Plan
 from rollcall.openstack.repair.neutron.groups.reading import Kind, Scene
 
@@ -23,6 +24,7 @@ def settle(scene: Scene, *, withholds: bool) -> Plan:
     settling.compare_stopped_ports()
     settling.drop_deleted_rules()
     settling.leave_unshown_groups()
+    settling.withhold_newer_rules()
     settling.leave_wider_groups()
     settling.exact.give_stopped_ports_their_rules()
     if withholds:
@@ -138,23 +140,45 @@ class _Settling:
                 self._leave(port, gain.group, gain.rule)
 
     def leave_unshown_groups(self) -> None:
-        """Take running ports out of the groups whose rule they lack, though a wider one hides that, if unlisted."""
+        """Take running ports out of the groups whose rule they lack, though a wider one hides that.
+
+        A listed port stays, unless it has no trace of a list that another member has. Lists can keep one that has left.
+        """
         listed = members.listed_members(self.scene, self.lists)
 
         @cache
-        def unshown(view: View, group: str) -> Rule | None:
+        def hidden(view: View, group: str) -> list[Rule]:
             rules = (rule for rule in sorted(self.tables.rules[group]) if self.model.admitted(view, rule)[1])
-            hidden = (rule for rule in rules if not self.model.unenforced(view, group, rule))
-            return next((rule for rule in hidden if not self._confirms(view, group, rule)), None)
+            passed = (rule for rule in rules if not self.model.unenforced(view, group, rule))
+            return [rule for rule in passed if not self._confirms(view, group, rule)]
+
+        @cache
+        def views_in(group: str) -> set[View]:
+            return {self.model.running[port].view for port in self.tables.ports[group] if port in self.model.running}
+
+        @cache
+        def lacked_lists(view: View, group: str) -> list[Rule]:
+            traces = [*view.idle, *(flow.traffic for flow in view.flows if flow.is_list)]
+            rules = (rule for rule in hidden(view, group) if rule.group)
+            lacked = (rule for rule in rules if not self.model.admitted(view, rule)[0].is_part_of(traces))
+            return [rule for rule in lacked if any(self.exact.shows(other, rule) for other in views_in(group))]
 
         found = [
             (port, group, rule)
             for port, (_, view) in sorted(self.model.running.items())
             for group in sorted(self.tables.groups[port] - self.scene.dumped.provisional)
-            if (port, group) not in listed and (rule := unshown(view, group))
+            for rule in (lacked_lists if (port, group) in listed else hidden)(view, group)[:1]
         ]
         for port, group, rule in found:
             self._leave(port, group, rule)
+
+    def withhold_newer_rules(self) -> None:
+        """Keep isolated ports out of the groups whose newer rules would open them on the dump's word alone."""
+        for port, group in sorted(unproven_gains(self.scene, self.lists, self.exact)):
+            self.tables.leave(port, group)
+            if (port, group) not in self._joined:
+                self.plan.held_out.append(HeldOut(port, group, frozenset()))
+                self.exact.note_leaving(port, self.tables.rules[group])
 
     def _leave(self, port: str, group: str, rule: Rule) -> None:
         if group in self.tables.groups[port]:
