@@ -239,12 +239,23 @@ def test_an_address_that_only_a_witness_would_show_is_not_free_without_one(aroun
     assert is_given(desk, ip="10.1.0.78")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/unwired-port-blocks-other-networks.md")
-def test_such_a_port_leaves_the_subnets_of_other_networks_alone():
+@pytest.mark.parametrize(("network", "is_apart"), [(some_uuid("another network"), True), ("blue", False), ("", False)])
+def test_such_a_port_leaves_a_subnet_alone_only_if_it_is_surely_on_another_network(network, is_apart):
     elsewhere = unfiltered()
-    elsewhere.switch.plugs[0].network = some_uuid("another network")
+    elsewhere.switch.plugs[0].network = network
     desk = cloud(read(A.xml(), elsewhere))
-    assert desk.read("scope", f"subnet:{SUBNET}") == "complete"
+    assert (desk.read("scope", f"subnet:{SUBNET}") == "complete") == is_apart
+    assert ("needs-witness" in {each.cause for each in queue(desk.world)}) != is_apart
+
+
+@pytest.mark.parametrize("networks", [NETWORK, ""], ids=["that network", "an agent that names none"])
+def test_the_subnet_closes_once_its_host_has_such_a_port_there_too(networks):
+    desk, doubt = cloud(read(A.xml())), host_row("hv1") | {"needs_witness": "p"}
+    before = doubt | {"unwitnessed": some_uuid("another network")}
+    desk.report("hv1", rows(hosts=[before]), rows(hosts=[host_row("hv1")]))
+    assert is_given(desk, ip=UNLISTED)
+    desk.report("hv1", rows(hosts=[doubt | {"unwitnessed": networks}]), rows(hosts=[before]))
+    assert desk.provision("later", subnet=SUBNET, ip="10.1.0.78").problem.code == "subnet-blocked"
 
 
 def test_a_port_whose_addresses_are_shown_needs_no_witness():

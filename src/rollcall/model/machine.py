@@ -23,6 +23,7 @@ SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and 
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
 REREADING = "rereading"  # Likewise: how many of its readings are still from before an operator's last roll call.
+UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for which it says `needs_witness`.
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.

@@ -24,6 +24,7 @@ from rollcall.model.machine import (
     RESTARTING,
     SCRIPT_HOLDS,
     UNHOLDABLE,
+    UNWITNESSED,
     ActionFailed,
     Blind,
     Change,
@@ -31,7 +32,7 @@ from rollcall.model.machine import (
     Scan,
 )
 from rollcall.model.signed import ON_DAEMONS, Action
-from rollcall.model.tables import COLUMNS, Row, Tables, make_row
+from rollcall.model.tables import ANY_NETWORK, COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
 _LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
@@ -258,6 +259,8 @@ class Machine:
             fields[name] = " ".join(
                 sorted({*own, *(w for each in readings for w in each.about_host.get(name, "").split())})
             )
+        doubting = (each.about_host for each in readings if each.about_host.get("needs_witness"))
+        fields[UNWITNESSED] = " ".join(sorted({w for it in doubting for w in it.get(UNWITNESSED, ANY_NETWORK).split()}))
         omitted = set(fields["omits"].split())
         if described.kind == "hypervisor":  # Its cloud may keep nothing here for a stopped VM, and images in files.
             omitted |= {"stopped", "volumes"}

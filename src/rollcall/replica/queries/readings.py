@@ -49,6 +49,7 @@ _MARKS = frozenset(
         "renumbered",
         "folders",
         "rereading",
+        "unwitnessed",
         "resizing",
         "default_dns",
         "unopened",

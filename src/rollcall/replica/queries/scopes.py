@@ -306,7 +306,7 @@ class Scopes:
                 doubt = UNPROVEN_SERIAL
             elif next(world.lookalikes.pairs(), None):
                 doubt = LOOKALIKE
-            elif any(world.cover.lacks_witness(subnet) for subnet, _ in world.topology.catalogue.alike()):
+            elif world.cover.any_lacks_witness():
                 doubt = "a subnet needs a `dnsmasq` or `ovn` agent to list its addresses"
             elif windows.unfenced:
                 doubt = "old management daemons could still act"

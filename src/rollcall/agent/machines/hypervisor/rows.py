@@ -14,7 +14,7 @@ from rollcall.agent.machines.network.southbound import Binding
 from rollcall.agent.machines.source import Fields, Reading, flag
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
-from rollcall.model.machine import STOPPED_BY
+from rollcall.model.machine import STOPPED_BY, UNWITNESSED
 from rollcall.model.made_up import MADE_UP, UNNAMED_DISKS, card_id
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET, spread
 from rollcall.model.unfiltered import only_ipv6
@@ -187,6 +187,7 @@ class Describer:
             is_whole = len(unplaced) == len(nameless)  # Which card is which is not known, but all are there.
             why = "" if is_whole else f"nova's metadata lists port {unplaced[0]}, which matches no card"
             reading.about_host["needs_witness"] = unplaced[0]
+            reading.say(UNWITNESSED, ANY_NETWORK)
             reading.say("unfiltered", ANY_NETWORK)
             _add_listed(reading, domain, unplaced, list(nameless.values()) if is_whole else [])
             cards = [card for card in cards if card[0] not in nameless or len(nameless) > len(unplaced)]
@@ -235,6 +236,7 @@ class Describer:
             is_shown = port in around.bindings or (plug and any(mac == nic.mac for mac, _ in plug.allowed))
             if domain.manager == "nova" and not is_shown:
                 reading.about_host["needs_witness"] = port
+                reading.say(UNWITNESSED, learned.network or ANY_NETWORK, *learned.trunked)
             for address in () if nic.pinned or learned.bound else domain.created.get("ips", ()):
                 if address["port"] == port:  # Its card has moved, but nothing shows that the guest was renumbered.
                     reading.hold(address["subnet"], address["ip"], port=port, mac=nic.mac, seen="metadata")

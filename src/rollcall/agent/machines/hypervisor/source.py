@@ -35,7 +35,7 @@ from rollcall.agent.machines.network import routers
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
-from rollcall.model.machine import RESIZING, Blind
+from rollcall.model.machine import RESIZING, UNWITNESSED, Blind
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
 
@@ -106,6 +106,7 @@ class Hypervisor(Source):
                 reading.doubt(table, seen.about_host["unsure_why"], seen.unnamed)
             if (port := seen.about_host.get("needs_witness")) and self._described.unlisted_addresses == "blind":
                 reading.about_host.setdefault("needs_witness", port)
+                reading.say(UNWITNESSED, *seen.about_host[UNWITNESSED].split())
             if domain.manager != "nova" or self._described.unlisted_addresses == "blind":
                 reading.say("unfiltered", *seen.about_host.get("unfiltered", "").split())
             current.setdefault(domain.uuid, rows)

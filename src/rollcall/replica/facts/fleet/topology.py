@@ -11,9 +11,19 @@ from functools import partial
 from itertools import chain, filterfalse
 
 from rollcall.model.doubts import ANYTHING, HIDES
-from rollcall.model.machine import REREADING, SERVER_ROLE
+from rollcall.model.ids import as_uuid
+from rollcall.model.machine import REREADING, SERVER_ROLE, UNWITNESSED
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
-from rollcall.model.tables import KINDS, Row, gathered, make_row, pack_attributes, row_fields, unpack_attributes
+from rollcall.model.tables import (
+    ANY_NETWORK,
+    KINDS,
+    Row,
+    gathered,
+    make_row,
+    pack_attributes,
+    row_fields,
+    unpack_attributes,
+)
 from rollcall.replica.facts.backup.contradictions import safer_host, safer_subnet
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.fleet import ranges
@@ -27,7 +37,7 @@ from rollcall.replica.facts.state import State
 KIND_CODES = {kind: number for number, kind in enumerate(("", *KINDS), 1)}  # 0: not expected.
 _MOST_ALIKE, _MOST_ALIKE_BYTES = 10_000, 4096
 LOCATED_AT_ONCE = 2500  # Hosts of the backup: about 15 ms.
-_DOUBTS = "unsure", "needs_witness", "bases", "unfiltered", "omits"  # Attributes of a host.
+_DOUBTS = "unsure", "needs_witness", UNWITNESSED, "bases", "unfiltered", "omits"  # Attributes of a host.
 
 
 def unsure_of(row: Row) -> list[str]:
@@ -99,6 +109,8 @@ class Topology:
         self.rereading = Pairs()  # By how many of its readings a host has yet to take again.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
         self.unsure_guests = Pairs()  # By host: the tables of which one of its VMs may have more.
+        self.unwitnessed = Pairs()  # By neutron's network, or `*`: the hosts that have such a port there.
+        self._unwitnessed_on: dict[str, set[str]] = {}  # The same, by host.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
         self._names = Names()
         self._spaced_racks: set[str] = set()
@@ -339,11 +351,20 @@ class Topology:
             self.unsure[name] = tables
         else:
             self.unsure.pop(name, None)
-        if "needs_witness" in attributes and (port := unpack_attributes(attributes).get("needs_witness")):
-            self.reach_changes += name not in self.needs_witness
-            self.needs_witness[name] = port
-        elif name in self.needs_witness:
-            del self.needs_witness[name]
+        if "needs_witness" in attributes or name in self.needs_witness:
+            self._note_unwitnessed(name, unpack_attributes(attributes))
+
+    def _note_unwitnessed(self, name: str, attributes: dict[str, str]) -> None:
+        """A network that is not named by neutron's id may be any, since a backup may call it otherwise."""
+        before, networks = self._unwitnessed_on.pop(name, set()), set()
+        if port := attributes.get("needs_witness"):
+            words = gathered(attributes, UNWITNESSED) or [ANY_NETWORK]
+            networks = {word if word == as_uuid(word) else ANY_NETWORK for word in words}
+            self.needs_witness[name], self._unwitnessed_on[name] = port, networks
+        else:
+            self.needs_witness.pop(name, None)
+        for network in before ^ networks:
+            self.unwitnessed.count(network, name, 1 if network in networks else -1)
             self.reach_changes += 1
 
     def _move(self, host: Host, row: HostRow | None) -> None:

@@ -48,7 +48,8 @@ def _witness_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[Queue
     if not topology.needs_witness or world.cover.anywhere(*KINDS).missing:
         return
     if names := [name for name in topology.subnet_names() if world.cover.lacks_witness(topology.subnet(name))]:
-        ports = sorted(topology.needs_witness.items())
+        hosts = {host for name in names for host in world.cover.reach(topology.subnet(name)).missing}
+        ports = sorted(topology.needs_witness.items(), key=lambda each: (each[0] not in hosts, each))
         title = f"Subnets whose addresses no agent lists, while a port may have gained one: {len(names):,}"
         evidence = [f"Nothing can be provisioned in {some(names)}."]
         evidence += [f"{host} cannot see all the addresses of port {port[:100]}." for host, port in ports[:5]]

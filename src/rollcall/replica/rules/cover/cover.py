@@ -11,7 +11,8 @@ from itertools import chain
 from typing import Any, NamedTuple
 
 from rollcall.model.commands import command
-from rollcall.model.tables import KINDS
+from rollcall.model.ids import as_uuid
+from rollcall.model.tables import ANY_NETWORK, KINDS
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import LOCATED_AT_ONCE, Topology
 from rollcall.replica.facts.moves.state import Wait
@@ -98,6 +99,12 @@ def _together(*groups: _Group) -> _Group:
     if len(groups) == 1:
         return groups[0]
     return _Group(join([group.windows for group in groups]), tuple([part for each in groups for part in each.parts]))
+
+
+def _neutron_network(subnet: Subnet | None) -> str:
+    """Return the subnet's network, if that is surely known by neutron's id."""
+    network = subnet.row.network if subnet and not subnet.contradicted else ""
+    return network if network == as_uuid(network) else ""
 
 
 def unknown_rack(rack: str) -> str:
@@ -343,18 +350,38 @@ class Cover:
         racks = subnet.racks if subnet and self.trusts_reach(subnet) else ()
         known = self._topology.hosts.get(registrar := subnet.registrar if subnet else "")
         outsider = "" if known and (not racks or known.rack in racks) else registrar
-        return self._windows(Cover._unwitnessed if self.lacks_witness(subnet) else Cover._reach, racks, outsider)
+        if self.lacks_witness(subnet):
+            return self._windows(Cover._unwitnessed, racks, outsider, _neutron_network(subnet))
+        return self._windows(Cover._reach, racks, outsider)
 
     def lacks_witness(self, subnet: Subnet | None) -> bool:
-        """No agent lists its addresses, and some host cannot see all those of its own ports."""
-        if not (self._topology.needs_witness and subnet):
-            return bool(self._topology.needs_witness)
+        """No agent lists its addresses, and some host cannot see all those of a port that may be on its network.
+
+        A subnet with no name stands for all that are like it, on any network, so it lacks one only if they all do.
+        """
+        doubted = self._topology.unwitnessed
+        if not (doubted.by_owner and subnet):
+            return bool(doubted.by_owner)
+        if not self._is_unlisted(subnet):
+            return False
+        network = _neutron_network(subnet)
+        return bool(doubted[ANY_NETWORK] or (subnet.name and (not network or doubted[network])))
+
+    def any_lacks_witness(self) -> bool:
+        """Return whether some subnet does. Only those that no agent lists are looked at one by one."""
+        groups = self._topology.catalogue.alike() if self._topology.needs_witness else ()
+        names = (name for sample, names in groups if self._is_unlisted(sample) for name in names)
+        return any(map(self.lacks_witness, map(self._topology.subnet, names)))
+
+    def _is_unlisted(self, subnet: Subnet) -> bool:
         known = self._topology.map
         is_dropped = subnet.name in known.former_subnets and not known.reported_subnets.get(subnet.name)
         return is_dropped or known.is_outdated(subnet.name) or subnet.source in ("", "backup")
 
-    def _unwitnessed(self, racks: tuple[str, ...], outsider: str) -> _Group:
-        hosts = sorted(filter(self._topology.answers, self._topology.needs_witness))
+    def _unwitnessed(self, racks: tuple[str, ...], outsider: str, network: str) -> _Group:
+        topology = self._topology
+        near = {*topology.unwitnessed[ANY_NETWORK], *topology.unwitnessed[network]}
+        hosts = sorted(filter(topology.answers, near if network else topology.needs_witness))
         return self._group(Cover._reach, racks, outsider).lacking(hosts)
 
     def _reach(self, racks: tuple[str, ...], outsider: str) -> _Group:
