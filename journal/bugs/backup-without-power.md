@@ -1,12 +1,21 @@
 # A backup with no `power` wrote off every stopped VM
 
-**Found by** an independent tester (a model). Fixed for a standby's nights, and open for a first backup.
+**Found by** an independent tester (a model). Fixed.
 
-**Cause.** Only the word `stopped` keeps a VM that no host shows. That made `power` a column which guards a customer's addresses, but it was not among those that a night may not lose.
+**Cause.** Only the word `stopped` kept a VM that no host shows. A blank counted as running, and so did `paused`, although some clouds keep no domain for a suspended VM.
 
-**Fix.** A night in which no VM has a power is refused, if it still lists one that was stopped and that no host shows.
+**Fix.** Only a backup that says that a VM runs or migrates lets a roll call prove it gone. Any other VM [is kept](stopped-vm-is-written-off.md), and reads `reserved`, as a stopped one.
+A night in which no VM has a power is still refused, if it lists one that was stopped and that no host shows.
 
-**Open.** In a first backup, a VM with a blank power, or a `paused` one in a cloud that keeps no domain for a suspended VM, still reads `absent`. Its addresses and volumes stay `reserved` until they are released.
-To keep every such VM would also keep each one that was deleted since the backup.
+| Option | Outcome |
+| --- | --- |
+| Refuse only the night that loses the column | Built first. It left a first backup open |
+| Refuse a backup with no `power` | Dropped. It may be the only backup |
+| **Keep each VM that is not said to run** | First dismissed, since it also keeps those that were deleted. But with such a backup the two give the same evidence |
 
-**Tests.** tests/standby/test_lost_columns.py. The night's case failed before, and the open ones are expected failures.
+**Cost.** With no `power` and no `keeps_domain`, each VM that was deleted since the backup stays in the export until `abandon`. It blocks nothing. OpenStack's conversion now gives `keeps_domain` to paused VMs too.
+
+**A map's lock** takes the place of the power, so the store of a second repair now keeps each locked VM that no host shows. That would have emptied gone.txt, and unlocked those VMs as stopped.
+The first repair's holds.json knows which of them ran, and the second goes by that.
+
+**Tests.** tests/standby/test_lost_columns.py, whose blank and paused cases failed before, and tests/maps/test_doubt.py.

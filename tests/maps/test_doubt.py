@@ -48,6 +48,15 @@ def test_one_that_was_locked_for_a_dark_host_is_never_called_gone(site):
     assert repair(later, evidence, first.holds).repaired.rows["vms"] == site.dump.rows["vms"]
 
 
+def test_one_that_ran_before_its_lock_is_gone_although_the_store_keeps_it(site):
+    """Its lock hides that it ran, so the next store takes it for a VM that may be stopped."""
+    first = repair(site, evidence_with(site, "5", "unknown", "unknown", "unconfirmed"))
+    later = Site.of(site.map, None, site.scratch)
+    evidence = sequel.knowing_the_stopped(evidence_with(later, "5", "reserved", "reserved"), later.dump, first.holds)
+    assert sequel.gone(evidence, later.dump, first.holds) == {"5"}
+    assert "5" in repair(later, evidence_with(later, "5", "reserved", "reserved"), first.holds).locks("vms")
+
+
 def test_a_lock_of_the_applications_own_is_not_lifted(site):
     with site.scratch.connect() as session:
         session.execute("UPDATE servers SET state = 'held' WHERE id = 5")

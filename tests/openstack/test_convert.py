@@ -10,6 +10,8 @@ from rollcall.backup.openstack import convert, schema
 from rollcall.cli.backup import app
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair.nova.hosts import CROWDED, UNTIL_IT_PASSES
+from rollcall.openstack.repair.work import REASON
 from tests.openstack.samples import CLOSING, DUMP, OPENING, dump_text, read_table
 
 
@@ -98,6 +100,20 @@ def test_a_controller_that_also_drives_bare_metal_loses_only_that_role(tmp_path)
     tables = converted(tmp_path, OPENING + whole(nodes + instances) + cinder + CLOSING)
     assert [(row["host"], row["kind"], row["vcpus"]) for row in tables["hosts"]] == [("ctl", "storage", "")]
     assert ([row["volume"] for row in tables["volumes"]], tables["vms"]) == (["data"], [])
+
+
+@pytest.mark.parametrize(
+    ("reason", "word"),
+    [
+        ("bad disk", "true"),
+        (CROWDED, "true"),
+        *((each, "temporarily") for each in (REASON, UNTIL_IT_PASSES, "AUTO:")),
+    ],
+)
+def test_a_host_that_is_enabled_again_unasked_is_disabled_temporarily(tmp_path, reason, word):
+    services = table("services", "deleted host binary disabled disabled_reason", f"(0,'h','nova-compute',1,'{reason}')")
+    instances = table("instances", "deleted vm_state uuid host", "(0,'active','vm','h')")
+    assert converted(tmp_path, OPENING + whole(instances + services) + CLOSING)["hosts"][0]["disabled"] == word
 
 
 def test_a_hypervisor_that_nova_schedules_nothing_to_is_disabled(tmp_path):

@@ -23,6 +23,7 @@ from rollcall.backup.limits import check_pools
 from rollcall.backup.nulls import resolve_nulls
 from rollcall.backup.sheet import Piece, Sheet, open_sheet
 from rollcall.database.files import table_of
+from rollcall.model.disabled import DISABLED
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS, Row
 
@@ -42,6 +43,7 @@ class Backup:
     rows: dict[str, int]
     notes: list[str]
     is_a_dump: bool = False  # So its repair can be tried.
+    has_disabled: bool = False  # Its hosts have that column, whose blanks the blocks leave out.
 
 
 class Head(NamedTuple):
@@ -126,7 +128,9 @@ def read_backup(
         remarks.update(each.remarks)
     notes += [f"{before} {count} {after}" for (before, after), count in remarks.items()]
     name = hashlib.sha256(b"%d:%s" % (epoch, b"".join(each.digests for each in encoded))).hexdigest()[:32]
-    return Backup(name, epoch, [block for each in encoded for block in each.blocks], rows, notes, bool(contents.dumps))
+    blocks = [block for each in encoded for block in each.blocks]
+    has_disabled = any(sheet.table == "hosts" and DISABLED in sheet.names for sheet in sheets)
+    return Backup(name, epoch, blocks, rows, notes, bool(contents.dumps), has_disabled)
 
 
 def _guess_rows(sheets: list[Sheet]) -> dict[str, int]:

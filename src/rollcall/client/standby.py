@@ -42,7 +42,7 @@ def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.T
     order = rebuild.unsigned_order(terms, backup.id, len(backup.blocks), backup.epoch, hosts)
     order = replace(order, standby=True, taken_at=taken_at, rows=backup.rows, is_a_dump=backup.is_a_dump)
     vms = decode(block for block in backup.blocks if "vms" in unpack(block).tables).get("vms", [])
-    order = replace(order, vm_sample=rebuild.sample([row[0] for row in vms]))
+    order = replace(order, has_disabled=backup.has_disabled, vm_sample=rebuild.sample([row[0] for row in vms]))
     rebuild.begin(client, client.status(allow_stale=False), None, order, terms.roster)
     if (status := client.status(allow_stale=False)).next_backup == backup.id:
         with Upload(client, min(len(backup.blocks), rebuild.UPLOADS_AT_ONCE)) as lanes:

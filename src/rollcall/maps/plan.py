@@ -16,6 +16,7 @@ COMPARED = {
     "ports": ("vm", "network", "mac"),
     "volumes": ("host", "size_gb", "project"),
 }
+OFF = ("stopped", "paused")  # Many applications keep no domain for a VM with one of these powers.
 _NONE = Row()
 _UNKNOWN = {
     "conflict": "several hosts claim it",
@@ -132,8 +133,8 @@ class _Planner:
     def _doubt_of_vm(self, fact: Row, old: Row) -> str:
         if fact["state"] == "live":
             return "it is being migrated" * fact["power"].startswith("migrating")
-        if fact["state"] == "reserved" and (old["power"] == "stopped" or old["locked"] == "true"):
-            return ""  # Many applications keep no domain for a stopped VM.
+        if fact["state"] == "reserved" and (old["power"] in OFF or old["locked"] == "true"):
+            return ""
         return _UNKNOWN.get(fact["reason"], "no machine has it")
 
     def add_ports(self) -> None:

@@ -68,7 +68,7 @@ def repair(
 ) -> Repair:
     """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
     map, earlier = site.map, earlier or sequel.Holds()
-    evidence, dump = sequel.without(deleted, sequel.with_the_stopped_kept(evidence, earlier), site.dump)
+    evidence, dump = sequel.without(deleted, sequel.knowing_the_stopped(evidence, site.dump, earlier), site.dump)
     changes = plan(evidence, dump)
     changes.deleted = [site.dump.rows["vms"][id] for id in sorted(deleted)]
     sequel.lift(changes, earlier, evidence, dump)

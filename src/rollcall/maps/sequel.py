@@ -10,7 +10,7 @@ from rollcall.common.display import one_line
 from rollcall.maps import ranges
 from rollcall.maps.cloud import Evidence, Holder, Reading, Row
 from rollcall.maps.identity import Ids
-from rollcall.maps.plan import Plan
+from rollcall.maps.plan import OFF, Plan
 from rollcall.model.errors import BadInput
 
 HOLDS, GONE = "holds.json", "gone.txt"
@@ -84,14 +84,22 @@ def gone(evidence: Evidence, dump: Reading, holds: Holds) -> set[str]:
     return vms
 
 
-def with_the_stopped_kept(evidence: Evidence, holds: Holds) -> Evidence:
-    """Returns the evidence as the store would give it if it knew which of the locked VMs were stopped."""
-    kept = {id for id in holds.stopped if evidence.rows["vms"].get(id, Row())["state"] == "absent"}
-    rows = {
-        table: {id: row.but(state="reserved") if row["vm"] in kept else row for id, row in evidence.rows[table].items()}
-        for table in ("vms", "ports")
-        if kept
-    }
+def knowing_the_stopped(evidence: Evidence, dump: Reading, holds: Holds) -> Evidence:
+    """Returns the evidence as the store would give it if it knew which of the VMs that repairs locked were stopped."""
+    stopped, states = set(holds.stopped), {}
+    for id in holds.vms:
+        state = evidence.rows["vms"].get(id, Row())["state"]
+        if id in stopped and state == "absent":
+            states[id] = "reserved"
+        elif id not in stopped and state == "reserved" and not dump.rows["vms"].get(id, Row())["power"]:
+            states[id] = "absent"  # The store has kept it only because the lock hides that it ran.
+
+    def known(row: Row) -> Row:
+        is_unshown = row["state"] in ("absent", "reserved") or row["reason"] == "unconfirmed"
+        return row.but(state=states[row["vm"]], reason="") if row["vm"] in states and is_unshown else row
+
+    tables = ("vms", "ports") if states else ()
+    rows = {table: {id: known(row) for id, row in evidence.rows[table].items()} for table in tables}
     return replace(evidence, rows=evidence.rows | rows)
 
 
@@ -150,7 +158,7 @@ def holds_after(plan: Plan, ids: Ids, earlier: Holds, evidence: Evidence, dump: 
         own = ids["subnet"].get(id, id)
         joined = ranges.without([*map(ranges.span, withheld.get(own, ())), *spans], ())
         withheld[own] = [(ranges.address(first), ranges.address(last)) for first, last in joined]
-    were_stopped = {id for id, row in dump.rows["vms"].items() if row["power"] == "stopped"}.union(earlier.stopped)
+    were_stopped = {id for id, row in dump.rows["vms"].items() if row["power"] in OFF}.union(earlier.stopped)
     stopped = [
         id for id in locked["vms"] if id in were_stopped and evidence.rows["vms"].get(id, Row())["state"] != "absent"
     ]

@@ -54,6 +54,7 @@ def write_verified(
         agreement.check_reads(map, site.dump)
         evidence = under_the_dumps_ids(read_export(take_export()), site.dump)
         agreement.check(map, evidence, site.dump, is_fresh=False)
+        evidence = sequel.knowing_the_stopped(evidence, site.dump, earlier)
         deleted = approved & sequel.gone(evidence, site.dump, earlier)
         done = repair(site, evidence, earlier, deleted, leaps.before(record, evidence.generation) if record else {})
     try:

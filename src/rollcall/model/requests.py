@@ -119,6 +119,8 @@ class Rebuild(Request, frozen=True, kw_only=True):
     is_a_dump: bool = False  # For a standby: it is a dump, whose repair wants a trial.
     after: After = 0
     vm_sample: list[str] = []  # For a standby: some of the backup's VMs, evenly spread. They tell a twin cloud's.
+    # For a standby: its hosts have that column, so a blank means enabled. Unset, it leaves stored digests as they are.
+    has_disabled: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 def is_being_read(backup: str) -> bool:

@@ -28,6 +28,7 @@ class Switch(Enum):
     REPORTS_KEEP_PROOFS = 5, "A hand-back keeps its incident's proofs of absence, for the customers' reports."
     OTHER_VERSIONS_NOTED = 5, "An agent that a gateway turns away for its version is noted."
     PATH_AND_POWER_GUARDED = 5, "A next backup is refused if it has lost its volumes' paths or its VMs' power."
+    DISABLED_GUARDED = 5, "A next backup enables no host by leaving out its row, or the column `disabled`."
     BACKUP_PROVES_NO_ABSENCE = 5, "A next backup frees no address of a card that hides its own, nor of an unheard host."
 
     def __init__(self, first_format: int, meaning: str) -> None:

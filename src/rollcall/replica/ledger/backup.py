@@ -83,7 +83,8 @@ def _take_if_whole(facts: Facts, coming: Next) -> None:
         if len(coming.blocks) < coming.parts:
             return
         whole = preview(coming.blocks)
-        coming.lacks, carried = only_records.compare(facts, whole.columns) if coming.is_checked else ([], {})
+        found = only_records.compare(facts, whole.columns, coming.has_disabled) if coming.is_checked else ([], {})
+        coming.lacks, carried = found
         if coming.lacks:
             return
         state.backup.former_owners = former_owners.after(facts, whole.columns)

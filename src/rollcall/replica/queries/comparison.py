@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from rollcall.model import blocks
+from rollcall.model import blocks, disabled
 from rollcall.model.export_marks import KEPT_FOR
 from rollcall.model.made_up import FROM_REQUEST, attribute
 from rollcall.model.protocol import log
@@ -28,7 +28,7 @@ from rollcall.replica.facts.rows import ordered
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.queries import census, diff, images, readings, reservations, set_apart, shorthand
 from rollcall.replica.rules.addresses.unseen import is_still_kept
-from rollcall.replica.rules.grants import owners
+from rollcall.replica.rules.grants import owners, room
 from rollcall.replica.rules.grants.reservations import port_with
 from rollcall.replica.rules.moves import stopped
 from rollcall.replica.rules.world import World
@@ -98,6 +98,7 @@ def compare(copy: World, parts: list[bytes] | None) -> Comparison:
         *_unvouched_subnets(copy, subnets, kept_back),
         *_rival_subnets(copy, subnets),
         *_contradictions(copy, parts or [], listed_before),
+        *_enabled(copy, listed_before["hosts"]),
         *_on_another_vm(copy, reserved_for),
         *_unlike_stopped_vms(copy, at_rest),
         *(_doubt("volumes", (volume,), why) for volume, why in images.mixed_up(copy, stored)),
@@ -320,7 +321,11 @@ def _unrecorded(copy: World, table: str, old: Row, new: Row) -> list[int]:
     """Returns the columns in which the new row has neither the backup's value nor the last report's."""
     told = [claim.row for claim in copy.claims.find(table, old[:1])[-1:]]
     other = (at for at in diff.differing(table, old, new) if COLUMNS[table][at] != "host")
-    return [at for at in other if COLUMNS[table][at] == "power" or all(row[at] != new[at] for row in told)]
+    return [
+        at
+        for at in other
+        if (new[at] != stopped.STOPPED if COLUMNS[table][at] == "power" else all(row[at] != new[at] for row in told))
+    ]
 
 
 def _merged_rows(world: World) -> dict[str, dict[str, Row]]:
@@ -336,6 +341,16 @@ def _contradictions(copy: World, parts: list[bytes], before: dict[str, dict[str,
             if count > 1 and now[table].get(name) != before[table].get(name):
                 why = f"the database has {count} rows for it, which differ"
                 yield Difference(kind=kind, id=name, project="", change="unknown", after={"why": why})
+
+
+def _enabled(copy: World, before: dict[str, Row]) -> Iterator[Difference]:
+    """Yields each host that the store's backup had disabled, and that would now take new VMs."""
+    known = copy.state.map
+    for host, old in sorted(before.items()):
+        was_disabled = disabled.is_disabled(old) and disabled.word(old) != disabled.TEMPORARILY
+        is_excused = disabled.word(known.roster_hosts.get(host)) and not room.is_disabled(copy, host)
+        if was_disabled and not is_excused and (new := known.backup_hosts.get(host)) and not disabled.is_disabled(new):
+            yield _unknown(host, "the store has it disabled, which no machine shows, and the database does not")
 
 
 def _subnets_on_record(world: World) -> dict[str, SubnetRow]:

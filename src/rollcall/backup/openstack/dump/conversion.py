@@ -20,6 +20,7 @@ from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.openstack.dump.workers import map_in_processes
 from rollcall.common.disk import sync
 from rollcall.model.addresses import canonical_ip
+from rollcall.model.disabled import TEMPORARILY
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import main_cidr, subnet_id
 from rollcall.model.machine import SERVER_ROLE
@@ -54,6 +55,8 @@ NOT_IN_A_DUMP = (
 )
 # nova's other drivers manage machines through an API (ironic, VMware). No agent can see what they run.
 LIBVIRT_TYPES = ("QEMU", "")
+# nova-compute, a second repair or the hand-back enables a service whose reason begins so.
+_PASSING_REASONS = ("AUTO:", "Withheld by Rollcall: its state", "Held by Rollcall")
 POWER_STATES = {"1": "running", "3": "paused"}
 _WITHOUT_RESERVED = dict.fromkeys(map(ord, RESERVED_CHARACTERS), "\N{REPLACEMENT CHARACTER}")
 
@@ -164,6 +167,13 @@ def _refuse_missing_cells(databases: Databases) -> None:
             raise BadInput(f"the dumps lack the database of cell {missing[0]}", next_step="Give a dump of each cell.")
 
 
+def _disabled(service: schema.Service) -> str:
+    """Returns its host's value for the column `disabled`."""
+    if service.disabled == "1" and service.forced_down != "1" and service.disabled_reason.startswith(_PASSING_REASONS):
+        return TEMPORARILY
+    return "true" * ("1" in (service.disabled, service.forced_down))
+
+
 def _may_be_cell0(cell: Database) -> bool:
     return not any(chain(cell.column(schema.ComputeNode, "host"), cell.column(schema.Instance, "host")))
 
@@ -212,7 +222,7 @@ class _Cloud:
         services = (row for cell in self.cells for row in cell.current(schema.Service))
         computes = [row for row in services if row.binary == "nova-compute"]
         self.for_sale = _for_sale(databases)
-        self.disabled = {row.host for row in computes if "1" in (row.disabled, row.forced_down)}
+        self.disabled = {row.host: word for row in computes if (word := _disabled(row))}
         self.roles = self._roles({*self.nodes, *(row.host for row in computes), *(h for _, h in placed)} - foreign)
         if strangers := sorted({*rename, *skip} - self.roles.keys() - foreign):
             raise BadInput(f"the dumps name no host {', '.join(strangers)}")
@@ -277,7 +287,7 @@ class _Cloud:
                     node.memory_mb, node.ram_allocation_ratio
                 )
             kind = roles[0] if roles[0] in KINDS else "switch"
-            disabled = "true" * (kind == "hypervisor" and host in self.disabled)
+            disabled = self.disabled.get(host, "") * (kind == "hypervisor")
             further = "" if agent == host else host, " ".join(roles) * (roles != [kind]), disabled
             yield agent, kind, "", vcpus, ram_mb, *further
 
@@ -305,7 +315,7 @@ class _Cloud:
         for vm in self._instances():
             if host := self.vm_hosts.get(vm.uuid):
                 name, power = vm.display_name.translate(_WITHOUT_RESERVED), POWER_STATES.get(vm.power_state, "stopped")
-                keeps_domain = "true" * (power == "stopped")
+                keeps_domain = "true" * (power != "running")
                 yield vm.uuid, host, name, vm.project_id, vm.vcpus, vm.memory_mb, power, vm.user_id, keeps_domain
 
     def ports(self) -> Iterator[Row]:

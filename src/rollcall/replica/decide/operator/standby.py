@@ -143,7 +143,9 @@ def take(world: World, order: requests.Rebuild, ruling: Ruling) -> Result:
     ruling.effects += [] if state.stands_by else [effects.StoodBy()]
     if not state.standby.arrivals or (order.backup, order.taken_at) != (state.backup.id, state.backup.taken_at):
         cut = max((each.index for each in state.standby.arrivals if each.at < order.taken_at), default=0)
-        awaited = Next(order.backup, order.parts, order.taken_at, cut, order.is_a_dump)
+        awaited = Next(
+            order.backup, order.parts, order.taken_at, cut, order.is_a_dump, has_disabled=order.has_disabled is True
+        )
         awaited.is_checked = state.stands_by and bool(state.backup.id) and state.backup.is_in and not order.trust
         awaited.may_be_a_copy = order.backup == state.backup.id and _lacks_a_reported_vm(world)
         ruling.effects.append(effects.BackupAwaited(awaited))

@@ -1,5 +1,6 @@
 """Two rows of the backup for one host or subnet become one that claims no more than both do, in any order."""
 
+from rollcall.model import disabled
 from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.tables import gathered, pack_attributes, spread, unpack_attributes
 from rollcall.replica.facts.fleet import ranges
@@ -11,7 +12,9 @@ def safer_host(one: HostRow, other: HostRow) -> HostRow:
     """A host of no kind, or in no rack, is waited for in all."""
     fields = map(_agreed, one[:-1], other[:-1])
     packed = one.attributes, other.attributes
-    return HostRow._make([*fields, pack_attributes(_either(*packed) | _both("roles", *packed))])
+    off = _either(*(row.attributes for row in (one, other) if disabled.is_disabled(row))).get(disabled.DISABLED)
+    attributes = _either(*packed) | _both("roles", *packed) | ({disabled.DISABLED: off} if off else {})
+    return HostRow._make([*fields, pack_attributes(attributes)])
 
 
 def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:

@@ -15,6 +15,7 @@ class Next(msgspec.Struct):
     is_checked: bool = False  # Against `only_records`, once it is whole.
     lacks: list[str] = []  # Why it has then not been taken.
     may_be_a_copy: bool = False  # It is the last one with a later date, and lacks a VM that is reported.
+    has_disabled: bool = False  # Its hosts have that column.
 
     @property
     def missing(self) -> list[int]:

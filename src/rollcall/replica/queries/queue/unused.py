@@ -20,7 +20,8 @@ def _stopped_vms(world: World) -> Iterator[QueueItem]:
         return
     vms = sorted(kept.key(world, entry)[0] for entry in range(count))
     evidence = [
-        "The backup has them as stopped, and some clouds keep no domain for a stopped VM. Nobody saw them deleted.",
+        "The backup does not say that they run, and some clouds keep no domain for a stopped VM.",
+        "Nobody saw them deleted.",
         "They keep their addresses and volumes, and stay in the export. They block nothing, so you may leave them.",
         "If you know that one was deleted, `rollcall abandon VM` lets go of it.",
     ]

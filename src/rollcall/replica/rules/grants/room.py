@@ -6,7 +6,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from rollcall.model.made_up import attribute
+from rollcall.model import disabled
 from rollcall.model.rows import HostRow, VmRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
@@ -50,8 +50,7 @@ def capacity(facts: Facts, row: HostRow) -> list[str]:
 def is_disabled(facts: Facts, host: str) -> bool:
     """Returns whether the cloud takes no new VM there. No machine knows that. A roster's word outranks the backup's."""
     rows = facts.state.map.roster_hosts.get(host), facts.state.map.backup_hosts.get(host)
-    word = next(filter(None, (attribute(row, "disabled").strip() for row in rows if row)), "")
-    return word.lower() not in ("", "false", "f", "no", "n", "0", "off")
+    return disabled.is_disabled(next(filter(disabled.word, rows), None))
 
 
 def sizeless(facts: Facts) -> Mapping[int, list[int]]:

@@ -1,7 +1,7 @@
-"""The VMs that the backup has as stopped, and that no machine would show.
+"""The VMs that the backup does not have as running, and that no machine would show.
 
-CloudStack, oVirt and OpenNebula keep no domain for a stopped VM, so no roll call can prove one gone. It is *kept*, with
-all that the backup gives it, until it is seen deleted or the operator abandons it.
+CloudStack, oVirt and OpenNebula keep no domain for a stopped or suspended VM, so no roll call can prove one gone. It
+is *kept*, with all that the backup gives it, until it is seen deleted or the operator abandons it.
 """
 
 from math import inf
@@ -25,6 +25,7 @@ from rollcall.replica.rules.world import World
 STOPPED = "stopped"  # A VM's power, and the word in `omits` of a host that may have such a VM unseen.
 DELETIONS = "deletions"  # The word in `omits` of a host that sees only a VM's domain deleted.
 TABLES = ("vms", "ports", "ips", "attachments")
+AT_REST = (STOPPED, "paused", "")  # The powers of such a VM. A backup that gives none proves no domain either.
 _TOLD_WITHIN_S = 60  # A row that ends later than this after a plan's deletion may be a newer domain's.
 _listed = WeakKeyDictionary[Columns, Numbers]()  # A backup's columns never change.
 _planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], float]]]()
@@ -32,7 +33,7 @@ _planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], float]
 
 def is_kept(world: World, vm: str) -> bool:
     omitting = world.topology.omitting[STOPPED]
-    rows = (row for row in world.backup.find("vms", (vm,)) if row.power == STOPPED)
+    rows = (row for row in world.backup.find("vms", (vm,)) if row.power in AT_REST)
     if not any(not row.host or (row.host in omitting and not _keeps_domain(row.attributes)) for row in rows):
         return False
     if (abandoned := world.state.operator.abandoned.get(vm)) and not backup_is_newer(world, abandoned):
@@ -106,7 +107,7 @@ def vms(world: World) -> Hashes:
 
 def _stopped_rows(listed: Columns) -> Numbers:
     if listed not in _listed:
-        rows = listed.scan("vms", COLUMNS["vms"].index("power"), STOPPED)
+        rows = np.sort(np.concatenate([listed.scan("vms", COLUMNS["vms"].index("power"), each) for each in AT_REST]))
         texts, places = listed.values("vms", len(COLUMNS["vms"]), rows)
         has_domain = np.array(list(map(_keeps_domain, texts)), np.bool_)[places]
         _listed[listed] = rows[~has_domain | blanks.are_empty(listed, "vms", "host", rows)]

@@ -102,7 +102,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
         because = f"no agent reports it, but nobody saw its VM deleted, and {hosts[0]} may have a binding or an export"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if table in ("vms", "ports") and verdict.state == "absent" and (vm := stopped.keeps(world, table, key)):
-        because = f"no host has it, but the backup has VM {vm} as stopped, and its cloud may keep no domain for that"
+        because = f"no host has it, but by the backup VM {vm} may be stopped, and its cloud may keep no domain for that"
         return Verdict("reserved", "", because, shown, backup)
     if table == "volumes" and verdict.state == "absent" and key[0] in world.joins.sharing_a_path:
         because = "no agent reports it, but the backup gives its path to another volume too, so neither is joined"
