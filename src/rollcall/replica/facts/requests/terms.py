@@ -20,8 +20,8 @@ _SINCE_0_6: dict[type, tuple[str, ...]] = {HandBack: ("compared", "control_plane
 def digest(request: Provision | Decision) -> bytes:
     terms = request.what if isinstance(request, Decision) else _terms(request)
     encoded = msgspec.msgpack.encode(terms, order="deterministic")
-    if later := _SINCE_0_6.get(type(terms)):
-        fields = msgspec.msgpack.decode(encoded).items()
+    if isinstance(request, Decision):  # Encoded anew, since a field that is unset can widen its map's header.
+        fields, later = msgspec.msgpack.decode(encoded).items(), _SINCE_0_6.get(type(terms), ())
         encoded = msgspec.msgpack.encode({name: value for name, value in fields if value or name not in later})
     return xxh3_128_digest(encoded)
 
