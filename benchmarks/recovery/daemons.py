@@ -1,5 +1,6 @@
 """The simulated machines' nova-compute and cinder-volume. They can be held, start as slowly as real ones, and report.
 
+A heartbeat is all the evidence that the hand-back asks of either, and comes when a real one's was measured to.
 They do nothing else, so they put no load on the conductor and would harm no guest.
 """
 
@@ -18,7 +19,7 @@ class Daemon:
 
     def __init__(self, name, service_host):
         self.name, self.service_host, self._is_held = name, service_host, False
-        self.restarted_at = None
+        self.restarted_at, self.reported_at = None, 0.0
 
     def survey(self):
         return Survey([], [self.name], []) if self._is_held else Survey([self.name], [], [])
@@ -31,19 +32,21 @@ class Daemon:
 
     unhold = restart
 
-    def has_run_for(self, seconds):
-        """Returns whether it was released so long ago."""
-        return self.restarted_at is not None and time.monotonic() >= self.restarted_at + seconds
+    def takes_turn(self, now):
+        """Returns whether a heartbeat is due, and takes it for sent."""
+        has_started = self.restarted_at is not None and now >= self.restarted_at + START_S
+        if is_due := has_started and now >= self.reported_at + REPORT_EVERY_S:
+            self.reported_at = now
+        return is_due
 
 
 def report(daemons, socket):
     """Writes the heartbeats of those that are up, for good."""
     while True:
+        now = time.monotonic()
         for name, database in _DATABASES.items():
-            if hosts := [
-                f"'{each.service_host}'" for each in daemons if each.name == name and each.has_run_for(START_S)
-            ]:
+            if hosts := [f"'{each.service_host}'" for each in daemons if each.name == name and each.takes_turn(now)]:
                 beat = "report_count = report_count + 1, updated_at = UTC_TIMESTAMP()"
                 script = f"UPDATE services SET {beat} WHERE host IN ({', '.join(hosts)})"
                 subprocess.run(["mariadb", "--no-defaults", f"--socket={socket}", database], input=script, text=True)
-        time.sleep(REPORT_EVERY_S)
+        time.sleep(1)

@@ -3,7 +3,7 @@
 from concurrent.futures import Future
 from types import SimpleNamespace
 
-from rollcall.client.control_plane import Liaison
+from rollcall.client.control_plane import Forecast, Liaison
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.views import Problem
 from tests.handback.incident import Incident
@@ -15,6 +15,7 @@ class Plane:
     def __init__(self):
         self.closed, self.silent, self.requested, self.questions = set(), set(), set(), []
         self.is_down, self.has_started, self.windows = False, True, []
+        self.harms, self.occupied, self.done, self.needs_start = {}, set(), set(), set()  # Of hosts.
 
     def _reach(self):
         if self.is_down:
@@ -34,9 +35,18 @@ class Plane:
     def unstarted(self):
         return ["it has not started"] * (not self.has_started)
 
-    def idle(self, duties):
+    def foresee(self, duties, batch, store):
         self._reach()
-        return sorted(self.silent.intersection(duties.daemons))
+        hosts = batch.daemons.keys()
+        harms = {host: self.harms[host] for host in hosts & self.harms.keys()}
+        return Forecast(harms, sorted(hosts & self.occupied), bool(hosts & self.needs_start))
+
+    def idle(self, duties, attempt):
+        self._reach()
+        return sorted(self.silent.intersection(attempt.daemons))
+
+    def has_done_first_round(self, duties, attempt):
+        return self.done >= attempt.daemons.keys()
 
     def asked_for(self, duties):
         self._reach()

@@ -28,7 +28,7 @@ from rollcall.cli.common import (
 from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOption
 from rollcall.client import Client
 from rollcall.client import handback as procedure
-from rollcall.client.control_plane import ControlPlane, Liaison
+from rollcall.client.control_plane import LOOKS_AT_ONCE, ControlPlane, Liaison
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.handback import HandBack, Terms
@@ -63,8 +63,14 @@ def handback(
     neutron: NeutronOption = "",
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="For the export, changes and reports.")] = DEFAULT_OUT,
     watch: Annotated[
-        float, typer.Option(min=0, max=requests.MAX_WATCH_S, metavar="SECONDS", help="How long to watch each batch.")
-    ] = requests.WATCH_S,
+        float | None,
+        typer.Option(
+            min=0,
+            max=requests.MAX_WATCH_S,
+            metavar="SECONDS",
+            help="Watch each batch for so long, and not by evidence.",
+        ),
+    ] = None,
     kept: Annotated[list[str] | None, typer.Option("--except", metavar="HOST", help="Leave its daemons held.")] = None,
     resume: Annotated[bool, typer.Option("--resume", help="Let the daemons go on, and do not kill them.")] = False,
     again: Annotated[bool, typer.Option("--again", help="Go on after a batch was held again.")] = False,
@@ -79,7 +85,7 @@ def handback(
     """Close provisioning, drain it and export. With --backup, also release the held daemons and return to standby.
 
     It goes in growing batches of hosts, and holds a batch again at its first harm. Safe to run again."""
-    if (accept and not backup) or math.isnan(watch):
+    if (accept and not backup) or math.isnan(watch or 0):
         raise BadInput("give --accept only with --backup, and --watch a number")
     findings = out / differences.FILE
     accepted = differences.read_accepted(accept, findings) if accept else set()
@@ -117,7 +123,7 @@ def handback(
             despite = progress.stop.index if progress.stop else 0
             procedure.release(
                 client,
-                watch_s=watch,
+                watch_s=requests.WATCH_S if watch is None else watch,
                 resume=resume,
                 kept=kept or (),
                 stay=stay,
@@ -126,10 +132,20 @@ def handback(
                 compared_at=progress.index,
                 matched_at=matched_at,
                 control_plane=plane.kind if plane else "",
+                by_evidence=bool(plane) and watch is None and not resume,  # A woken daemon has no first round.
             )
     elif progress.stage == "releasing" and progress.terms:
-        asked = Terms(kept=kept or [], resumes=resume, stays=stay, watch_s=watch, control_plane=script)
-        _check_terms(progress.terms, asked)
+        _check_terms(
+            progress.terms,
+            Terms(
+                kept=kept or [],
+                resumes=resume,
+                stays=stay,
+                control_plane=script,
+                watch_s=watch or 0,
+                by_evidence=watch is None,
+            ),
+        )
         say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
     progress = _follow(client, plane, show)
     if progress.stop:
@@ -155,7 +171,7 @@ def _cancel(client: Client, why: str, choose: Callable[[], ControlPlane | None])
 
 def _follow(client: Client, plane: ControlPlane | None, show: procedure.OnProgress) -> HandBack:
     """Waits for the release's end, and meanwhile speaks for the control plane."""
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(LOOKS_AT_ONCE) as pool:
         liaison = plane and Liaison(client, plane, pool, partial(say, stderr=True))
 
         def attend(progress: HandBack) -> None:
@@ -174,9 +190,10 @@ def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -
 
 
 def _check_terms(signed: Terms, asked: Terms) -> None:
+    is_that_watch = (signed.watch_s, signed.by_evidence) == (asked.watch_s, False)
     unmet = [f"--except {host}" for host in asked.kept if host not in signed.kept]
     unmet += ["--resume"] * (asked.resumes > signed.resumes) + ["--stay"] * (asked.stays > signed.stays)
-    unmet += [f"--watch {asked.watch_s:g}"] * (asked.watch_s not in (signed.watch_s, requests.WATCH_S))
+    unmet += [f"--watch {asked.watch_s:g}"] * (not (asked.by_evidence or is_that_watch))
     unmet += [f"--control-plane {asked.control_plane}"] * bool(asked.control_plane and not signed.control_plane)
     if unmet:
         raise Refused(
@@ -300,6 +317,8 @@ class _Lines:
             left_s = progress.watch_left_s
             doing = "Releasing" if left_s is None else f"Watching, for under {int(left_s // 60) + 1} min more,"
             line = f"{doing} a batch of {len(progress.batch):,}, from {progress.batch[0]}."
+            if "" not in progress.lanes:
+                line = f"Watching batches: {', '.join(f'{lane} {n:,}' for lane, n in sorted(progress.lanes.items()))}."
             line += f" Passed: {progress.released:,}. To come: {progress.waiting:,}."
         if line != self._last:
             say(line, stderr=True)

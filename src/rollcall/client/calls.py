@@ -12,7 +12,7 @@ from msgspec.structs import asdict, replace
 from rollcall.model import requests, standby, views
 from rollcall.model.errors import BadInput
 from rollcall.model.feed import FeedPage, FeedQuery
-from rollcall.model.handback import Accounts, HandBack
+from rollcall.model.handback import Accounts, Guests, HandBack
 from rollcall.model.replicas import Members
 from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Signed
@@ -126,6 +126,11 @@ def progress(plan: str) -> Call[views.Progress]:
 def handback() -> Call[HandBack]:
     """Only how far it has come: `rollcall.client.handback` has the procedure."""
     return lookup("handback", HandBack)
+
+
+def guests(lane: str) -> Call[Guests]:
+    """Returns those of the batch that this lane of the hand-back has, or proposes."""
+    return survey("guests", Guests, lane=lane)
 
 
 def search(text: str) -> Call[list[views.Reading]]:

@@ -88,11 +88,13 @@ def release(
     compared_at: int = 0,
     matched_at: int = 0,
     control_plane: Literal["", "openstack", "script"] = "",
+    by_evidence: bool = False,
 ) -> None:
     """Sign the release. The store carries it out.
 
     It is refused if anyone has cancelled the hand-back since the log position `compared_at`. A host that has changed
     since `matched_at` stays held. With a `control_plane`, the release goes on only while a `Liaison` serves it.
+    `by_evidence` then lets the roles go side by side, and its evidence end a watch before `watch_s`.
     """
     status, expires_at = client.status(allow_stale=False), time.time() + PERMIT_S
     permit = Permit(
@@ -100,6 +102,12 @@ def release(
     )
     signed = sign(permit, operator_key(client.config))
     what = requests.HandBack(
-        permit=signed, watch_s=watch_s, despite=despite, stay=stay, compared=matched_at, control_plane=control_plane
+        permit=signed,
+        watch_s=watch_s,
+        despite=despite,
+        stay=stay,
+        compared=matched_at,
+        control_plane=control_plane,
+        by_evidence=by_evidence,
     )
     client.decide(what, why, after=compared_at or status.index)

@@ -1,5 +1,6 @@
-"""A control plane that the operator's own script speaks for. docs/handback.md has its four verbs."""
+"""A control plane that the operator's own script speaks for. docs/handback.md has its verbs."""
 
+import contextlib
 import subprocess
 from collections.abc import Collection, Iterable
 from pathlib import Path
@@ -7,10 +8,11 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.client.control_plane import Hosts
+from rollcall.client import Client
+from rollcall.client.control_plane import Forecast, Hosts, Settling
 from rollcall.common.display import one_line
 from rollcall.model.errors import BadInput
-from rollcall.model.handback import Duties
+from rollcall.model.handback import Attempt, Duties, Proposal
 
 _TIMEOUT_S = 120
 
@@ -20,6 +22,7 @@ class ScriptedPlane:
 
     def __init__(self, script: Path) -> None:
         self._script = script.absolute()
+        self._settling = Settling()
 
     def begin(self) -> None:
         """Does nothing, since the script has its own records of requests."""
@@ -37,9 +40,20 @@ class ScriptedPlane:
         """Returns nothing. A script whose daemons cannot wait for their control plane fails `close` until it is up."""
         return []
 
-    def idle(self, duties: Duties) -> list[str]:
-        at_work = self._run("at-work", duties.daemons)
-        return [f"{host} is not at work" for host in duties.daemons if host not in at_work]
+    def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
+        """Returns no harm. Nothing says what such a daemon does on an empty host, so each is watched."""
+        return Forecast(occupied=[*batch.daemons])
+
+    def idle(self, duties: Duties, attempt: Attempt) -> list[str]:
+        at_work = self._run("at-work", attempt.daemons)
+        return [f"{host} is not at work" for host in attempt.daemons if host not in at_work]
+
+    def has_done_first_round(self, duties: Duties, attempt: Attempt) -> bool:
+        """Returns its word, a minute late so that the last changes have settled. Without one, the clock decides."""
+        with contextlib.suppress(BadInput):  # It need not know the verb.
+            lines = (f"{host} {int(duties.now - attempt.ran_at)}" for host in attempt.daemons)
+            return self._settling.has_lasted(attempt, self._run("first-round", lines) >= attempt.daemons.keys())
+        return False
 
     def asked_for(self, duties: Duties) -> set[str]:
         numbered = {str(number): each for number, each in enumerate(duties.questions, 1)}

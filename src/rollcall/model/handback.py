@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+import msgspec
+
 from rollcall.model.requests import Kind
 from rollcall.model.views import View
 
@@ -9,6 +11,10 @@ from rollcall.model.views import View
 # closed: they have. releasing: batches are going. stopped: one went wrong, and is held again.
 # released: all are through, and the store was told to stay.
 Stage = Literal["open", "draining", "closed", "releasing", "stopped", "released"]
+# Each lane has one batch at a time. By the clock there is one lane, with no name. By evidence there is one for each
+# kind of host, and this one for the hypervisors that have no guest.
+EMPTY = "empty hypervisor"
+Guests = dict[str, dict[str, str]]  # By host and VM: its power.
 
 
 class Stop(View, kw_only=True):
@@ -25,6 +31,7 @@ class Terms(View, kw_only=True):
     stays: bool
     watch_s: float
     control_plane: str = ""  # The kind that the operator's command speaks for, if any.
+    by_evidence: bool = False  # `watch_s` is then only for a batch of whose daemons there is none.
 
 
 class Question(View, kw_only=True):
@@ -43,6 +50,24 @@ class Question(View, kw_only=True):
     since: float = 0  # By the store's clock, when the thing last changed with a cause. No earlier request counts.
 
 
+class Proposal(View, kw_only=True):
+    """A lane's next batch, which is released once the control plane foresees no harm."""
+
+    lane: str
+    number: int  # A log position.
+    daemons: dict[str, list[str]]  # By host.
+    has_server: bool  # It has a host of neutron's server.
+
+
+class Attempt(Proposal, kw_only=True):
+    """A batch whose daemons have run since the log position `number`."""
+
+    ran_at: float  # By the store's clock, when they were released.
+    at_work: bool  # The control plane has said that all are, in this attempt.
+    is_done: bool  # Likewise, that they have done their first round.
+    is_ending: bool  # The watch is over, and awaits the word that they have been at work throughout.
+
+
 class Duties(View, kw_only=True):
     """What a release needs of the control plane now."""
 
@@ -53,14 +78,16 @@ class Duties(View, kw_only=True):
     questions: list[Question]
     changes_age_s: float  # No change that they ask about is older.
     is_released: bool  # False: they are about hosts that are still held.
-    # While a batch's daemons run: the log position since which they have, and by host their names.
-    attempt: int
-    daemons: dict[str, list[str]]
-    has_server: bool  # The batch has a host of neutron's server.
-    at_work: bool  # The control plane has said that all are, in this attempt.
-    is_ending: bool  # The watch is over, and awaits the word that they have been throughout.
+    by_evidence: bool
+    oldest_request_s: float  # A customer's request that is older was made of the lost control plane.
+    proposals: list[Proposal]
+    attempts: list[Attempt]
     aliases: dict[str, list[str]]  # For the hosts above: further names that the control plane may know them by.
     now: float  # By the store's clock.
+
+    def names(self, batch: Proposal) -> dict[str, set[str]]:
+        """Returns each of its hosts with every name that the control plane may know it by."""
+        return {host: {host, *self.aliases.get(host, ())} for host in batch.daemons}
 
     def within_s(self, question: Question) -> float:
         """Returns how lately a request must have been made, or at work, to have caused the change."""
@@ -74,8 +101,8 @@ class HandBack(View, kw_only=True):
     draining: list[str]  # The requests and plans that it waits for.
     unsettled: list[str]  # VMs that may or may not have been made, of which only a silent host or the operator knows.
     released: int  # Hosts whose batch has passed.
-    batch: list[str]
-    watch_left_s: float | None  # None until all the batch's daemons run.
+    batch: list[str]  # Of every lane.
+    watch_left_s: float | None  # At most, in any lane. None until all of some batch's daemons run.
     waiting: int  # Hosts whose turn is to come.
     left: dict[str, str]  # Hosts that another hand-back must come for, each with the reason.
     stop: Stop | None
@@ -86,6 +113,7 @@ class HandBack(View, kw_only=True):
     acted: int = 0  # The log position of the incident's last grant, or order on a guest's things.
     duties: Duties | None = None
     control_plane: str = ""  # The kind that leaves hosts out for this hand-back, or for the last one.
+    lanes: dict[str, int] = msgspec.field(default_factory=dict)  # The size of each one's batch.
 
 
 class Change(View, kw_only=True):

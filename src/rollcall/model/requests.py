@@ -21,7 +21,7 @@ Amount = Annotated[int, Meta(ge=1, lt=10**12)]
 Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
 MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
-WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # nova's slowest task that acts on guests runs every ten minutes.
+WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # Many a daemon looks over its guests every ten minutes.
 MAX_DEVICES = 16  # A new VM's ports, and its volumes.
 MAX_PARTS = 100_000
 MAX_ASSIGNED, MAX_ASSIGNEE, MAX_NOTE = 500, 100, 500  # Items in one decision, and characters.
@@ -303,6 +303,8 @@ class HandBack(Act, frozen=True, kw_only=True):
     compared: After | msgspec.UnsetType = msgspec.UNSET
     # With one, the release goes on only by `ControlPlaneSays`.
     control_plane: Literal["", "openstack", "script"] | msgspec.UnsetType = msgspec.UNSET
+    # With a control plane: roles go side by side, and its evidence may end a watch before `watch_s`.
+    by_evidence: bool | msgspec.UnsetType = msgspec.UNSET
 
 
 class ControlPlaneSays(Act, frozen=True, kw_only=True):
@@ -314,9 +316,14 @@ class ControlPlaneSays(Act, frozen=True, kw_only=True):
     # By a question's id, its index.
     asked_for: dict[Known, After] = {}
     denied: dict[Known, After] = {}
-    attempt: After = 0
-    # at-work: every daemon of the batch has reported. lapsed: that is not known to have held. steady: it has.
-    daemons: Literal["", "at-work", "lapsed", "steady"] = ""
+    lane: Text = ""  # The rest is of its proposal or attempt that has this number.
+    number: After = 0
+    # cleared: no harm is foreseen but `harms`. at-work: every daemon has reported. done: each has done its first round.
+    # lapsed: they are not known to have stayed at work. steady: they are. harmful: they are about to do `harms`.
+    daemons: Literal["", "cleared", "at-work", "done", "lapsed", "steady", "harmful"] = ""
+    harms: dict[Id, Known] = {}  # By host, in words.
+    occupied: list[Id] = []  # Those proposed as empty that must be watched like any other.
+    lead_s: Annotated[float, Meta(ge=0)] = 0  # How long before the last daemon half of them were at work.
 
 
 class Reopen(Act, frozen=True, kw_only=True):

@@ -1,11 +1,14 @@
 """What OpenStack's databases tell a hand-back, on a real server that has the lab's dump."""
 
+import json
+from itertools import count
 from types import SimpleNamespace
 
 import pytest
 
+from rollcall.client import control_plane
 from rollcall.database.mysql.scratch import scratch_server
-from rollcall.model.handback import Question
+from rollcall.model.handback import EMPTY, Question
 from rollcall.openstack.live import heartbeats
 from rollcall.openstack.live.plane import OpenStack
 from tests.openstack.samples import dump_text
@@ -33,10 +36,20 @@ def first(server, columns, source):
     return server.select(columns, f"{source} LIMIT 1")[0]
 
 
+def duties(by_evidence=True):
+    found = SimpleNamespace(by_evidence=by_evidence, oldest_request_s=600)
+    found.names = lambda batch: {host: {host} for host in batch.daemons}
+    return found
+
+
+def batch(lane="hypervisor", **daemons):
+    return SimpleNamespace(lane=lane, number=1, has_server=False, daemons={h: d.split() for h, d in daemons.items()})
+
+
 def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True):
     about = {"table": table, "row": row, "change": change, "fields": [*fields], "members": [*members], "vms": [*vms]}
     question = Question(id="q", index=1, host="hv1", words="", **about)
-    duties = SimpleNamespace(questions=[question], changes_age_s=1500, is_released=is_released)
+    duties = SimpleNamespace(questions=[question], changes_age_s=1500, oldest_request_s=1500, is_released=is_released)
     duties.within_s = lambda _: 100
     return bool(plane.asked_for(duties))
 
@@ -144,16 +157,153 @@ def test_a_daemon_is_at_work_from_its_next_heartbeat_while_those_go_on_and_neutr
     now = SimpleNamespace(s=0, has_neutron=True)
     monkeypatch.setattr(heartbeats, "time", SimpleNamespace(monotonic=lambda: now.s))
     monkeypatch.setattr(heartbeats.Heartbeats, "_answers", lambda *_: now.has_neutron)
-    duties = SimpleNamespace(attempt=1, daemons={"hv1": ["nova-compute"]}, aliases={}, has_server=False)
+    attempt = batch(hv1="nova-compute")
 
     def is_at_work(after_s, beats=False):
         now.s += after_s
         run(server, f"UPDATE nova.services SET report_count = report_count + {int(beats)}")
-        return not plane.idle(duties)
+        return not plane.idle(duties(by_evidence=False), attempt)
 
     assert [is_at_work(0), is_at_work(70), is_at_work(1, True), is_at_work(10, True)] == [False, False, True, True]
     assert [is_at_work(55), is_at_work(10), is_at_work(1, True)] == [True, False, True]
     now.has_neutron = False
     assert not is_at_work(10, True)
-    now.has_neutron, duties.attempt = True, 2
+    now.has_neutron, attempt.number = True, 2
     assert [is_at_work(1), is_at_work(10, True)] == [False, True]
+
+
+def undone_afterwards(server, *tables):
+    for number, table in enumerate(tables):
+        run(server, f"CREATE TABLE nova.kept_{number} AS SELECT * FROM {table}")
+    yield
+    for number, table in enumerate(tables):
+        back = f"DELETE FROM {table}", f"INSERT INTO {table} SELECT * FROM nova.kept_{number}"
+        run(server, "SET foreign_key_checks = 0", *back, f"DROP TABLE nova.kept_{number}")
+
+
+@pytest.fixture
+def records(server):
+    """Each VM that nova has is at rest, and on hv1."""
+    run(server, "UPDATE nova.instances SET host = 'hv1', task_state = NULL, cleaned = deleted <> 0")
+    tables = "nova.instances nova.migrations nova.services nova_api.instance_mappings cinder.workers neutron.agents"
+    yield from undone_afterwards(server, *tables.split(), "nova.alembic_version")
+
+
+def store_with(guests):
+    def read(ref):
+        fields = {"disks": '[{"base": "a1"}]'}
+        host = next((host for host, own in guests.items() if ref.id in own), "")
+        return SimpleNamespace(
+            state="live" if host else "absent", source=f"agent:{host}" * bool(host), host=host, fields=fields
+        )
+
+    return SimpleNamespace(guests=lambda _: guests, read=read)
+
+
+SET = "UPDATE nova.instances SET {} WHERE uuid = '{{vm}}'".format
+ACTED = "INSERT INTO nova.instance_actions (instance_uuid, action, user_id, created_at) VALUES ('{{vm}}', {})".format
+MOVED = (
+    "INSERT INTO nova.migrations (instance_uuid, source_compute, migration_type, status) VALUES ('{{vm}}', {})".format
+)
+STOPPING = SET("task_state = 'powering-off'")
+
+
+@pytest.mark.parametrize(
+    ("where", "statements", "harm"),
+    [
+        ("hv1 running", [], ""),
+        ("hv1 stopped", [], ""),
+        ("hv1 running", [SET("vm_state = 'stopped'")], "power off"),
+        ("hv1 paused", [SET("vm_state = 'stopped'")], "power off"),
+        ("hv1 stopped", [SET("vm_state = 'stopped'")], ""),
+        ("hv1 running", [SET("vm_state = 'soft-delete'")], "reclaim"),
+        ("hv1 running", [SET("vm_state = 'shelved'")], "offload"),
+        ("hv1 stopped", [SET("vm_state = 'deleted'")], "destroy"),
+        ("hv1 stopped", [SET("deleted = id, cleaned = 1, host = 'hv2'")], "destroy"),
+        ("hv1 running", [SET("deleted = id"), "UPDATE nova_api.instance_mappings SET queued_for_delete = 1"], ""),
+        ("hv2 running", [SET("deleted = id")], "erase the folder"),
+        ("hv2 running", [SET("deleted = id, cleaned = 1")], ""),
+        ("hv2 running", [SET("deleted = id, cleaned = 1"), MOVED("'hv1', 'resize', 'error'")], "erase the folder"),
+        ("nowhere", [SET("deleted = id")], ""),
+        ("hv2 running", [], "take vm"),
+        ("nowhere", [], ""),
+        ("hv1 running", [SET("host = NULL")], "erase the base image"),
+        ("hv1 running", [MOVED("'hv1', 'evacuation', 'done'")], "as evacuated"),
+        ("hv1 running", [MOVED("'hv1', 'evacuation', 'completed'")], ""),
+        ("hv1 running", [STOPPING], "task powering-off"),
+        ("hv1 running", [STOPPING, ACTED("'stop', NULL, UTC_TIMESTAMP()")], "task powering-off"),
+        ("hv1 running", [STOPPING, ACTED("'create', 'ana', UTC_TIMESTAMP() - INTERVAL 5 DAY")], "task powering-off"),
+        ("hv1 running", [STOPPING, ACTED("'stop', 'ana', UTC_TIMESTAMP() - INTERVAL 5 MINUTE")], ""),
+        ("hv1 stopped", [STOPPING, ACTED("'stop', NULL, UTC_TIMESTAMP()")], ""),
+        ("hv1 stopped", [SET("task_state = 'deleting'")], "task deleting"),
+    ],
+)
+def test_what_nova_would_do_to_a_live_guest_is_foreseen(server, plane, records, where, statements, harm):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
+    run(
+        server,
+        "UPDATE nova_api.instance_mappings SET queued_for_delete = 0",
+        *(each.format(vm=vm) for each in statements),
+    )
+    host, _, power = where.partition(" ")
+    store = store_with({"hv1": {}} | ({host: {vm: power}} if power else {}))
+    found = plane.foresee(duties(), batch(hv1="nova-compute"), store)
+    assert [harm in words and vm in words for words in found.harms.values()] == [True] * bool(harm)
+    assert (found.occupied, found.needs_start) == (["hv1"], False)
+
+
+@pytest.mark.parametrize(("age_s", "is_harm"), [(5000, True), (100, False)])
+def test_so_is_a_deletion_that_cinder_would_finish_unasked(server, plane, records, age_s, is_harm):
+    values = f"'Volume', 'v', 'deleting', id, 0, 0, UTC_TIMESTAMP() - INTERVAL {age_s} SECOND"
+    columns = "resource_type, resource_id, status, service_id, deleted, race_preventer, created_at"
+    run(
+        server, f"INSERT INTO cinder.workers ({columns}) SELECT {values} FROM cinder.services WHERE host LIKE 'ceph1@%'"
+    )
+    assert list(plane.foresee(duties(), batch(ceph1="cinder-volume"), None).harms) == ["ceph1"] * is_harm
+
+
+@pytest.fixture
+def done_after(plane, monkeypatch):
+    def done_after(attempt):
+        """Returns the seconds from its daemons' heartbeats to the word that their first round is done, if any."""
+        attempt.number = next(numbers)
+        for now.s in range(0, 200, 5):
+            if plane.has_done_first_round(duties(), attempt):
+                return now.s
+        return None
+
+    now, numbers = SimpleNamespace(s=0), count(1)
+    monkeypatch.setattr(control_plane, "time", SimpleNamespace(monotonic=lambda: now.s))
+    return done_after
+
+
+def test_a_known_daemons_first_round_is_timed_from_its_heartbeat(records, done_after):
+    attempts = batch(hv1="nova-compute"), batch(ceph1="cinder-volume"), batch(EMPTY, hv2="nova-compute")
+    assert list(map(done_after, attempts)) == [85, 60, 0]
+    assert [done_after(batch(hv1=each)) for each in ("nova-compute neutron-sriov-nic-agent", "")] == [None, None]
+
+
+@pytest.mark.parametrize("change", ["nova.services SET version = 99", "nova.alembic_version SET version_num = 'next'"])
+def test_an_unknown_release_keeps_the_long_watch_and_waits_for_neutron(server, plane, records, done_after, change):
+    run(server, f"UPDATE {change}")
+    found = plane.foresee(duties(), attempt := batch(EMPTY, hv2="nova-compute"), store_with({"hv2": {}}))
+    assert (found.occupied, found.needs_start, done_after(attempt)) == (["hv2"], True, None)
+
+
+def test_the_open_vswitch_agent_has_done_its_round_once_it_no_longer_reports_its_start(server, records, done_after):
+    attempt, found = batch(hv1="nova-compute neutron-openvswitch-agent"), []
+    for ago_s in (0, 30):
+        run(server, f"UPDATE neutron.agents SET started_at = heartbeat_timestamp - INTERVAL {ago_s} SECOND")
+        found.append(done_after(attempt))
+    assert found == [None, 85]
+
+
+@pytest.mark.parametrize(("daemon", "counts"), [("dhcp", ["networks", "subnets"]), ("l3", ["routers"])])
+def test_a_network_nodes_agent_has_once_it_counts_all_that_it_should_serve(server, records, done_after, daemon, counts):
+    attempt = batch("switch", net1=f"neutron-{daemon}-agent")
+    table = "networkdhcpagentbindings" if daemon == "dhcp" else "routerl3agentbindings"
+    ((bound,),) = server.select(["CAST(COUNT(*) AS CHAR)"], f"neutron.{table}")
+    for lacking in [*counts, None]:
+        says = json.dumps({name: int(bound) - (name == lacking) for name in counts})
+        run(server, f"UPDATE neutron.agents SET configurations = '{says}'")
+        assert done_after(attempt) == (None if lacking else 60)

@@ -17,6 +17,7 @@ _SIGNATURES = {
     "volume_attachment": "cinder",
     "endpoint": "keystone",
 }
+COMPUTE, VOLUME = "nova-compute", "cinder-volume"
 CINDERS_HOST = "SUBSTRING_INDEX(host, '@', 1)"  # Of one of its services, without the backend's name.
 
 

@@ -11,10 +11,9 @@ from dataclasses import dataclass
 import urllib3
 
 from rollcall.model.errors import BadInput
-from rollcall.model.handback import Duties
-from rollcall.openstack.live.databases import CINDERS_HOST, LiveDatabases, among
+from rollcall.model.handback import Attempt, Duties
+from rollcall.openstack.live.databases import CINDERS_HOST, COMPUTE, LiveDatabases, among
 
-_COMPUTE = "nova-compute"
 _OUTAGE_S = 50.0  # A call to the conductor waits for a minute, so a shorter outage fails no task.
 _LONGEST_INTERVAL_S = 120.0
 # By service: the expression for a daemon's host, what changes at each heartbeat, and the table.
@@ -43,25 +42,23 @@ class Heartbeats:
     def __init__(self, databases: LiveDatabases, neutron: str) -> None:
         """`neutron` is its API's URL, or empty for those of keystone's catalog."""
         self._databases, self._urls = databases, [neutron] * bool(neutron)
-        self._attempt, self._pulses = 0, dict[tuple[str, str], _Pulse]()
+        self._pulses: dict[str, tuple[int, dict[tuple[str, str], _Pulse]]] = {}  # By lane, with its attempt's number.
         # It sends no credential, and reads only the status.
         self._http = urllib3.PoolManager(cert_reqs="CERT_NONE", timeout=10, retries=urllib3.Retry(1, redirect=False))
         warnings.simplefilter("ignore", urllib3.exceptions.InsecureRequestWarning)
 
-    def idle(self, duties: Duties) -> list[str]:
+    def idle(self, duties: Duties, attempt: Attempt) -> list[str]:
         """Returns what has not reported since this attempt was first seen, or has fallen silent."""
-        if duties.attempt != self._attempt:
-            self._attempt, self._pulses = duties.attempt, {}
-        names = {host: {host, *duties.aliases.get(host, ())} for host in duties.daemons}
+        number, pulses = self._pulses.get(attempt.lane, (0, {}))
+        _, pulses = self._pulses[attempt.lane] = attempt.number, pulses if number == attempt.number else {}
+        names = duties.names(attempt)
         rows, now, found = self._read(set[str]().union(*names.values())), time.monotonic(), []
-        for host, daemons in duties.daemons.items():
+        for host, daemons in attempt.daemons.items():
             for daemon in daemons:
                 seen = sorted(value for name in names[host] for value in rows.get((name, daemon), ()))
-                pulse = self._pulses.setdefault((host, daemon), _Pulse(seen))
-                if (seen or daemon == _COMPUTE) and not pulse.beats(seen, now):
+                pulse = pulses.setdefault((host, daemon), _Pulse(seen))
+                if (seen or daemon == COMPUTE) and not pulse.beats(seen, now):
                     found.append(f"{daemon} on {host} has not reported to OpenStack")
-        if duties.has_server or any(_COMPUTE in daemons for daemons in duties.daemons.values()):
-            found = self.without_neutron() + found
         return found
 
     def _read(self, hosts: Collection[str]) -> dict[tuple[str, str], list[str]]:
@@ -77,7 +74,7 @@ class Heartbeats:
         """Returns why not, unless its API answers. nova puts off the destruction of a guest while it does not."""
         self._urls = self._urls or self._catalog()
         if url := next(filter(self._answers, self._urls), None):
-            self._urls.sort(key=url.__ne__)
+            self._urls = sorted(self._urls, key=url.__ne__)
             return []
         return [f"neutron does not answer at {' or '.join(self._urls)}. Start the control plane, or add --neutron URL"]
 

@@ -3,14 +3,16 @@
 from collections.abc import Collection, Iterator
 from typing import Literal
 
-from rollcall.client.control_plane import Hosts
+from rollcall.client import Client
+from rollcall.client.control_plane import Forecast, Hosts
 from rollcall.database.mysql.client import Server as DatabaseServer
 from rollcall.model.errors import Refused
-from rollcall.model.handback import Duties, Question
+from rollcall.model.handback import Attempt, Duties, Proposal, Question
 from rollcall.model.machine import ORDERLY, STOPPED_BY
-from rollcall.openstack.live import requests, scheduling
-from rollcall.openstack.live.databases import LiveDatabases
+from rollcall.openstack.live import requests, scheduling, threats
+from rollcall.openstack.live.databases import COMPUTE, LiveDatabases
 from rollcall.openstack.live.edits import Edits, Family
+from rollcall.openstack.live.first_rounds import FirstRounds
 from rollcall.openstack.live.heartbeats import Heartbeats
 
 _STATES = {"running": "active", "stopped": "stopped", "paused": "paused"}
@@ -24,6 +26,7 @@ class OpenStack:
     def __init__(self, server: DatabaseServer, neutron: str = "") -> None:
         self._databases = LiveDatabases(server)
         self._heartbeats = Heartbeats(self._databases, neutron)
+        self._first_rounds = FirstRounds(self._databases)
         self._ended: set[str] = set()  # VMs whose guests shut down while nova had asked for nothing.
         if not self._databases.of("nova"):
             next_step = "--defaults-file says how to reach the server that OpenStack uses."
@@ -45,12 +48,26 @@ class OpenStack:
         """Returns why neutron is not up. An agent's first call would be lost, and it would wait out its watch."""
         return self._heartbeats.without_neutron()
 
-    def idle(self, duties: Duties) -> list[str]:
-        return self._heartbeats.idle(duties)
+    def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
+        harms, occupied = threats.find(self._databases, duties, batch, store)
+        is_known = self._first_rounds.knows(duties, batch)
+        has_agents = any(name.startswith("neutron") for names in batch.daemons.values() for name in names)
+        needs_start = not batch.has_server and (has_agents or not is_known)
+        return Forecast(harms, sorted(occupied if is_known else batch.daemons), needs_start)
+
+    def idle(self, duties: Duties, attempt: Attempt) -> list[str]:
+        """Returns why not. nova-compute needs neutron only for tasks that `foresee` shows to have nothing to do."""
+        has_compute = any(COMPUTE in names for names in attempt.daemons.values())
+        is_foreseen = duties.by_evidence and (not has_compute or self._first_rounds.knows(duties, attempt))
+        needs_neutron = attempt.has_server or (has_compute and not is_foreseen)
+        return (self._heartbeats.without_neutron() if needs_neutron else []) + self._heartbeats.idle(duties, attempt)
+
+    def has_done_first_round(self, duties: Duties, attempt: Attempt) -> bool:
+        return self._first_rounds.are_done(duties, attempt)
 
     def asked_for(self, duties: Duties) -> set[str]:
         vms = {vm for question in duties.questions for vm in question.vms}
-        servers = requests.read_servers(self._databases, vms, duties.changes_age_s)
+        servers = requests.read_servers(self._databases, vms, duties.changes_age_s, duties.oldest_request_s)
         self._ended -= {vm for vm in vms if servers[vm].requests}
         found = {each.id for each in duties.questions if self._is_novas_answer(each, servers, duties)}
         needs = {each.id: list(_needs(each)) for each in duties.questions if each.id not in found}

@@ -40,21 +40,26 @@ class Server:
         return [action for action, age_s in self.requests if age_s <= seconds + _SLACK_S]
 
 
-def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float) -> dict[str, Server]:
-    """Returns them with the actions that were at work in this last while, or that still are."""
+def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float, oldest_s: float) -> dict[str, Server]:
+    """Returns them with the actions that were at work in this last while, or that still are.
+
+    One that is older than `oldest_s` was made of the lost control plane, so a task that the record has is not its."""
     found, busy, present = {vm: Server() for vm in vms}, set(), set()
     columns = "uuid", "IF(task_state IS NULL, vm_state, '')", "task_state"
     for vm, state, task in databases.select("nova", columns, f"instances WHERE deleted = 0 AND {among('uuid', vms)}"):
         found[vm].state = state
         present.add(vm)
         busy |= {vm} if task else set()
+    oldest_s += _SLACK_S
     idle = "TIMESTAMPDIFF(SECOND, COALESCE(updated_at, created_at, '1970-01-01'), UTC_TIMESTAMP())"
     source = f"instance_actions WHERE {among('instance_uuid', vms)} ORDER BY id"
     actions = databases.select("nova", ["instance_uuid", "action", "user_id", idle], source)
     latest = {row[0]: row for row in actions}
     for row in actions:
         vm, action, user, idle_s = row
-        if (age_s := 0 if vm in busy and row is latest[vm] else int(idle_s)) <= within_s + _SLACK_S:
+        if (
+            age_s := 0 if vm in busy and row is latest[vm] and int(idle_s) <= oldest_s else int(idle_s)
+        ) <= within_s + _SLACK_S:
             found[vm].requests = [*found[vm].requests, (action, age_s)] if user else []
             found[vm].is_untouched = False
     for vm in found.keys() - present:  # nova destroys such a guest with no action of its own.

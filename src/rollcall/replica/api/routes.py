@@ -57,6 +57,10 @@ class ProjectQuery(Request, frozen=True, kw_only=True):
     project: Id
 
 
+class LaneQuery(Request, frozen=True, kw_only=True):
+    lane: requests.Text = ""
+
+
 class PlanQuery(Request, frozen=True, kw_only=True):
     plan: Id
 
@@ -201,6 +205,8 @@ ROUTES = (
           lambda c: c.relay.progress(c.query.plan), views.Progress, "read", query=PlanQuery),
     Route("GET", "/v1/handback", "How far the hand-back has come, and which hosts the last one left.",
           lambda c: c.relay.handback(), handback.HandBack, "read"),
+    Route("GET", "/v1/guests", "By host, the power of each VM in a batch that the hand-back has or proposes.",
+          lambda c: c.relay.guests(c.query.lane), handback.Guests, "survey", query=LaneQuery),
     Route("GET", "/v1/export", "Every table, from one log position, as a zstd-compressed tar stream.",
           _export, bytes, "export"),
     Route("GET", "/v1/snapshot", "The whole store, from one log position, for `rollcall snapshot restore`.",

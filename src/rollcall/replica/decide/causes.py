@@ -21,10 +21,10 @@ def is_overdue(world: World, release: Release) -> bool:
     return bool(release.causes.questions) and clock.now(world.state) > release.causes.asked_at + ANSWER_S
 
 
-def ask(world: World, release: Release, watch: Watch, changes: list[Change]) -> Ruling | None:
+def ask(world: World, release: Release, lane: str, watch: Watch, changes: list[Change]) -> Ruling | None:
     """Returns the next questions, once the last have been answered."""
     denied = {each.thing for each in unasked_for(release, changes)}
     due = [each for each in changes if each.thing not in denied][:_MOST_AT_ONCE]
     if release.causes.questions or not due:
         return None
-    return Ruling([effects.CausesAsked([watch.question(world, each, release.causes.asked_for) for each in due])])
+    return Ruling([effects.CausesAsked([watch.question(world, each, release.causes.asked_for) for each in due], lane)])

@@ -140,5 +140,5 @@ def the_running_plans_are_listed(state: State) -> Iterator[str]:
 def no_host_is_released_while_provisioning_is_open(state: State) -> Iterator[list[str]]:
     """Yields a batch whose own control plane could give out what Rollcall does."""
     release = state.handback.release
-    if release and release.batch and not state.handback.closed:
-        yield release.batch.hosts
+    if release and release.batches and not state.handback.closed:
+        yield release.watched_hosts

@@ -425,6 +425,25 @@ class ControlPlaneJoined(Message, frozen=True):
     aliases: dict[str, list[str]]
 
 
+class LanesLaid(Message, frozen=True):
+    """The release that has just begun goes by evidence."""
+
+    lanes: dict[str, str]  # By host.
+
+
+class BatchProposed(Message, frozen=True):
+    lane: str
+    daemons: dict[str, list[str]]  # With none, the last proposal is withdrawn.
+
+
+class ProposalAnswered(Message, frozen=True):
+    """It is cleared, unless some of its hosts must stay held or go to the hypervisors' lane."""
+
+    lane: str
+    threats: dict[str, str]
+    occupied: list[str]
+
+
 class SchedulingSet(Message, frozen=True):
     closed: bool
     opened: list[str]
@@ -432,6 +451,7 @@ class SchedulingSet(Message, frozen=True):
 
 class CausesAsked(Message, frozen=True):
     questions: list[Question]
+    lane: str = ""
 
 
 class CausesAnswered(Message, frozen=True):
@@ -443,6 +463,8 @@ class DaemonsVouched(Message, frozen=True):
     """The control plane has said how the batch's daemons are doing."""
 
     word: str
+    lane: str = ""
+    lead_s: float = 0
 
 
 class BatchBegan(Message, frozen=True):
@@ -451,6 +473,7 @@ class BatchBegan(Message, frozen=True):
     watched: tuple[str, ...] = ()  # With the other hosts on their machines.
     machines: int = 0
     unchanged_at: int = 0  # The log position until which its hosts were as the database has them.
+    lane: str = ""
 
 
 class DaemonsOrdered(Message, frozen=True):
@@ -461,17 +484,22 @@ class DaemonsOrdered(Message, frozen=True):
 class BatchRan(Message, frozen=True):
     """Its watch begins."""
 
+    lane: str = ""
+
 
 class BatchInterrupted(Message, frozen=True):
     """A daemon has ended. The watch begins anew once all run again."""
 
+    lane: str = ""
+
 
 class BatchCalled(Message, frozen=True):
     hosts: list[str] | None
+    lane: str = ""
 
 
 class BatchPassed(Message, frozen=True):
-    pass
+    lane: str = ""
 
 
 class ReleaseStopped(Message, frozen=True):
@@ -498,8 +526,9 @@ class IncidentEnded(Message, frozen=True):
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
 OfReleases = ReleaseBegan | HostsKept | ReleaseStopped | ReleaseEnded
 OfControlPlanes = ControlPlaneJoined | SchedulingSet | CausesAsked | CausesAnswered | DaemonsVouched
+OfLanes = LanesLaid | BatchProposed | ProposalAnswered
 OfReturns = HandedBack | JobsEnded | IncidentEnded
-OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfControlPlanes | OfReturns
+OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfControlPlanes | OfLanes | OfReturns
 
 
 # History.

@@ -21,6 +21,20 @@ class Batch(msgspec.Struct):
     attempt: int = 0  # The log position since which its daemons have run, with no lapse.
     at_work: bool = False  # By the control plane's word, in this attempt.
     is_steady: bool = False  # Likewise, until the end of its watch.
+    is_done: bool = False  # Likewise, its daemons have done their first round.
+
+
+class Proposal(msgspec.Struct):
+    index: int
+    daemons: dict[str, list[str]]
+    is_cleared: bool = False
+
+
+class Starts(msgspec.Struct):
+    """How long half of a batch's daemons have taken to get to work."""
+
+    quickest_s: float
+    last_s: float
 
 
 class Causes(msgspec.Struct):
@@ -30,6 +44,7 @@ class Causes(msgspec.Struct):
     asked_at: float = 0
     asked_for: dict[str, int] = {}
     denied: dict[str, int] = {}
+    lane: str = ""  # Whose the questions are.
 
 
 class Release(msgspec.Struct):
@@ -40,7 +55,7 @@ class Release(msgspec.Struct):
     waiting: list[str]  # In their order.
     since: float  # When the last batch passed.
     sizes: dict[str, int] = {}  # Of the last batch of each kind of host.
-    batch: Batch | None = None
+    only_batch: Batch | None = msgspec.field(default=None, name="batch")  # Only as 0.6.0 stored it.
     stop: Stop | None = None
     stays: bool = False  # The store does not return to standby at the end.
     is_over: bool = False
@@ -52,6 +67,25 @@ class Release(msgspec.Struct):
     to_open: list[str] = []
     aliases: dict[str, list[str]] = {}
     causes: Causes = msgspec.field(default_factory=Causes)
+    batches: dict[str, Batch] = {}  # By lane.
+    by_evidence: bool = False
+    lanes: dict[str, str] = {}  # By host.
+    proposals: dict[str, Proposal] = {}  # By lane.
+    starts: dict[str, Starts] = {}  # By lane.
+    threats: dict[str, str] = {}  # By host: what its daemons would do, so that it stays held.
+
+    def __post_init__(self) -> None:
+        if self.only_batch:
+            self.batches[""], self.only_batch = self.only_batch, None
+
+    @property
+    def watched_hosts(self) -> list[str]:
+        """Those of every lane's batch."""
+        return [host for batch in self.batches.values() for host in batch.hosts]
+
+    def batch_of(self, host: str) -> Batch | None:
+        """Returns the batch under way that has this host."""
+        return next((batch for batch in self.batches.values() if host in batch.hosts), None)
 
 
 class HandBack(msgspec.Struct):

@@ -9,7 +9,7 @@ from rollcall.replica.facts import clock, effects, eras
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Source, Task
-from rollcall.replica.facts.handback import Batch, HandBack, Release
+from rollcall.replica.facts.handback import Batch, HandBack, Proposal, Release, Starts
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.ledger import order, resources
 
@@ -52,69 +52,107 @@ def _end_incident(facts: Facts) -> None:
 
 
 def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
-    state, back, batch, now = facts.state, facts.state.handback, release.batch, clock.now(facts.state)
+    state, back, now = facts.state, facts.state.handback, clock.now(facts.state)
     match effect:
-        case effects.BatchBegan(kind, daemons, watched, machines, unchanged_at):
-            release.batch = Batch(list(daemons), unchanged_at or state.index, now, watched=list(watched), began_at=now)
+        case effects.BatchBegan(kind, daemons, watched, machines, unchanged_at, lane):
+            began = unchanged_at or state.index
+            release.batches[lane] = Batch(list(daemons), began, now, watched=list(watched), began_at=now)
+            release.proposals.pop(lane, None)
             release.sizes[kind] = machines or len(daemons)
             release.waiting = [host for host in release.waiting if host not in daemons]
             back.owed |= daemons
-        case effects.DaemonsOrdered(sources, holds) if batch:
+        case effects.DaemonsOrdered(sources, holds):
             for source in map(state.fleet.sources.__getitem__, sources):
-                _send(facts, release, source, holds)
-                batch.held_at |= {source.host: now} if holds else {}
-        case effects.BatchRan() if batch:
-            batch.is_running = True
-            _watch_anew(facts, batch)
-        case effects.BatchInterrupted() if batch:
-            batch.is_running, batch.called, batch.since, batch.restarts = False, 0, now, batch.restarts + 1
-        case effects.BatchCalled(watched) if batch:
-            batch.called, batch.since = state.index, now
-            sessions.call(facts, watched)
-        case effects.BatchPassed() if batch:
-            release.causes.questions = []
-            release.batch, release.since, back.released = None, now, back.released.union(batch.hosts)
-            release.to_open += batch.hosts if release.control_plane else ()
-            for host in batch.hosts:
-                _forget_daemons(back, host)
+                if batch := release.batch_of(source.host):
+                    _send(facts, release, source, holds)
+                    batch.held_at |= {source.host: now} if holds else {}
+        case effects.BatchRan(lane) | effects.BatchInterrupted(lane) | effects.BatchPassed(lane):
+            _of_a_batch(facts, release, lane, effect)
+        case effects.BatchCalled(lane=lane) | effects.DaemonsVouched(lane=lane):
+            _of_a_batch(facts, release, lane, effect)
         case effects.ReleaseStopped(why, evidence):
             release.stop = Stop(index=state.index, why=why, evidence=evidence)
         case effects.ReleaseEnded():
             release.is_over, release.waiting = True, []
         case effects.HostsKept(changes):
-            release.waiting = [host for host in release.waiting if host not in changes]
+            _pass_over(release, changes)
             release.changed |= changes
         case _:
             _of_the_control_plane(facts, release, effect)
 
 
+def _pass_over(release: Release, hosts: dict[str, str]) -> None:
+    release.waiting = [host for host in release.waiting if host not in hosts]
+    release.proposals = {
+        lane: each for lane, each in release.proposals.items() if hosts.keys().isdisjoint(each.daemons)
+    }
+
+
+def _of_a_batch(facts: Facts, release: Release, lane: str, effect: effects.OfHandBacks) -> None:
+    state, back, now = facts.state, facts.state.handback, clock.now(facts.state)
+    if not (batch := release.batches.get(lane)):
+        return
+    match effect:
+        case effects.BatchRan():
+            batch.is_running = True
+            _watch_anew(facts, batch)
+        case effects.BatchInterrupted():
+            batch.is_running, batch.called, batch.since, batch.restarts = False, 0, now, batch.restarts + 1
+        case effects.BatchCalled(watched):
+            batch.called, batch.since = state.index, now
+            sessions.call(facts, watched)
+        case effects.BatchPassed():
+            release.causes.questions *= release.causes.lane != lane
+            release.since, back.released = now, back.released.union(release.batches.pop(lane).hosts)
+            release.to_open += batch.hosts if release.control_plane else ()
+            for host in batch.hosts:
+                _forget_daemons(back, host)
+        case effects.DaemonsVouched("at-work", _, lead_s):
+            batch.at_work, batch.since, took_s = True, now, max(now - lead_s - batch.began_at, 0)
+            earlier = release.starts.get(lane)
+            release.starts[lane] = Starts(min(earlier.quickest_s, took_s) if earlier else took_s, took_s)
+        case effects.DaemonsVouched("done"):
+            batch.is_done = True
+        case effects.DaemonsVouched("lapsed"):
+            _watch_anew(facts, batch)
+        case effects.DaemonsVouched("steady"):
+            batch.is_steady = True
+
+
 def _of_the_control_plane(facts: Facts, release: Release, effect: effects.OfHandBacks) -> None:
-    causes, batch, now = release.causes, release.batch, clock.now(facts.state)
+    causes, now = release.causes, clock.now(facts.state)
     match effect:
         case effects.ControlPlaneJoined(kind, to_close, to_open, aliases):
             release.control_plane = facts.state.handback.control_plane = kind
             release.aliases = aliases
             release.to_close, release.to_open = [*to_close], [*to_open]
+        case effects.LanesLaid(lanes):
+            release.by_evidence, release.lanes = True, {**lanes}
+        case effects.BatchProposed(lane, daemons) if not daemons:
+            release.proposals.pop(lane, None)
+        case effects.BatchProposed(lane, daemons):
+            release.proposals[lane] = Proposal(facts.state.index, daemons)
+        case effects.ProposalAnswered(lane, threats, occupied) if threats or occupied:
+            release.proposals.pop(lane, None)
+            _pass_over(release, threats)
+            release.threats |= threats
+            release.lanes |= dict.fromkeys(occupied, "hypervisor")
+        case effects.ProposalAnswered(lane) if lane in release.proposals:
+            release.proposals[lane].is_cleared = True
         case effects.SchedulingSet(closed, opened):
             release.to_close, release.to_open = release.to_close * (not closed), sorted({*release.to_open} - {*opened})
             release.since = now
-        case effects.CausesAsked(questions):
-            causes.questions, causes.asked_at = questions, now
+        case effects.CausesAsked(questions, lane):
+            causes.questions, causes.asked_at, causes.lane = [*questions], now, lane
         case effects.CausesAnswered(asked_for, denied):
             causes.asked_for |= asked_for
             causes.denied |= denied
             causes.questions = [each for each in causes.questions if not (each.id in asked_for or each.id in denied)]
-        case effects.DaemonsVouched("at-work") if batch:
-            batch.at_work, batch.since = True, now
-        case effects.DaemonsVouched("lapsed") if batch:
-            _watch_anew(facts, batch)
-        case effects.DaemonsVouched("steady") if batch:
-            batch.is_steady = True
 
 
 def _watch_anew(facts: Facts, batch: Batch) -> None:
     batch.attempt, batch.since = facts.state.index, clock.now(facts.state)
-    batch.called, batch.at_work, batch.is_steady = 0, False, False
+    batch.called, batch.at_work, batch.is_steady, batch.is_done = 0, False, False, False
 
 
 def _send(facts: Facts, release: Release, source: Source, holds: bool) -> None:
@@ -129,7 +167,7 @@ def _send(facts: Facts, release: Release, source: Source, holds: bool) -> None:
 def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) -> None:
     """With no outcome, the leader orders it again."""
     release = facts.state.handback.release
-    if not (outcome and release and (batch := release.batch)) or task.order.approval != release.permit:
+    if not (outcome and release and (batch := release.batch_of(source.host))) or task.order.approval != release.permit:
         return
     if not outcome.done:
         batch.failed[source.host] = outcome.reason[:300]

@@ -95,7 +95,8 @@ def left(world: World) -> dict[str, str]:
             found[host] = back.left[host] if back.is_late else "it was never fenced"
     changed = back.release.changed if back.release else {}
     found |= {host: f"{_CHANGED} ({changed[host]})" if host in changed else _HELD for host in owed(world)}
-    return dict(sorted(found.items()))
+    threats = back.release.threats if back.release else {}
+    return dict(sorted((found | {host: threats[host] for host in threats.keys() & found}).items()))
 
 
 def has_server(world: World, host: str) -> bool:

@@ -12,7 +12,7 @@ import msgspec
 from rollcall.model import requests, standby, views
 from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.feed import FeedPage, FeedQuery
-from rollcall.model.handback import Accounts, HandBack
+from rollcall.model.handback import Accounts, Guests, HandBack
 from rollcall.model.protocol.gateway import Turned
 from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
@@ -258,6 +258,9 @@ class StoreService:
 
     async def handback(self) -> HandBack:
         return handback.progress(await self._world())
+
+    async def guests(self, lane: str) -> Guests:
+        return handback.guests(await self._world(), lane)
 
     async def draft(self, goal: requests.Goal) -> views.Plan:
         return await self._surveys.ask(lambda world: plans.draft(world, goal))

@@ -2,13 +2,14 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.model.handback import EMPTY
 from rollcall.model.signed import Permit, contents
-from rollcall.replica.decide import batches
+from rollcall.replica.decide import batches, lanes
 from rollcall.replica.decide.operator import order
 from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
-from rollcall.replica.facts.handback import Batch
+from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.machines import Machines
 from rollcall.replica.rules.world import World
@@ -44,7 +45,7 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
         raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
     machines = Machines(world)
     due = {*handing_back.owed(world), *handing_back.unwatched_servers(world)}
-    hosts = batches.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, permit.kept)))
+    hosts = lanes.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, permit.kept)))
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
     compared = what.compared if isinstance(what.compared, int) else 0
@@ -54,6 +55,7 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
         aliases = {host: names for host in known if (names := handing_back.aliases(world, machines, host))}
         opened = [host for host in known if host not in closed]  # An earlier release may have been cut short.
         ruling.effects.append(effects.ControlPlaneJoined(what.control_plane, sorted(closed), opened, aliases))
+        ruling.effects += [effects.LanesLaid(lanes.lay(world, machines, hosts))] * (what.by_evidence is True)
     kept = f", but not of {', '.join(permit.kept)}" * bool(permit.kept)
     return f"Signed the hand-back: {permit.action} the held daemons of {len(hosts):,} hosts{kept}", len(hosts)
 
@@ -63,7 +65,7 @@ def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Resul
     release = world.state.handback.release
     if not (release and release.control_plane and release.began == what.release):
         raise Refused("That release is over.", code="overtaken", next_step="Run `rollcall handback`.")
-    said, batch = [], release.batch
+    said = []
     if what.closed or what.opened:
         ruling.effects.append(effects.SchedulingSet(what.closed, what.opened))
         said += [f"its scheduler leaves out {name_some(release.to_close)}"] * bool(what.closed and release.to_close)
@@ -74,14 +76,33 @@ def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Resul
         ruling.effects.append(effects.CausesAnswered(*({q.id: q.index for q in each} for each in (asked_for, denied))))
         said += [f"it knows the cause of {name_some([each.words for each in asked_for])}"] * bool(asked_for)
         said += [f"nobody asked for {name_some([each.words for each in denied])}"] * bool(denied)
-    if batch and batch.is_running and batch.attempt == what.attempt and what.daemons in _words_awaited(batch):
-        ruling.effects.append(effects.DaemonsVouched(what.daemons))
-        said.append(f"the batch's daemons are {what.daemons.replace('-', ' ')}")
+    said += _hear_of_a_lane(world, release, what, ruling) if not release.stop else []
     return f"The control plane says: {'; '.join(said) or 'nothing new'}", len(said)
 
 
+def _hear_of_a_lane(world: World, release: Release, what: requests.ControlPlaneSays, ruling: Ruling) -> list[str]:
+    lane, proposal, batch = what.lane, release.proposals.get(what.lane), release.batches.get(what.lane)
+    harms = [f"{host}: {words}" for host, words in what.harms.items()]
+    if proposal and proposal.index == what.number and what.daemons == "cleared":
+        machines = Machines(world)
+        harmful = [host for host in proposal.daemons if host in what.harms]
+        threats = {each: what.harms[host] for host in harmful for each in machines.sharing(host)}
+        occupied = [host for host in what.occupied if host in proposal.daemons and lane == EMPTY]
+        ruling.effects.append(effects.ProposalAnswered(lane, threats, occupied))
+        return [f"it foresees {f'harm on {name_some(harms)}' if harms else f'no harm in the next {lane} batch'}"]
+    if not (batch and batch.is_running and batch.attempt == what.number):
+        return []
+    if what.daemons == "harmful":
+        ruling.effects += batches.stop(world, "the batch's daemons are about to do harm", harms).effects
+    elif what.daemons in _words_awaited(batch):
+        ruling.effects.append(effects.DaemonsVouched(what.daemons, lane, what.lead_s))
+    else:
+        return []
+    return [f"the {f'{lane} ' * bool(lane)}batch's daemons are {what.daemons.replace('-', ' ')}"]
+
+
 def _words_awaited(batch: Batch) -> tuple[str, ...]:
-    return ("at-work",) if not batch.at_work else ("lapsed", "steady") if batch.called else ("lapsed",)
+    return ("lapsed", "steady" if batch.called else "done") if batch.at_work else ("at-work",)
 
 
 def reopen(world: World, ruling: Ruling) -> Result:
