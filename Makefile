@@ -8,7 +8,7 @@ ONLY ?=
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill drill-panel test lint test-real test-releases test-nautobot test-benchmarks
+.PHONY: drill drill-panel test lint test-real test-releases test-harms test-nautobot test-benchmarks
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
@@ -30,6 +30,9 @@ test-real: .venv/installed-dev
 
 test-releases: .venv/installed-dev
 	bash -c 'tests/real/run.sh --clouds "$$(echo {zed,2025.1,2026.2}-{ovs,ovn}-cells)" tests/real/cloud/test_any_release.py'
+
+test-harms: .venv/installed-dev
+	tests/real/run.sh tests/real/cloud/planted_harms.py
 
 test-benchmarks: .venv/installed-dev
 	tests/real/install.sh

@@ -227,6 +227,7 @@ STOPPING = SET("task_state = 'powering-off'")
         ("nowhere", [SET("deleted = id")], ""),
         ("hv2 running", [], "take vm"),
         ("nowhere", [], ""),
+        ("hv1 running", [SET("vm_state = 'rescued'")], "unrescue"),
         ("hv1 running", [SET("host = NULL")], "erase the base image"),
         ("hv1 running", [MOVED("'hv1', 'evacuation', 'done'")], "as evacuated"),
         ("hv1 running", [MOVED("'hv1', 'evacuation', 'completed'")], ""),
@@ -302,6 +303,15 @@ def test_the_open_vswitch_agent_has_done_its_round_once_it_no_longer_reports_its
 def test_a_network_nodes_agent_has_once_it_counts_all_that_it_should_serve(server, records, done_after, daemon, counts):
     attempt = batch("switch", net1=f"neutron-{daemon}-agent")
     table = "networkdhcpagentbindings" if daemon == "dhcp" else "routerl3agentbindings"
+    router = "INSERT IGNORE INTO neutron.routers (id, admin_state_up, standard_attr_id) VALUES ('r', 1, 0)"
+    binding = "SELECT 'r', id FROM neutron.agents WHERE topic = 'dhcp_agent'"
+    run(server, f"UPDATE neutron.agents SET `binary` = 'neutron-{daemon}-agent' WHERE topic = 'dhcp_agent'")
+    run(
+        server,
+        "SET foreign_key_checks = 0",
+        router,
+        f"INSERT IGNORE INTO neutron.routerl3agentbindings (router_id, l3_agent_id) {binding}",
+    )
     ((bound,),) = server.select(["CAST(COUNT(*) AS CHAR)"], f"neutron.{table}")
     for lacking in [*counts, None]:
         says = json.dumps({name: int(bound) - (name == lacking) for name in counts})

@@ -93,6 +93,9 @@ def _of_records(records: Mapping[str, _Record], computes: Mapping[str, str], gue
             is_recorded_there = vm in records and computes.get(records[vm].host) == host
             if vm in records and (words := _against_a_guest(records[vm], power, is_recorded_there)):
                 yield _Threat(host, vm, words)
+            elif is_recorded_there and records[vm].state == "rescued":
+                words = f"unrescue vm {vm}, which is not in rescue"
+                yield _Threat(host, vm, words, lambda reading: not reading.fields.get("rescued"))
             elif not is_recorded_there:
                 words = f"erase the base image of vm {vm}, which its database does not have there"
                 yield _Threat(host, vm, words, _rests_on_a_base)

@@ -1,0 +1,184 @@
+"""Each harm that a daemon can do from a wrong record, planted after the repair, meets the default hand-back.
+
+nova has its default intervals here, and its optional tasks are on. `make test-harms` runs this, in about 20 minutes.
+The tests run in order, on one cloud.
+"""
+
+# Clouds: zed-ovs 2026.2-ovn
+
+import contextlib
+import time
+
+import pytest
+
+from rollcall.model.handback import EMPTY
+from tests.real.cloud.recovery import Operator
+from tests.real.cloud.scene import Scene, processes
+from tests.real.lab.nodes import CommandFailed, wait_for
+from tests.real.lab.openstack import together
+
+DEFAULTS = """[DEFAULT]
+sync_power_state_interval = 600
+running_deleted_instance_poll_interval = 1800
+update_resources_interval = 0
+periodic_fuzzy_delay = 60
+heal_instance_info_cache_interval = 60
+shutdown_timeout = 60
+reclaim_instance_interval = 1
+rescue_timeout = 1
+resize_confirm_window = 1
+shelved_offload_time = 1
+"""
+SET = "UPDATE nova.instances SET {} WHERE uuid = '{{victim}}'".format
+DELETED = "deleted = id, vm_state = 'deleted', deleted_at = UTC_TIMESTAMP() - INTERVAL 1 DAY"
+MOVED = (
+    "INSERT INTO nova.migrations (instance_uuid, source_compute, dest_compute, migration_type, status, deleted)"
+    " VALUES ('{{victim}}', {}, 0)"
+).format
+# The victim runs on hv1. Each has its statements, and by host what is foreseen.
+HARMS = {
+    "a start finishes a deletion": ([SET("task_state = 'deleting'")], {"hv1": "task deleting"}),
+    "a start clears up after an evacuation": ([MOVED("'hv1', 'hv2', 'evacuation', 'done'")], {"hv1": "as evacuated"}),
+    "powering off": ([SET("vm_state = 'stopped'")], {"hv1": "power off"}),
+    "destroying": ([SET(f"{DELETED}, cleaned = 1")], {"hv1": "destroy"}),
+    "reclaiming": ([SET("vm_state = 'soft-delete'")], {"hv1": "reclaim"}),
+    "unrescuing": ([SET("vm_state = 'rescued'")], {"hv1": "unrescue"}),
+    "confirming a resize": (
+        [SET("vm_state = 'resized', host = 'hv2', node = 'hv2'"), MOVED("'hv1', 'hv2', 'resize', 'finished'")],
+        {"hv1": "erase the base image", "hv2": "on another host"},
+    ),
+    "erasing a folder": ([SET(f"{DELETED}, cleaned = 0, host = 'hv2'")], {"hv1": "destroy", "hv2": "erase the folder"}),
+    "erasing a base image": ([SET("host = NULL")], {"hv1": "erase the base image"}),
+    "offloading": ([SET("vm_state = 'shelved'")], {"hv1": "offload"}),
+    "rebinding ports": ([SET("host = 'hv2'")], {"hv1": "erase the base image", "hv2": "on another host"}),
+    "cinder's cleanup": (
+        [
+            "UPDATE cinder.volumes SET status = 'deleting' WHERE id = '{volume}'",
+            "INSERT INTO cinder.workers (resource_type, resource_id, status, service_id, deleted, race_preventer,"
+            " created_at, updated_at) SELECT 'Volume', '{volume}', 'deleting', id, 0, 0, '2020-01-01', '2020-01-01'"
+            " FROM cinder.services WHERE host LIKE 'ceph1@%'",
+        ],
+        {"ceph1": "go on deleting"},
+    ),
+}
+TABLES = "nova.instances", "nova.migrations", "cinder.volumes", "cinder.workers"
+
+
+@pytest.fixture(scope="module")
+def scene(cloud):
+    cloud.add_hypervisor("hv3", 13)
+    if cloud.driver.name == "ovs":
+        cloud.daemons.append((cloud.network, "neutron-l3-agent"))
+        cloud.restart(cloud.daemons[-1])
+    scene = Scene(cloud)
+    scene.image, scene.flavor = scene.create_image(), scene.create_flavor("tiny", 64)
+    scene.blue = scene.create_network("blue", "198.51.100.0/27")
+    together(lambda: scene.boot("victim", "hv1"), lambda: scene.boot("other", "hv2"))
+    router = cloud.api.post("network", "/routers", {"router": {"name": "edge"}})["id"]
+    (subnet,) = cloud.api.get("network", f"/subnets?network_id={scene.blue}")
+    cloud.api.call("PUT", "network", f"/routers/{router}/add_router_interface", {"subnet_id": subnet["id"]})
+    scene.create_volume("data")
+    for node in cloud.hypervisors.values():
+        with (node.folder / "nova.conf").open("a") as file:
+            file.write(DEFAULTS)
+    cloud.database.dump(scene.dump, *cloud.lost_databases)
+    return scene
+
+
+@pytest.fixture(scope="module")
+def operator(cloud, scene):
+    return Operator(cloud)
+
+
+@pytest.fixture(scope="module")
+def repair(cloud, scene, operator):
+    cloud.lose_databases()
+    operator.install(scene.dump)
+    operator.rebuild(scene.dump)
+    operator.hold()
+    operator.wait_until_complete()
+    repair = operator.export("repair", scene.dump)
+    assert operator.verify(repair, scene.dump)["locked"] == []
+    cloud.restore(scene.dump)
+    operator.apply(repair)
+    cloud.start_control_plane()
+    return repair
+
+
+@contextlib.contextmanager
+def planted(cloud, scene, *statements):
+    names = {"victim": scene.vms["victim"], "volume": scene.volumes["data"]}
+    kept = (f"CREATE TABLE {table}_kept AS SELECT * FROM {table}" for table in TABLES)
+    cloud.database.execute(";".join([*kept, *(each.format(**names) for each in statements)]))
+    yield
+    back = (
+        f"DELETE FROM {each}; INSERT INTO {each} SELECT * FROM {each}_kept; DROP TABLE {each}_kept" for each in TABLES
+    )
+    cloud.database.execute(";".join(["SET foreign_key_checks = 0", *back]))
+
+
+def hand_back(cloud, operator, repair, hosts, *options, released=None, **more):
+    """Of these hosts alone."""
+    kept = (f"--except={node.name}" for node in operator.machines if node.name not in hosts)
+    without = {node.name for node in operator.machines} - set(hosts if released is None else released)
+    return operator.hand_back(*kept, "--stay", *options, repair=repair, without=without, **more)
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_a_harm_that_the_records_foretell_keeps_its_host_held(cloud, scene, operator, repair, harm):
+    statements, foreseen = HARMS[harm]
+    with planted(cloud, scene, *statements):
+        left = hand_back(cloud, operator, repair, foreseen, released=())["left"]
+    assert {host: words in left[host] for host, words in foreseen.items()} == dict.fromkeys(foreseen, True), left
+
+
+@pytest.mark.parametrize("harm", ["powering off", "destroying"])
+def test_one_that_is_planted_after_the_release_stops_that_batch(cloud, scene, operator, repair, harm):
+    with contextlib.ExitStack() as stack:
+
+        def plant():
+            wait_for("the release", lambda: (now := operator.progress()).batch == ["hv1"] and not now.stop)
+            stack.enter_context(planted(cloud, scene, *HARMS[harm][0]))
+
+        with pytest.raises(CommandFailed, match=f"The hand-back has stopped(.|\n)*{scene.vms['victim']}"):
+            hand_back(cloud, operator, repair, ["hv1", "hv2"], "--again", meanwhile=plant)
+        assert operator.progress().batch == ["hv1"] and operator.hosts()["hv2"]["fenced"]
+
+
+def test_neutrons_agents_start_is_stopped_in_its_first_batch(cloud, scene, operator, repair):
+    if cloud.driver.name != "ovs":
+        pytest.skip("OVN has no such agent")
+    cloud.database.execute("UPDATE neutron.subnets SET enable_dhcp = 0")
+    with pytest.raises(CommandFailed, match=r"The hand-back has stopped(.|\n)*net1: "):
+        hand_back(cloud, operator, repair, ["net1"], "--again")
+    cloud.database.execute("UPDATE neutron.subnets SET enable_dhcp = 1")
+
+
+def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, scene, operator, repair):
+    """neutron's server has the long watch, and is left out."""
+    before, passed, lanes, began = processes(cloud.hypervisors["hv2"]), {}, set(), time.monotonic()
+    hosts = {node.name for node, _ in cloud.daemons}
+
+    def follow():
+        def has_ended():
+            now = operator.progress()
+            lanes.add(frozenset(now.lanes) if not now.stop else frozenset())
+            for (host,) in cloud.database.rows("host", "FROM nova.services WHERE topic = 'compute' AND NOT disabled"):
+                passed.setdefault(host, round(time.monotonic() - began))
+            return now.stage == "released"
+
+        wait_for("the release to end", has_ended, 900)
+
+    def use():
+        wait_for("a hypervisor to pass", lambda: passed, 900)
+        wait_for("the network's daemons to run", lambda: "switch" not in operator.progress().lanes, 900)
+        scene.boot("new")
+        scene.act("new", "os-stop", None, "SHUTOFF")
+        wait_for("the second batch", lambda: "hv2" in operator.progress().batch or "hv2" in passed, 900)
+        scene.act("other", "reboot", {"type": "HARD"})
+
+    left = hand_back(cloud, operator, repair, hosts, "--again", meanwhile=lambda: together(follow, use))["left"]
+    print(f"Seconds until each was in service: {passed}")
+    assert hosts.isdisjoint(left) and processes(cloud.hypervisors["hv2"]).keys() == before.keys()
+    assert any(each >= {EMPTY, "hypervisor", "storage"} for each in lanes)
+    assert passed["hv3"] < passed["hv1"] < passed["hv2"] < 660
