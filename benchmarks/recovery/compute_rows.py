@@ -4,6 +4,7 @@ import json
 
 from benchmarks.recovery import sample
 from benchmarks.recovery.estate import derived
+from benchmarks.recovery.network_rows import DNS_SERVER
 from benchmarks.recovery.sample import ATTACHMENT, HOST, POOL, PROJECT, VM, VOLUME
 
 VOLUME_TYPE = derived("volume", "type")
@@ -86,8 +87,8 @@ def _network_info(vm):
 def _card(port, floating):
     network = port.network
     ips = [_address(ip, "fixed") | {"floating_ips": floating.get(ip, [])} for ip in port.ips]
-    subnet = {"cidr": network.cidr, "dns": [], "gateway": _address(network.gateway, "gateway"), "ips": ips}
-    subnet |= {"routes": [], "version": 4, "meta": {"enable_dhcp": True}}
+    subnet = {"cidr": network.cidr, "gateway": _address(network.gateway, "gateway"), "ips": ips}
+    subnet |= {"dns": [_address(DNS_SERVER, "dns")], "routes": [], "version": 4, "meta": {"enable_dhcp": True}}
     meta = {"injected": False, "tenant_id": port.project, "mtu": network.mtu, "physical_network": None}
     about = {"id": network.id, "bridge": "br-int", "label": f"net-{network.number}", "subnets": [subnet]}
     card = {"id": port.id, "address": port.mac, "network": about | {"meta": meta | {"tunneled": True}}, "type": "ovs"}
