@@ -12,6 +12,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -21,11 +22,21 @@ from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.openstack.repair.steps import SCRIPT
 
 WRITE = """
-import sys
+import csv, sys, time
+from contextlib import nullcontext
 from pathlib import Path
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from rollcall.openstack.repair.steps import write_repair
-inputs, out = map(Path, sys.argv[1:])
-write_repair(inputs / "export", [inputs / "backup.sql.gz"], out, northbound=next(inputs.glob("northbound.db"), None))
+from rollcall.openstack.verify.rehearsal import rehearsing
+from rollcall.openstack.verify.steps import verify_on
+inputs, out, verify, began = *map(Path, sys.argv[1:3]), sys.argv[3:], time.monotonic()
+export, dumps, copy = inputs / "export", [inputs / "backup.sql.gz"], next(inputs.glob("northbound.db"), None)
+dark = [row["host"] for row in csv.DictReader((export / "hosts.csv").open()) if row["state"] == "unknown"]
+with rehearsing(dumps) if verify else nullcontext() as rehearsal:
+    write_repair(export, dumps, out, isolated=dark, northbound=copy)
+    if verify:
+        print(f"  Written after {time.monotonic() - began:.1f} s.", flush=True)
+        verify_on(rehearsal, lambda: export, out, Ed25519PrivateKey.from_private_bytes(bytes(32)), copy)
 """
 TABLES = (
     "SELECT CONCAT('`', table_schema, '`.`', table_name, '`') FROM information_schema.tables "
@@ -33,17 +44,16 @@ TABLES = (
 )
 
 
-def write(checkout, inputs, out):
-    """The seconds, and the most memory that its processes had together."""
+def write(checkout, inputs, out, verify):
+    """The seconds, and the most memory that its processes had together, with any scratch server."""
     began, most = time.monotonic(), 0
-    command, env = [sys.executable, "-c", WRITE, inputs, out], os.environ | {"PYTHONPATH": str(checkout / "src")}
-    with psutil.Popen(command, env=env) as process:
+    command = [sys.executable, "-c", WRITE, inputs, out, *["verify"] * verify]
+    with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(checkout / "src")}) as process:
         while process.poll() is None:
-            try:
-                most = max(most, sum(each.memory_info().rss for each in (process, *process.children(recursive=True))))
-            except psutil.NoSuchProcess:
-                continue
-            time.sleep(0.1)
+            with suppress(psutil.Error):  # A page that forks share counts once.
+                most = max(most, sum(each.memory_full_info().pss for each in psutil.Process().children(recursive=True)))
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(1)
     if process.returncode:
         raise subprocess.CalledProcessError(process.returncode, "the repair")
     return time.monotonic() - began, most
@@ -66,25 +76,26 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("checkouts", type=Path, nargs="*")
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--verify", action="store_true", help="time `export --verify`, and compare only the files")
     options, first = parser.parse_args(), None
     for checkout in [*options.checkouts, Path(__file__).parents[1]] * options.rounds:
         with tempfile.TemporaryDirectory() as out:
-            writing, memory = write(checkout, options.folder, out)
+            writing, memory = write(checkout, options.folder, out, options.verify)
             result = {path.name: path.read_text() for path in Path(out).rglob("*.*")}
-        script = result.pop(SCRIPT)
-        applying, sums = apply(options.folder / "backup.sql.gz", script)
-        statements = script.count(";\n")
-        print(
-            f"{checkout}: written in {writing:.1f} s and {memory / 2**30:.1f} GiB; {statements:,} statements in "
-            f"{len(script) / 1e6:.0f} MB; applied in {applying:.1f} s",
-            flush=True,
-        )
-        result |= sums
+        done = "verified" if options.verify else "written"
+        said = f"{checkout}: {done} in {writing:.1f} s and {memory / 2**30:.1f} GiB"
+        if not options.verify:
+            script = result.pop(SCRIPT)
+            applying, sums = apply(options.folder / "backup.sql.gz", script)
+            statements = script.count(";\n")
+            said += f"; {statements:,} statements in {len(script) / 1e6:.0f} MB; applied in {applying:.1f} s"
+            result |= sums
+        print(said, flush=True)
         first = first or result
         if differing := sorted({name for name, _ in first.items() ^ result.items()}):
             sys.exit(f"WRONG: these differ: {', '.join(differing)}")
     if options.checkouts:
-        print(f"All {len(sums):,} tables, the report and the lists are the same.")
+        print(f"All {len(first):,} files and tables are the same.")
 
 
 if __name__ == "__main__":
