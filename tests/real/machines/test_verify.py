@@ -1,17 +1,23 @@
 """`verify` with a real scratch server, on the samples of both drivers."""
 
 import tempfile
+from collections import Counter
 from contextlib import nullcontext
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from rollcall.backup.openstack.dump import aside
+from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.verdict import read_verdict
 from rollcall.cli import export as cli
 from rollcall.database.mysql.scratch import scratch_server
+from rollcall.database.mysql.sql import SESSION, literal
 from rollcall.model.errors import BadInput, Forbidden, Refused
 from rollcall.openstack.repair.steps import write_repair
 from rollcall.openstack.verify import steps
+from rollcall.openstack.verify.columns import TABLES
+from rollcall.openstack.verify.result import read_result
 from tests.openstack import samples
 from tests.openstack.samples import Export, section
 from tests.openstack.tenants import DUMP, IDS, Tenants
@@ -186,3 +192,38 @@ def test_a_repair_that_is_verified_at_once_is_compared_with_a_newer_export(chang
     with pytest.raises(Refused, match="not verified") if changes else nullcontext():
         cli.export(cli.Format.OPENSTACK, tmp_path / "out", dumps=[samples.DUMP], verify=True)
     assert (tmp_path / "out/report.txt").exists() and (tmp_path / "out/verified.sql").exists() != changes
+
+
+def test_the_result_is_read_as_a_dump_of_it_would_be():
+    odd = ["", "NULL", "a\tb\nc\rd\0e", "\\n\\\\t\\0\\", "'\"é\u2028", None]
+    rows = ", ".join(f"('{n}', {literal(text)}, 0)" for n, text in enumerate(odd))
+    with scratch_server() as server:
+        server.restore(DUMP)
+        server.execute([*SESSION, f"INSERT INTO nova.instances (uuid, display_name, deleted) VALUES {rows}"], "names")
+        both = read_result(server), Databases([server.dump()], TABLES)
+    kinds = {kind.table: kind for kind in TABLES}
+    selected, dumped = (
+        {(one.name, table): Counter(one.rows(kinds[table])) for one in each._all for table in one.batches}
+        for each in both
+    )
+    assert selected == dumped and {row.display_name for row in selected["nova", "instances"]} >= set(odd[:-1])
+
+
+def test_checks_that_run_side_by_side_find_the_same(tmp_path, monkeypatch):
+    cloud, mend = Tenants(tmp_path / "export"), tmp_path / "mend"
+    inputs = cloud.folder, [DUMP], tmp_path / "out"
+    write_repair(*inputs, northbound=cloud.copy)
+    mend.write_text(
+        "UPDATE nova.services SET deleted = id; UPDATE nova.instances SET project_id = 'other';"
+        "DELETE FROM neutron.ipamallocations; UPDATE neutron.networks SET vlan_transparent = 1;"
+        "UPDATE neutron.floatingips SET floating_ip_address = id"
+    )
+
+    def found():
+        differences(*inputs, cloud.copy, mend)
+        return (tmp_path / "out/differences.txt").read_text()
+
+    in_turn = found()
+    monkeypatch.setattr(aside, "LARGE_BYTES", 1)
+    assert found() == in_turn
+    assert all(words in in_turn for words in ("no service", "its project", "no subnet", "as free", "passes_vlans"))

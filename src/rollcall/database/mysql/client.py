@@ -4,9 +4,10 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 from rollcall.common.display import one_line
 from rollcall.database.mysql import sql
@@ -19,6 +20,7 @@ _OPTIONS = (
     *("--binary-mode", "--local-infile=0"),
     *("--batch", "--column-names", "--skip-table", "--skip-force", "--skip-reconnect", "--skip-safe-updates"),
 )
+_PORTION_BYTES = 1 << 20
 
 
 class Server:
@@ -28,7 +30,22 @@ class Server:
 
     def execute(self, script: Iterable[str], what: str) -> str:
         """Returns what the client prints."""
-        command = [self._client or find("mariadb") or find("mysql") or program("mariadb"), *self.options, *_OPTIONS]
+        with self._printed(script, what) as output:
+            return output.read().decode(errors="replace")
+
+    def read_table(self, database: str, table: str, columns: Sequence[str]) -> Iterator[list[list[str]]]:
+        """Yields the rows in portions, in the order of their key. NULL is empty, and so is a column with no name."""
+        values = (f"CONCAT_WS('', {sql.name(column)}) AS v" if column else "'' AS v" for column in columns)
+        query = f"SELECT {', '.join(values)} FROM {sql.name(database)}.{sql.name(table)} USE INDEX ();"
+        with self._printed([*sql.SESSION, query], f"reading {table}", "--quick", "--skip-column-names") as output:
+            while text := (output.read(_PORTION_BYTES) + output.readline()).decode(errors="replace"):
+                rows = [line.split("\t") for line in text[:-1].split("\n")]
+                yield [list(map(_unescape, row)) for row in rows] if "\\" in text else rows
+
+    @contextmanager
+    def _printed(self, script: Iterable[str], what: str, *options: str) -> Iterator[IO[bytes]]:
+        client_program = self._client or find("mariadb") or find("mysql") or program("mariadb")
+        command = [client_program, *self.options, *_OPTIONS, *options]
         with tempfile.TemporaryFile() as output, tempfile.TemporaryFile() as errors:
             client = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output, stderr=errors)
             assert client.stdin
@@ -39,7 +56,7 @@ class Server:
             if client.wait():
                 said = errors.read().decode(errors="replace").strip().rpartition("\n")[2]
                 raise BadInput(f"{what} fails on {self._title}: {one_line(said[:500])}", code="sql-failed")
-            return output.read().decode(errors="replace")
+            yield output
 
     def select(self, columns: Sequence[str], source: str, database: str = "") -> list[tuple[str, ...]]:
         """For columns of text that are never NULL. They travel in hex, so the client escapes nothing."""
@@ -47,6 +64,12 @@ class Server:
         query += f"SELECT {', '.join(f'HEX({column})' for column in columns)} FROM {source};"
         lines = self.execute([*sql.SESSION, query], "listing the tables").splitlines()[1:]
         return [tuple(bytes.fromhex(value).decode() for value in line.split("\t")) for line in lines]
+
+
+def _unescape(value: str) -> str:
+    """Returns the text that the client has printed as this value."""
+    parts = value.split("\\\\")
+    return "\\".join([part.replace("\\n", "\n").replace("\\t", "\t").replace("\\0", "\0") for part in parts])
 
 
 def operators_server(defaults_file: Path | None) -> Server:

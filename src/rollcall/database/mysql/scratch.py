@@ -3,11 +3,9 @@
 import getpass
 import os
 import pwd
-import shutil
 import subprocess
 import tempfile
-from collections.abc import Callable, Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,6 +19,7 @@ from rollcall.model.errors import BadInput, RollcallError
 
 READY = "ready for connections"
 _MAX_CONNECTIONS = 8
+_PLACE = ("table_schema", "table_name")
 _SETTINGS = (
     *("--skip-networking", "--max-allowed-packet=1G"),
     *("--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=0", "--innodb-flush-method=nosync"),
@@ -55,19 +54,13 @@ class Scratch(Server):
                 broken.append(f"{database}.{view}")
         return broken
 
-    def dump_tables(self, names: Collection[str]) -> Path:
-        """Those of any database. They are dumped side by side, and joined in one file."""
-        found = self.select(
-            ["table_schema", "table_name"], "information_schema.tables WHERE table_type NOT LIKE '%VIEW'"
-        )
-        tables = sorted(each for each in found if each[1] in names)
-        parts = [self.folder / f"table-{number}.sql" for number in range(len(tables))]
-        with (path := self.folder / "tables.sql").open("wb") as whole, ThreadPoolExecutor(connections()) as pool:
-            for part in pool.map(lambda part, table: self._dump(part, "--", *table), parts, tables):
-                with part.open("rb") as file:
-                    shutil.copyfileobj(file, whole)
-                part.unlink()
-        return path
+    def columns(self) -> dict[tuple[str, str], set[str]]:
+        """Returns the columns of every table, by its database and its name."""
+        listed = "information_schema.tables WHERE table_type NOT LIKE '%VIEW'"
+        tables = {(database, table): set[str]() for database, table in self.select(_PLACE, listed)}
+        for database, table, column in self.select([*_PLACE, "column_name"], "information_schema.columns"):
+            tables.get((database, table), set()).add(column)
+        return tables
 
     def _dump(self, path: Path, *what: str) -> Path:
         options = (*self.options, *TRANSFER, f"--result-file={path}", *what)

@@ -3,7 +3,6 @@
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterable
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -19,7 +18,6 @@ from rollcall.common import disk
 from rollcall.model.errors import BadInput
 from rollcall.openstack.ovn import records
 from rollcall.openstack.ovn.recorded import Recorded
-from rollcall.openstack.ovn.running import Running
 from rollcall.openstack.repair import safeguards, sql
 from rollcall.openstack.repair.cinder.volumes import Volumes
 from rollcall.openstack.repair.evidence import Evidence
@@ -146,10 +144,7 @@ def write_repair(
 def _read_inputs(
     export: Path | Callable[[], Path], dumps: list[Path], delete: Path | None, northbound: Path | None
 ) -> Work:
-    with ExitStack() as stack:
-        databases = stack.enter_context(aside(partial(_read_dumps, dumps), size_of(*dumps)))
-        if northbound:
-            running = stack.enter_context(aside(partial(Running, northbound), size_of(northbound)))
+    with aside(partial(Databases, dumps, TABLES), size_of(*dumps)) as databases, ovn.reading(northbound) as vouched_by:
         evidence = Evidence(export() if callable(export) else export)
         if delete and not evidence.hosts_whole:
             raise BadInput(
@@ -157,21 +152,12 @@ def _read_inputs(
                 code="hosts-not-whole",
                 next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
             )
-        work = Work(evidence, gone=Gone(delete), databases=databases())
-        if northbound:
-            work.northbound = ovn.vouched(evidence, northbound, running())
-    return work
-
-
-def _read_dumps(dumps: list[Path]) -> Databases:
-    return Databases(dumps, TABLES)
+        return Work(evidence, gone=Gone(delete), databases=databases(), northbound=vouched_by(evidence))
 
 
 def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> None:
     """VMs come first: what becomes of a port or an attachment depends on its VM."""
-    neutron = work.databases.one("neutron")
-    size = sum(len(batch) for batches in neutron.batches.values() for batch in batches) if work.northbound else 0
-    with aside(ovn.recording(work), size) as recorded:
+    with aside(ovn.recording(work), work.databases.size if work.northbound else 0) as recorded:
         revision = safeguards.advance_revisions(work)
         servers = Servers(work, hypervisors, locks)
         servers.repair()

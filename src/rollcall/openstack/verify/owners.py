@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
 from rollcall.database.mysql.scratch import Scratch
-from rollcall.openstack.repair import sql
 from rollcall.openstack.repair.cinder.volumes import DEFAULT_TYPE
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.work import MARK, Work, is_derived
@@ -29,16 +28,13 @@ class _Value(NamedTuple):
 
 
 def read_owners(scratch: Scratch) -> Owners:
-    tables = "information_schema.tables WHERE table_type NOT LIKE '%VIEW'"
-    columns = f"information_schema.columns WHERE {sql.condition({'table_name': list(_COLUMNS)})}"
-    present = set(scratch.select(["table_schema", "table_name", "column_name"], columns))
-    owners: Owners = {}
-    for database, table in scratch.select(["table_schema", "table_name"], tables):
-        if table in _COLUMNS and all((database, table, column) in present for column in _COLUMNS[table]):
-            values = [f"CONCAT_WS('', {sql.name(column)})" for column in _COLUMNS[table]]
-            rows = scratch.select(values, f"{sql.name(database)}.{sql.name(table)}")
-            owners[database, table] = {row[0]: row[1:] for row in rows}
-    return owners
+    return {
+        (database, table): {
+            row[0]: tuple(row[1:]) for rows in scratch.read_table(database, table, _COLUMNS[table]) for row in rows
+        }
+        for (database, table), columns in scratch.columns().items()
+        if table in _COLUMNS and columns.issuperset(_COLUMNS[table])
+    }
 
 
 def unfounded(work: Work, dumped: Owners, repaired: Owners) -> Iterator[str]:

@@ -1,6 +1,6 @@
 """A scratch server that loads the dumps and tries a script, while its caller writes the repair or reads an export."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
@@ -10,8 +10,9 @@ from typing import TypeVar
 from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.workers import Worker
 from rollcall.database.mysql.scratch import Scratch, scratch_server
-from rollcall.openstack.verify.columns import TABLES
 from rollcall.openstack.verify.owners import Owners, read_owners
+from rollcall.openstack.verify.result import read_result
+from rollcall.openstack.verify.side_by_side import SideBySide
 
 T = TypeVar("T")
 
@@ -23,7 +24,7 @@ class Rehearsal:
         self.scratch, self._worker, self._in_turn = scratch, worker, in_turn
         self._restored = in_turn.submit(self._run, partial(_restore, dumps))
 
-    def begin(self, script: list[str], what: str) -> Future[Databases]:
+    def begin(self, script: str, what: str) -> Future[Databases]:
         """The databases as this script leaves them."""
 
         def once_restored() -> Databases:
@@ -55,6 +56,8 @@ def _restore(dumps: list[Path], scratch: Scratch) -> Owners:
     return read_owners(scratch)
 
 
-def _apply(script: Iterable[str], what: str, scratch: Scratch) -> Databases:
-    scratch.execute(script, what)
-    return Databases([scratch.dump_tables({kind.table for kind in TABLES})], TABLES)
+def _apply(script: str, what: str, scratch: Scratch) -> Databases:
+    cut = SideBySide(script, what)
+    cut.check(scratch)
+    cut.apply(scratch)
+    return read_result(scratch)

@@ -2,17 +2,17 @@
 
 import hashlib
 import re
-from collections.abc import Callable, Iterator
-from itertools import chain
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.aside import uncollected
+from rollcall.backup.openstack.dump.aside import aside, uncollected
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
-from rollcall.database.mysql.scratch import Scratch
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.ovn.wiring import differences
 from rollcall.openstack.repair import sql
@@ -92,18 +92,16 @@ def verify_on(
     head += f"{MENDED}{read_script(mend)}\n;" if mend else ""
     agreed = _accepted(repair, accept) if accept else set()
     require_current(repair, premises.index, acted)
-    tried = rehearsal.begin([IS_VERIFIED, head, end, tail], f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
-    evidence = Evidence(take_export())
-    if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
-        message = "no repair is verified while the store stands by, because nothing is fenced"
-        raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
-    forget_verification(repair)
-    running = ovn.read_northbound(evidence, northbound)
-    work, scratch = Work(evidence, tried.result(), Gone(None), running), rehearsal.scratch
-    locks, locked = _lock_what_differs(work)
-    scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
-    records = chain(beyond_a_lock(work), unfounded(work, rehearsal.dumped_owners(), read_owners(scratch)))
-    unlike = chain(map(Difference, records), _network_differences(work, scratch, premises.behind))
+    tried = rehearsal.begin(f"{IS_VERIFIED}{head}{end}{tail}", f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
+    with ovn.reading(northbound) as vouched_by:
+        evidence = Evidence(take_export())
+        if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
+            message = "no repair is verified while the store stands by, because nothing is fenced"
+            raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
+        forget_verification(repair)
+        running = vouched_by(evidence)
+    work = Work(evidence, tried.result(), Gone(None), running)
+    locks, locked, unlike = _compare(work, rehearsal, premises.behind)
     found = {sql.one_line(each.line).strip(): each for each in unlike}
     write_files(repair, {DIFFERENCES: [*_HEADING, *found]})
     if exposed := [line for line, each in found.items() if line not in agreed and each.word not in premises.isolated]:
@@ -146,6 +144,32 @@ def _accepted(repair: Path, accept: Path) -> set[str]:
     return {line.strip() for line in read_script(accept).splitlines()} - {"", *_HEADING}
 
 
+def _compare(work: Work, rehearsal: Rehearsal, behind: list[str]) -> tuple[list[str], list[str], list[Difference]]:
+    """Return the statements that lock VMs, those VMs, and what no lock makes safe. The checks run side by side."""
+    scratch, dumped = rehearsal.scratch, rehearsal.dumped_owners()
+    checks: list[Callable[[Work], Iterable[str]]] = [
+        beyond_a_lock,
+        lambda work: unfounded(work, dumped, read_owners(scratch)),
+        _unallocated,
+        unlike_their_guests,
+        _unlike_ovn,
+    ]
+    with ExitStack() as stack:
+        results = [stack.enter_context(aside(partial(_lines, check, work), work.databases.size)) for check in checks]
+        locks, locked = _lock_what_differs(work)
+        scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
+        unlike = [Difference(line) for result in results for line in result()]
+    if Driver.OVN in work.drivers and not work.northbound:
+        unlike.append(Difference("all of OVN: it cannot be read without --northbound", ovn.OVN, neutrons_hosts(work)))
+    if work.drivers != {Driver.OVN}:
+        unlike += unlike_the_hosts(work, scratch, behind)
+    return locks, locked, unlike
+
+
+def _lines(check: Callable[[Work], Iterable[str]], work: Work) -> list[str]:
+    return list(check(work))
+
+
 def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     """The statements, and the VMs that they lock."""
     locks = Locks(work, lock_all=False)
@@ -158,17 +182,12 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     return list(work.script.lines), list(work.findings[Topic.LOCKED])
 
 
-def _network_differences(work: Work, scratch: Scratch, behind: list[str]) -> Iterator[Difference]:
-    yield from map(Difference, chain(_unallocated(work), unlike_their_guests(work)))
+def _unlike_ovn(work: Work) -> Iterator[str]:
     if work.northbound:
         recorded = ovn.recording(work)()
-        yield from (Difference(f"{row}: it is in OVN, and cannot be read") for row in sorted(work.northbound.unread))
+        yield from (f"{row}: it is in OVN, and cannot be read" for row in sorted(work.northbound.unread))
         plugged = {port for port, fact in work.evidence.ports.items() if fact.reported and not is_provisioned(port)}
-        yield from map(Difference, differences(work.northbound, recorded, plugged))
-    elif Driver.OVN in work.drivers:
-        yield Difference("all of OVN: it cannot be read without --northbound", ovn.OVN, neutrons_hosts(work))
-    if work.drivers != {Driver.OVN}:
-        yield from unlike_the_hosts(work, scratch, behind)
+        yield from differences(work.northbound, recorded, plugged)
 
 
 def _unallocated(work: Work) -> Iterator[str]:

@@ -1,4 +1,4 @@
-"""Reading a large input in another process while this one goes on, and with no garbage collector in either."""
+"""Work on a large input in another process while this one goes on, and with no garbage collector in either."""
 
 import gc
 from collections.abc import Callable, Iterator
@@ -6,7 +6,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from rollcall.backup.openstack.dump.workers import Worker
+from rollcall.common.forks import Fork, cores
 
 T = TypeVar("T")
 
@@ -27,20 +27,15 @@ def uncollected() -> Iterator[None]:
 
 
 @contextmanager
-def aside(read: Callable[[], T], size: int) -> Iterator[Callable[[], T]]:
-    """Gives a function, to be called once, that waits for the result or raises its error."""
-    if size < LARGE_BYTES:
-        yield read
+def aside(work: Callable[[], T], size: int) -> Iterator[Callable[[], T]]:
+    """Gives a function, to be called once, that waits for the result or raises its error.
+
+    A fork does the work at once, but a small one is done only by that call. It must give the same at either time."""
+    if size < LARGE_BYTES or cores() < 2:
+        yield work
         return
-    with closing(Worker()) as worker:
-
-        def result() -> T:
-            with closing(worker):  # At once, for its memory.
-                value: T = worker.result()
-                return value
-
-        worker.begin(_call, read)
-        yield result
+    with closing(Fork(work)) as fork:
+        yield fork.result
 
 
 def size_of(*paths: Path) -> int:
@@ -49,8 +44,3 @@ def size_of(*paths: Path) -> int:
         if all(path.is_file() and not str(path).startswith(_DESCRIPTORS) for path in paths):
             return sum(path.stat().st_size for path in paths)
     return 0
-
-
-def _call(read: Callable[[], T]) -> T:
-    gc.disable()
-    return read()

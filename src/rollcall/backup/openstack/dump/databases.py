@@ -1,10 +1,10 @@
 """The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import combinations
 from operator import attrgetter
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import zstandard
@@ -44,10 +44,23 @@ def seems_limited(longest: set[str]) -> bool:
     return bool(longest & of_resources) and len(longest - {kind.table for kind in TABLES}) >= 3
 
 
-def _pack(statement: Statement) -> tuple[Path, str, str, bool, bytes]:
-    packed = zstandard.compress(msgspec.msgpack.encode(statement.rows), 1)
+class Batch(NamedTuple):
+    """Some of a table's rows. Each table begins with its definition, which has none."""
+
+    origin: Path
+    database: str
+    table: str
+    is_definition: bool
+    packed: bytes
+
+
+def _batch(statement: Statement) -> Batch:
+    return Batch(statement.place[0], statement.database, statement.table, not statement.text, pack(statement.rows))
+
+
+def pack(rows: Sequence[Sequence[str]]) -> bytes:
     # The copy is needed: the result keeps the room that the uncompressed rows took.
-    return statement.place[0], statement.database, statement.table, not statement.text, bytes(memoryview(packed))
+    return bytes(memoryview(zstandard.compress(msgspec.msgpack.encode(rows), 1)))
 
 
 def unpack(batch: bytes, kind: type[R]) -> list[R]:
@@ -81,21 +94,36 @@ class Database:
 
 
 class Databases:
-    def __init__(self, files: Iterable[Path], kinds: Iterable[type[Record]], *, unchecked: bool = False) -> None:
+    def __init__(
+        self,
+        files: Iterable[Path],
+        kinds: Collection[type[Record]],
+        *,
+        unchecked: bool = False,
+        selected: Iterable[Batch] = (),
+    ) -> None:
+        """`selected` are rows from a server, in place of any file's."""
         self.notes: list[str] = []
         self._all: list[Database] = []
         self._latest: dict[str | Path, Database] = {}  # By name, or by file for one that has none.
-        wanted = {kind.table: _wanted(kind) for kind in kinds}
+        wanted = wanted_of(kinds)
         for path in dict.fromkeys(files):
-            self._read(read_dump(path, wanted, unchecked=unchecked, seems_limited=seems_limited))
+            statements = read_dump(path, wanted, unchecked=unchecked, seems_limited=seems_limited)
+            self._add(map_in_processes(_batch, statements))
+        self._add(selected)
         self._refuse_repeats()
         self._leave_out_copies()
         self._refuse_bare_schemas()
         for database in self._all:
             _refuse_gaps(database, wanted.keys())
 
-    def _read(self, statements: Iterator[Statement]) -> None:
-        for path, name, table, is_definition, packed in map_in_processes(_pack, statements):
+    @property
+    def size(self) -> int:
+        """Return the bytes that the rows take at rest."""
+        return sum(len(batch) for each in self._all for batches in each.batches.values() for batch in batches)
+
+    def _add(self, batches: Iterable[Batch]) -> None:
+        for path, name, table, is_definition, packed in batches:
             database = self._latest.get(name or path)
             # A table that comes again is another database's: cells on different servers are often all called nova.
             if database is None or (table in database.origins and (is_definition or database.origins[table] != path)):
@@ -177,6 +205,11 @@ def _refuse_gaps(database: Database, wanted: Collection[str]) -> None:
 
 def _members(cell: Database) -> set[str]:
     return {row.uuid for row in cell.current(Instance)} | {row.host for row in cell.current(ComputeNode)}
+
+
+def wanted_of(kinds: Iterable[type[Record]]) -> dict[str, Wanted]:
+    """Return the columns to read of each table. Of two kinds for one table, the later one counts."""
+    return {kind.table: _wanted(kind) for kind in kinds}
 
 
 def _wanted(kind: type[Record]) -> Wanted:

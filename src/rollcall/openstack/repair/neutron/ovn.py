@@ -5,11 +5,13 @@ applied only once `verify` has compared its result with that database. See journ
 """
 
 import shlex
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.aside import aside, size_of
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import DEFAULT_DNS, NEUTRON_SERVERS, NO_DNS, SERVER_ROLE
@@ -25,11 +27,17 @@ OVN = "@ovn"  # Stands for every process of neutron's server, in a cloud whose n
 _IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --isolated={OVN} in its place."
 
 
-def read_northbound(evidence: Evidence, copy: Path | None) -> Running | None:
-    return vouched(evidence, copy, Running(copy)) if copy else None
+@contextmanager
+def reading(copy: Path | None) -> Iterator[Callable[[Evidence], Running | None]]:
+    """Begin to read any copy of the northbound database. Gives a function that returns it, if an export vouches."""
+    if not copy:
+        yield lambda _: None
+        return
+    with aside(partial(Running, copy), size_of(copy)) as running:
+        yield lambda evidence: _vouched(evidence, copy, running())
 
 
-def vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
+def _vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
     """The repair deletes what the copy lacks. So an agent must vouch for it, and it must have the ports that run."""
     readers = {host: fact for host, fact in evidence.hosts.items() if fact.as_reported("northbound")}
     if not any(fact.live and fact["northbound"] == running.digest for fact in readers.values()):
