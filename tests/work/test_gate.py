@@ -27,17 +27,13 @@ BUDGETS = {
 }
 # These look at each host once, so each further host may add so much. No request may look at each row.
 FOR_EACH_HOST = {"provision": Work(10, 0, 0.1), "plan": Work(5, 0, 0)}
-SPELLS_SUBNETS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/undescribed-subnets-are-spelt-again.md"
-)
 
 
 def cases():
     for shape in SHAPES:
         for request in BUDGETS:
             if request != "first_report" or shape in ("storm", "undescribed"):
-                is_open = shape == "undescribed" and request in ("read_address", "read_free_address", "provision")
-                yield pytest.param(shape, request, marks=[SPELLS_SUBNETS] * is_open)
+                yield shape, request
 
 
 def work_of(request, shape, racks):

@@ -27,7 +27,7 @@ class World(Facts):
         state = self.state
         self.claimants = Claimants(state, self.topology, self.claims)
         self.cover = Cover(state, self.topology, self.claimants)
-        self.held_astray = HeldAstray(state, self.topology, self.claims)
+        self.held_astray = HeldAstray(self.topology, self.claims)
         self._spaces = Spaces(state, self.topology, self.claims, self.backup, self.held_astray)
         self._troubles = Troubles(state, self.topology, self.claims, self.backup, self._spaces)
         self._judging = Judging(state, self.topology, self.claims, self._spaces, self._troubles)

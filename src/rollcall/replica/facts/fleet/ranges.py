@@ -1,11 +1,13 @@
 """What a subnet's row says of its addresses: ranges, allocation pools and gateways. Spans are ranges of numbers."""
 
 import ipaddress
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
-from itertools import accumulate
+from itertools import product
+from typing import Generic, TypeVar
 
 from rollcall.model.addresses import GATEWAYS, address_words, canonical_ip, pool_ends
 from rollcall.model.errors import BadInput
@@ -13,6 +15,8 @@ from rollcall.model.rows import SubnetRow
 from rollcall.model.tables import Row, gathered, unpack_attributes
 
 Network = ipaddress.IPv4Network | ipaddress.IPv6Network
+Name = TypeVar("Name")
+
 _IPV6 = 1 << 128  # Added to an IPv6 address's number, so that spans of the two versions never meet.
 WHOLE = {4: range(1 << 32), 6: range(_IPV6, 2 * _IPV6)}
 MAPPED = range(_IPV6 + (0xFFFF << 32), _IPV6 + (1 << 48))  # ::ffff:0:0/96 only spells IPv4 addresses another way.
@@ -136,18 +140,30 @@ def nth(spans: list[range], place: int) -> str:
     raise IndexError(place)
 
 
-class Extents:
-    """Names, by their spans."""
+class Extents(Generic[Name]):
+    """Names, by their spans. Spans of about one size are sorted together, so that a search looks at few others."""
 
-    def __init__(self, spans: dict[str, list[range]]) -> None:
-        self.spans = spans
-        self._sorted = sorted((each.start, each.stop, name) for name in spans for each in spans[name])
-        self._reached = list(accumulate((stop for _, stop, _ in self._sorted), max))
+    def __init__(self, spans: dict[Name, list[range]]) -> None:
+        self.spans: dict[Name, list[range]] = {}
+        self._names = defaultdict[tuple[int, int], list[Name]](list)  # By start and stop.
+        self._sorted = defaultdict[int, list[tuple[int, int]]](list)  # By a power of two that exceeds their size.
+        for name, own in spans.items():
+            self.add(name, own)
 
-    def meeting(self, spans: list[range]) -> Iterator[str]:
-        for each in spans:
-            near = self._sorted[bisect_right(self._reached, each.start) : bisect_left(self._sorted, (each.stop,))]
-            yield from (name for _, stop, name in near if stop > each.start)
+    def add(self, name: Name, spans: list[range]) -> None:
+        """Adds the name, unless it is there."""
+        if name not in self.spans:
+            self.spans[name] = spans
+            for each in spans:
+                if not (names := self._names[each.start, each.stop]):
+                    insort(self._sorted[1 << (each.stop - each.start).bit_length()], (each.start, each.stop))
+                names.append(name)
+
+    def meeting(self, spans: list[range]) -> Iterator[Name]:
+        """Yields the names that have an address among these spans, some perhaps twice."""
+        for each, (size, ours) in product(spans, self._sorted.items()):
+            for start, stop in ours[bisect_left(ours, (each.start - size,)) : bisect_left(ours, (each.stop,))]:
+                yield from self._names[start, stop] if stop > each.start else ()
 
 
 def overlapping(extents: dict[str, list[range]]) -> Iterator[tuple[str, str]]:

@@ -122,6 +122,7 @@ class Topology:
         self.source_racks = array("I", [0]) * len(self.host_of)  # Those numbers, by source.
         self.rehoused: set[int] = set()  # For `Claimants`, which empties it: sources that have changed racks,
         self.rereached: set[str] = set()  # and subnets whose reach may have changed.
+        self.restated: set[str] = set()  # For `Crowds`, which empties it: subnets whose rows have changed.
         # By a report's rows of subnets, packed: who reports each, and the registrars that they name.
         self._alike: dict[bytes, tuple[tuple[set[int], ...], tuple[str, ...]]] = {}
         self._empty_racks: tuple[str, ...] | None = None
@@ -612,6 +613,7 @@ class Topology:
         """Call after any change to what is known of a subnet."""
         self.catalogue.stale.add(name)
         self.rereached.add(name)
+        self.restated.add(name)
         self.unjoined.add(name)
         self._empty_racks = None
         self.reach_changes += 1

@@ -43,7 +43,7 @@ from rollcall.replica.facts.state import State
 _TABLES = list(COLUMNS)
 # As in reveal.c: why it noted a row and a cell of a `Subnet`.
 _TO_JUDGE, _WATCHED_KEY, _WATCHED_PARENT, _TO_PLACE = range(4)
-_REGISTERED = 3
+_PLACE, _REGISTERED = slice(0, 2), 3
 _SCANNED_PER_WALKED, _SCANNED_AT_ONCE = 50, 1 << 20  # Rows. Following one subnet misses the cache at each.
 
 
@@ -70,7 +70,6 @@ class Claims(Reported):
         self._start_intake()
         self._expected: deque[Parcel] = deque()
         self._noted = bytearray()  # The kernel's notes, until `take_noted`.
-        self.subnet_names: list[str] = []  # By number.
         self._registrars: set[int] = set()  # Every source that is or was one.
         self.newly_registered: set[str] = set()
 
@@ -220,6 +219,10 @@ class Claims(Reported):
         self.subnet_names.append(name)
         self._subnets[self._subnets.grow(SUBNET_CELLS) + _REGISTERED] = bool(self._topology.registrars.get(name))
 
+    def await_place(self, subnet: str) -> None:
+        """Has the subnet's next claim counted as `telling`, even if it is on the same network as the last."""
+        view(self._subnets).reshape(-1, SUBNET_CELLS)[self.notes.subnet_numbers[subnet], _PLACE] = 0
+
     def _register(self, subnet: str) -> None:
         """It may have gained or lost a registrar."""
         if (number := self.notes.subnet_numbers.get(subnet)) is not None:
@@ -359,6 +362,7 @@ class Claims(Reported):
         view(self.role)[rows] = role
         if role == CLAIM:
             self.note_claims(rows)
+            self.telling.append(claim.number)
         else:
             self.made_holds += 1
             self.unclaimed.add((self.subnet[claim.number], claim.source.id))

@@ -55,6 +55,7 @@ class Reported:
         self._state, self.notes = state, notes
         self.names = VolumeNames()
         self._subnets = Column("I")  # By number, the kernel's `Subnet`.
+        self.subnet_names: list[str] = []  # Likewise.
         self._point(Columns(stamped=True))
 
     def _point(self, columns: Columns) -> None:

@@ -39,6 +39,12 @@ def addresses_of(claims: Reported, changed: Iterable[Key], ended: Iterable[Key])
     return np.append(every, left[view(claims.status["ips"])[left] == CURRENT])
 
 
+def subnets_of(claims: Reported, rows: Numbers) -> Iterator[str]:
+    """Yields the subnets that these rows of ips are in. The rows of a void entry are in none."""
+    names = claims.subnet_names
+    return (names[number] for number in np.unique(view(claims.subnet)[rows]).tolist() if number < len(names))
+
+
 def among(claims: Reported, rows: Numbers, subnets: Iterable[str]) -> Numbers:
     """Those of these rows of ips that are in these subnets."""
     numbers = claims.notes.subnet_numbers
@@ -181,10 +187,20 @@ def listed_places(backup: Columns, rows: Numbers) -> tuple[list[str], dict[str, 
     return names, found
 
 
+def _are_ipv6(columns: Columns, rows: Numbers) -> NDArray[np.bool_]:
+    pool, starts = view(columns.pool), view(columns.offsets)[columns.matrix("ips")[rows, 1]].astype(np.int64)
+    return np.asarray(np.any([pool.take(starts + at, mode="clip") == ord(":") for at in range(_COLON_WITHIN)], axis=0))
+
+
+def versions(columns: Columns, rows: Numbers, subnets: NDArray[np.integer]) -> list[tuple[int, int]]:
+    """Returns each pair of a subnet and an IP version among these addresses. `subnets` has a number for each row."""
+    kinds = np.unique(subnets.astype(np.int64) * 2 + _are_ipv6(columns, rows)).tolist() if len(rows) else []
+    return [(kind >> 1, 6 if kind & 1 else 4) for kind in kinds]
+
+
 def _examples(columns: Columns, rows: Numbers, subnets: Numbers, ports: Numbers) -> dict[tuple[str, Place], Key]:
     networks, on = columns.values("ports", 3, ports)
-    pool, starts = view(columns.pool), view(columns.offsets)[columns.matrix("ips")[rows, 1]].astype(np.int64)
-    ipv6 = np.any([pool.take(starts + at, mode="clip") == ord(":") for at in range(_COLON_WITHIN)], axis=0)
+    ipv6 = _are_ipv6(columns, rows)
     # Nearly every subnet is on one network. So take any one row of each, and sort only those that differ from it.
     kinds = subnets.astype(np.int64) * 2 + ipv6
     picked = np.full(int(kinds.max()) + 1, -1)

@@ -11,20 +11,19 @@ from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 
 
 class HeldAstray:
-    def __init__(self, state: State, topology: Topology, claims: Claims) -> None:
-        self._state, self._topology, self._claims = state, topology, claims
+    def __init__(self, topology: Topology, claims: Claims) -> None:
+        self._topology, self._claims = topology, claims
         self._under = defaultdict[str, set[str]](set)  # By network: the subnets under which its ports have held any.
         self._strays: dict[str, tuple[str, ...]] = {}  # Those of them that state another.
         self._examples: dict[tuple[str, crossings.Place], Key] = {}  # An address that last showed `holds_on`.
         self._screened = 0, 0  # How many addresses and ports it has looked at,
         self._old_rows = claims.numbering, claims.made_holds  # and what would make it look again.
         self._has_witnesses = False  # Among those addresses. Until then, no new port needs looking up.
-        self._basis: object = None
+        self._described_at = -1
 
     def find(self, networks: Iterable[str], ip: str) -> list[Claim[IpRow]]:
         """Ended ones too. It is exact, although what is kept only grows: replicas ask at different times."""
@@ -64,8 +63,8 @@ class HeldAstray:
             for name, (network, _) in crossings.held_places(claims, *self._screened) if self._has_witnesses else ():
                 self._under[network].add(name)
             self._screened, self._strays = lengths, {}
-        if self._basis != (basis := (self._state.index, self._topology.reach_changes)):
-            self._basis, self._strays = basis, {}
+        if self._described_at != self._topology.reach_changes:
+            self._described_at, self._strays = self._topology.reach_changes, {}
 
     def _strays_on(self, network: str) -> tuple[str, ...]:
         if network not in self._strays:

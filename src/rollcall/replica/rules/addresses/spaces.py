@@ -28,8 +28,8 @@ from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.state import State
 from rollcall.replica.rules.addresses import crossings
 from rollcall.replica.rules.addresses.crossings import Place
+from rollcall.replica.rules.addresses.crowds import Crowd, Crowds, Extent
 from rollcall.replica.rules.addresses.held_astray import HeldAstray
-from rollcall.replica.rules.addresses.undescribed import Undescribed
 
 
 class Neighbour(NamedTuple):
@@ -47,7 +47,6 @@ class Sample(NamedTuple):
     kind: Callable[[str], Hashable]
 
 
-Extent = tuple[range, ...]
 _MOST_SAMPLES = 100_000
 _ALL_LOOSE = ("", "")  # A key among the mates that is no subnet's networks.
 _FEW_NAMERS = 8  # It is quicker to look at each.
@@ -67,12 +66,8 @@ class Spaces:
         self._once_on = defaultdict[str, set[str]](set)  # By subnet: the networks under which either has ever had it.
         self._holders: dict[str, crossings.Holders] | None = None  # By address, while `unchanging`.
         self._screened = 0  # How many addresses have been looked at.
-        self._ranged_at = self._sorted_at = -1
-        self._strays_at, self._strays = (-1, -1), dict[Place, ranges.Extents]()  # Those that witnesses show.
-        self._ranged: dict[Extent, list[str]] = {}  # The described subnets, if one of them is loose.
-        self._meeting: dict[Extent, set[Extent]] = {}  # Each of those ranges, and all that overlap it.
-        self._sorted: dict[Extent, dict[str, list[str]]] = {}  # The loose ones by network, or under "" if none shows.
-        self._undescribed: dict[int, list[str]] = {}  # By IP version: those with no row, but a port on a network.
+        self._strays_at, self._strays = -1, dict[Place, ranges.Extents[str]]()  # Those that witnesses show.
+        self._sampled_at = -1, -1
         self._samples: dict[tuple[Hashable, Hashable], list[str]] = {}
         self._start()
 
@@ -80,12 +75,11 @@ class Spaces:
         self._rows: dict[str, SubnetRow] = {}  # Of the subnets that are not loose.
         self._on = defaultdict[str, set[str]](set)  # Those, by network.
         self._loose: set[str] = set()
-        self._unknowns = Undescribed(self._state, self._topology, self._claims, self._backup)
+        self._crowds = Crowds(self._topology, self._claims, self._backup, self._loose, self._shown_networks)
         self._pairs: dict[str, set[tuple[str, str]]] = {}  # By network.
         self._partners: dict[str, set[str]] = {}
         self._mates: dict[tuple[str, ...], tuple[str, ...]] = {}
         self._gateways: dict[tuple[str, str], frozenset[str]] = {}
-        self._ranged_at = -1
         self._named = 0  # How many subnets have been looked at.
 
     def refresh(self, piled: dict[str, Numbers]) -> None:
@@ -111,13 +105,18 @@ class Spaces:
             claims.touched["ips"] |= self._met
             changed.update(self._placed)
         if self._named < len(claims.notes.subnet_numbers):
-            names.update(crossings.named_subnets(claims, self._named))
+            names.update(named := crossings.named_subnets(claims, self._named))
+            self._crowds.stir(named)
             self._named = len(claims.notes.subnet_numbers)
         for name in names:
             row = stated[name] if name in stated else self._stated(name)
             if self._gateways or not row or row != self._rows.get(name):
                 changed.update(self._describe(name, row))
         names.clear()
+        if self._loose:
+            self._crowds.stir(self._loose.intersection(key[0] for key in claims.touched["ips"] | claims.calmed["ips"]))
+            for rows in claims.calmed_addresses:
+                self._stir(rows)
         first, self._screened = self._screened, claims.length("ips")
         changed |= self._place(self._on_further_networks(piled["ports"]) if "ports" in piled else [])
         if changed:
@@ -132,6 +131,10 @@ class Spaces:
             keys = claims.touched["ips"] | claims.calmed["ips"]
             claims.touched["ips"].update(other for key in keys for other in self._twins(key))
 
+    def _stir(self, rows: Numbers) -> None:
+        """Tells the crowds that these addresses, or their ports, have changed."""
+        self._crowds.stir(self._loose.intersection(crossings.subnets_of(self._claims, rows)))
+
     def _stated(self, name: str) -> SubnetRow | None:
         subnet = self._topology.subnet(name)
         return subnet.row if subnet and subnet.row.network else None
@@ -145,6 +148,7 @@ class Spaces:
         if not new:
             if name not in self._loose and name != ANY_SUBNET:
                 self._loose.add(name)
+                self._crowds.stir([name])
                 self._mates.clear()
             return []
         if old == new:
@@ -154,7 +158,9 @@ class Spaces:
         self._rows[name] = new
         self._on[new.network].add(name)
         self._mates.clear()
-        self._loose.discard(name)
+        if name in self._loose:
+            self._loose.remove(name)
+            self._crowds.stir([name])
         return networks
 
     def _on_further_networks(self, rows: Numbers) -> list[Key]:
@@ -172,6 +178,8 @@ class Spaces:
         moved = crossings.addresses_of(claims, [*ports, *claims.touched["ports"]], claims.calmed["ports"])
         rows, claims.telling = np.append(np.array(claims.telling, np.int64), moved), []
         found, portless = crossings.places(claims, rows, ended=True)
+        if self._loose:
+            self._stir(rows)
         for hashed in portless:
             claims.watched_keys.add("ports", hashed)
         if self._partners and len(moved):
@@ -323,9 +331,9 @@ class Spaces:
                     found.append(Neighbour(name, strays.spans[name]))
         return found
 
-    def _by_range(self, place: Place, names: set[str]) -> ranges.Extents:
-        """It is kept for one entry at most, so no replica's can be stale."""
-        if self._strays_at != (now := (self._state.index, self._topology.reach_changes)):
+    def _by_range(self, place: Place, names: set[str]) -> ranges.Extents[str]:
+        """Returns the ranges of these subnets. They are kept until any subnet's description changes."""
+        if self._strays_at != (now := self._topology.reach_changes):
             self._strays_at, self._strays = now, {}
         if place not in self._strays or self._strays[place].spans.keys() != names:
             known, whole = ((name, self._topology.subnet(name)) for name in names), [ranges.WHOLE[place[1]]]
@@ -347,39 +355,27 @@ class Spaces:
         """Also those that may be neighbours, since one of the two states no network. Thousands may have one range,
         so whoever asks for each subnet takes a `sample`."""
         found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
-        if not (self._loose and subnet.name):
-            return found
         others: dict[str, Extent] = {}
-        for group, extent, names in self._crowds(subnet):
-            if not ip or ranges.holds(extent, ip):
-                others |= dict.fromkeys(self._sampled(sample, group, names) if sample else names, extent)
+        for group, extent, names in self._crowds_of(subnet, ip):
+            others |= dict.fromkeys(self._sampled(sample, group, names) if sample else names, extent)
         unsure = others.keys() - {subnet.name, *(each.name for each in found)}
         return found + [Neighbour(name, list(others[name]), False) for name in sorted(unsure)]
 
-    def may_have_neighbours(self, subnet: Subnet) -> bool:
-        return bool(self.possible_neighbours(subnet, Sample("any", bool)))
+    def may_have_neighbours(self, subnet: Subnet, ip: str = "") -> bool:
+        """Returns whether `possible_neighbours` would find any."""
+        if any(not ip or ranges.holds(each.spans, ip) for each in self.neighbours(subnet)):
+            return True
+        return any(len(names) > 1 or subnet.name not in names for *_, names in self._crowds_of(subnet, ip))
 
-    def _crowds(self, subnet: Subnet) -> Iterator[tuple[Hashable, Extent, list[str]]]:
-        """The groups of one range that may be on its network, each with a key."""
-        version = ranges.version(subnet.row.cidr)
-        anywhere = self._unknowns.of(version, self._loose, self._shown_networks)
-        if not self._index_ranges() and not anywhere:
-            return
-        yield ("anywhere", version), (ranges.WHOLE[version],), anywhere
-        ours = (subnet.row.network,) if subnet.row.network else self._shown_networks(subnet.name, version)
-        for extent in self._meeting.get(tuple(ranges.extent(subnet.row)), ()):
-            if ours:
-                yield from (((extent, on), extent, self._loose_on(extent, on)) for on in ("", *ours))
-            else:
-                yield extent, extent, self._ranged[extent]
-        if not ours:
-            if version not in self._undescribed:
-                names = (name for name in self._loose if not self._topology.subnet(name))
-                self._undescribed[version] = [name for name in names if self._shown_networks(name, version)]
-            yield version, (ranges.WHOLE[version],), self._undescribed[version]
+    def _crowds_of(self, subnet: Subnet, ip: str) -> Iterator[Crowd]:
+        for group, extent, names in self._crowds.of(subnet) if self._loose and subnet.name else ():
+            if names and (not ip or ranges.holds(extent, ip)):
+                yield group, extent, names
 
-    def _sampled(self, sample: Sample, group: Hashable, names: list[str]) -> list[str]:
+    def _sampled(self, sample: Sample, group: Hashable, names: set[str]) -> list[str]:
         """The first two of each kind, since one may be the subnet that asks."""
+        if self._sampled_at != (now := (self._state.index, self._topology.reach_changes)):
+            self._sampled_at, self._samples = now, {}
         if (found := self._samples.get((sample.question, group))) is None:
             kinds = defaultdict[Hashable, list[str]](list)
             for name in sorted(names):
@@ -388,32 +384,6 @@ class Spaces:
                 self._samples.clear()
             found = self._samples[sample.question, group] = [name for each in kinds.values() for name in each[:2]]
         return found
-
-    def _index_ranges(self) -> bool:
-        """Returns whether a subnet has a row, but no network in it."""
-        topology = self._topology
-        if self._ranged_at != topology.reach_changes:
-            self._ranged_at, self._sorted_at, self._ranged = topology.reach_changes, -1, {}
-            described = () if topology.catalogue.all_state_a_network() else topology.subnet_names()
-            for each in filter(None, map(topology.subnet, described)):
-                self._ranged.setdefault(tuple(ranges.extent(each.row)), []).append(each.name)
-            extents = {names[0]: extent for extent, names in self._ranged.items()}
-            self._meeting = {extent: {extent} for extent in self._ranged}
-            for one, other in ranges.overlapping({name: list(extent) for name, extent in extents.items()}):
-                self._meeting[extents[one]].add(extents[other])
-                self._meeting[extents[other]].add(extents[one])
-        if self._sorted_at != self._state.index:
-            self._sorted_at, self._sorted, self._undescribed, self._samples = self._state.index, {}, {}, {}
-        return bool(self._ranged)
-
-    def _loose_on(self, extent: Extent, network: str) -> list[str]:
-        if extent not in self._sorted:
-            found = self._sorted[extent] = {}
-            for each in filter(None, map(self._topology.subnet, self._ranged[extent])):
-                if not each.row.network:
-                    for shown in self._shown_networks(each.name, ranges.version(each.row.cidr)) or ("",):
-                        found.setdefault(shown, []).append(each.name)
-        return self._sorted[extent].get(network, [])
 
     def _neighbours_on(self, network: str, subnet: Subnet, others: Iterable[str]) -> list[Neighbour]:
         """Among these, and those that only the backup's ports put there."""
@@ -437,6 +407,8 @@ class Spaces:
         if not any(place[0] in self._port_networks(claim) for claim in self._claims.current("ips", example)):
             found = crossings.places(self._claims, crossings.rows_in(self._claims, [name]))[0]
             placed[entry] = found.get((name, place))
+            if not placed[entry]:
+                self._claims.await_place(name)
         return bool(placed[entry])
 
     def mates(self, subnet: Subnet) -> tuple[str, ...]:

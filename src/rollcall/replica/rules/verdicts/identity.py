@@ -30,7 +30,7 @@ def locate(world: World, table: str, key: Key) -> Key:
 
 def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
     spaces, ip = world.spaces, key[1]
-    if not spaces.possible_neighbours(subnet, Sample("any", bool), ip):
+    if not spaces.may_have_neighbours(subnet, ip):
         return key
     if holders := [claim for claim in world.claims.current("ips", key) + spaces.rivals(key) if claim.role == "claim"]:
         return holders[0].row[:2]
