@@ -3,16 +3,22 @@
 Each request names a host, VM or address by a number, and does the same to it in a cloud of any size.
 """
 
-from rollcall.model import requests
+from random import Random
+
+from rollcall.model import requests, views
+from rollcall.model.protocol import gateway
+from rollcall.replica.decide.provision.placement import Calls, Placement
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.queries import plans
+from rollcall.replica.queries import plans, status
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 
 HOSTS, VMS = 10, 20  # In a rack; on a host.
 SPARE = 7  # Hosts of the first rack that report late.
-SHAPES = "settled", "storm", "undescribed", "dark rack", "conflicts"
+STORMS = "storm", "undescribed", "networkless"
+SHAPES = "settled", *STORMS, "dark rack", "conflicts"
+REPLICA = views.ReplicaView(replica=0, role="follower", term=1, leader=1, serving=True)
 
 
 def _subnet(rack):
@@ -35,11 +41,12 @@ def _host(name, rack):
 
 class Cloud:
     """In a `storm`, half the racks have yet to report. `undescribed` is a storm in which most subnets have addresses
-    but no row, because the backup lacks them and their switches come last."""
+    but no row, because the backup lacks them and their switches come last. In `networkless`, only the first
+    subnet's row states its network."""
 
     def __init__(self, shape, racks):
-        self.shape, self.late = shape, []
-        machines = {}
+        self.shape, self.late, self._last_subnet = shape, [], f"s{racks - 1}"
+        self._placement, machines = Placement(Random(0)), {}
         for rack in range(racks):
             machines |= self._rack(rack)
         listed = [table for name, table in machines.items() if shape != "undescribed" or name == "sw0"]
@@ -53,7 +60,7 @@ class Cloud:
             if not self._is_silent(name, racks):
                 self.desk.connect(name)
                 self.desk.report(name, machines[name])
-        if shape in ("storm", "undescribed"):
+        if shape in STORMS:
             self.late = [f"h1-{host}" for host in range(SPARE)]
             for name in self.late:
                 self.desk.connect(name)
@@ -71,12 +78,13 @@ class Cloud:
             for number in range(VMS)
         ]
         cables = [{"host": switch, "peer": name} for name in machines]
-        served = rows(subnets=[_subnet(rack)], ips=[each | {"host": switch} for each in bound], links=cables)
+        subnet = _subnet(rack) | ({"network": ""} if rack and self.shape == "networkless" else {})
+        served = rows(subnets=[subnet], ips=[each | {"host": switch} for each in bound], links=cables)
         return machines | {switch: merged(_host(switch, rack), served)}
 
     def _is_silent(self, name, racks):
         rack, _, host = name.lstrip("swh").partition("-")
-        if self.shape in ("storm", "undescribed"):
+        if self.shape in STORMS:
             is_late = int(rack) >= racks // 2 or (rack == "1" and int(host or SPARE) < SPARE)
             return is_late or (self.shape == "undescribed" and not host and rack != "0")
         return self.shape == "dark rack" and int(rack) == racks - 1
@@ -96,6 +104,12 @@ class Cloud:
 
     def read_vm(self, number):
         assert self.desk.read("vm", f"vm-0-{number}-1") == "live"
+
+    def read_subnet(self, number):
+        assert self.desk.read("subnet", "s0") == "live"
+
+    def read_host(self, number):
+        assert self.desk.read("host", f"h0-{number}") == "live"
 
     def read_missing_vm(self, number):
         assert self.desk.read("vm", f"no-such-{number}").startswith(("absent", "unknown"))
@@ -117,6 +131,21 @@ class Cloud:
             assert desk.now < 60
             desk.run(0.05)
         assert outcome.outcome == "created", outcome
+
+    def waiting(self, number):
+        """The leader looks at a request that waits for a registrar which has yet to report."""
+        if not number:
+            self.desk.ask("waiting", subnet=self._last_subnet)
+        assert not self._placement.plan(self.desk.world, 0.15 * number, Calls())
+
+    def answer(self, number):
+        """One host answers a roll call of everyone."""
+        if not number:
+            self.desk.commit(entries.CallRound(None))
+        self.desk.send(gateway.Answered(self.desk.state.fleet.round, [self.desk.connections[f"h0-{number}"]]))
+
+    def status(self, number):
+        assert status.status(self.desk.world, REPLICA, False, {}, exact=not self.late).hosts["expected"]
 
     def plan(self, number):
         goal = requests.Goal(goal="stop", ref=requests.Ref(kind="vm", id=f"vm-0-{number}-2"))

@@ -7,7 +7,7 @@ from statistics import median
 
 import pytest
 
-from tests.work.cloud import HOSTS, SHAPES, Cloud
+from tests.work.cloud import HOSTS, SHAPES, STORMS, Cloud
 from tests.work.meter import Work, measure
 
 SMALL, LARGE = 4, 32  # Racks.
@@ -22,17 +22,22 @@ BUDGETS = {
     "read_missing_vm": Work(450, 20, 25),
     "read_address": Work(1100, 20, 25),
     "read_free_address": Work(1300, 20, 25),
+    "read_subnet": Work(100, 20, 25),
+    "read_host": Work(300, 20, 25),
+    "status": Work(1800, 20, 25),
+    "answer": Work(700, 20, 25),
+    "waiting": Work(300, 20, 25),
     "provision": Work(13_000, 20, 80),
     "plan": Work(550, 20, 25),
 }
 # These look at each host once, so each further host may add so much. No request may look at each row.
-FOR_EACH_HOST = {"provision": Work(10, 0, 0.1), "plan": Work(5, 0, 0)}
+FOR_EACH_HOST = {"provision": Work(10, 0, 0.1), "plan": Work(5, 0, 0), "status": Work(1, 0, 0)}
 
 
 def cases():
     for shape in SHAPES:
         for request in BUDGETS:
-            if request != "first_report" or shape in ("storm", "undescribed"):
+            if request not in ("first_report", "waiting") or shape in STORMS:
                 yield shape, request
 
 

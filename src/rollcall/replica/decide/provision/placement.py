@@ -7,6 +7,7 @@ from random import Random
 
 from rollcall.model.requests import Provision
 from rollcall.model.tables import ANY_NETWORK, gathered, unpack_attributes
+from rollcall.replica.decide.provision import sleep
 from rollcall.replica.decide.provision.jobs import end_doubt, refuse, reserve
 from rollcall.replica.facts import clock
 from rollcall.replica.facts.effects import Ruling
@@ -60,6 +61,7 @@ class Draft:
     state: tuple[int, int] = (0, -1)  # The job's (asked, tries) when it was last looked at.
     look_at: float = 0  # It is left alone until then, unless those whom it has called answer first.
     calls: Calls | None = None  # Those still to answer, if it waits for any.
+    asleep: sleep.Sleep | None = None  # If it waits for none. Until that ends, a look costs next to nothing.
     hosts: list[str] = field(default_factory=list)  # Chosen and called.
     chosen_at: float = 0
     sweeps_from: int | None = None  # Where its search for an address began, until that ends.
@@ -153,7 +155,7 @@ def _new_draft(job: Job, now: float) -> Draft:
     if not job.choice:
         return Draft(now)
     calls = Calls(dict.fromkeys(job.choice.call, job.asked))
-    return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, calls, [job.choice.host], now)
+    return Draft(now, (job.asked, job.tries), now + LOOK_AGAIN_S, calls, hosts=[job.choice.host], chosen_at=now)
 
 
 class Placement:
@@ -165,6 +167,7 @@ class Placement:
         self._guests: dict[str, list[Provision]] = {}
         self._addresses: set[tuple[str, str]] = set()
         self._silent_since: dict[str, float] = {}
+        self._stage: object = None
         self._backlog, self._planned_at, self._next_plan_at = 0, 0.0, 0.0
         self._busy_at = -PATIENCE_S  # When the store was last working through a backlog, or held up.
 
@@ -184,6 +187,7 @@ class Placement:
             calls.everyone = max(calls.everyone, index)
         if jobs := world.state.requests.jobs:
             self._note_backlog(world, now)
+            self._stage = sleep.stage_of(world)
         if len(jobs) > FEW_JOBS and now < self._next_plan_at:
             return []
         looks = max(FEW_JOBS, len(jobs) // 10)
@@ -231,8 +235,8 @@ class Placement:
         return draft.calls is not None and _answered(world, draft.calls)
 
     def _look_at(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> list[Ruling]:
-        draft.state, own = (job.asked, job.tries), Calls()
-        if ruling := self._step(world, job, draft, now, own):
+        own = Calls()
+        if not self._sleeps(world, job, draft, now) and (ruling := self._step(world, job, draft, now, own)):
             draft.look_at, draft.calls = now, None  # If it still waits at the next plan, the ruling was void.
             return [ruling]
         for host, after in own.hosts.items():
@@ -244,8 +248,13 @@ class Placement:
         calls.everyone = max(calls.everyone, own.everyone)
         return []
 
+    def _sleeps(self, world: World, job: Job, draft: Draft, now: float) -> bool:
+        if not draft.asleep or draft.state != (job.asked, job.tries) or self._is_outwaited(draft, now):
+            return False
+        return draft.asleep.lasts(world, job, self._stage, now)
+
     def _step(self, world: World, job: Job, draft: Draft, now: float, calls: Calls) -> Ruling | None:
-        request = job.request
+        request, draft.state, draft.asleep = job.request, (job.asked, job.tries), None
         if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.epoch.generation):
             interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
             return refuse(world, job, interrupted.problem())
@@ -271,6 +280,8 @@ class Placement:
             return refuse(world, job, (lasting or obstacles)[0].problem())
         for obstacle in obstacles:
             calls.want(obstacle)
+        if calls == Calls() and draft.sweeps_from is None:
+            draft.asleep = sleep.begin(world, job, obstacles, self._stage, now)
         return None
 
     def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling | None:
