@@ -125,7 +125,7 @@ async def test_a_childs_refusal_reaches_the_caller_whole(store, _):
     assert (caught.value.code, caught.value.message) == ("no-conflict", "v00 is in no conflict.")
 
 
-def test_an_export_is_the_same_when_other_processes_write_its_small_tables(monkeypatch):
+def test_an_export_is_the_same_when_other_processes_write_its_tables(monkeypatch):
     desk = Desk(rows(hosts=[host_row("a")], subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}]))
     desk.join("a", vm("v", "a", ip="10.0.0.5"))
     desk.settle()
@@ -140,8 +140,8 @@ async def test_a_childs_helpers_keep_their_pipes_whichever_numbers_those_get(*_)
     csv.read_csv(io.BytesIO(b"a\n1\n"))  # Arrow then has a pipe, which it closes by number at each fork.
 
     def work(out):
-        results = [child.meanwhile(lambda number=number: number, int) for number in range(60)]
-        out.write(bytes(result() for result in results))
+        results = [child.meanwhile(lambda out, n=n: out.write(bytes([n]))) for n in range(60)]
+        out.write(b"".join(chunk for result in results for chunk in result))
 
     assert await child.collect(work) == bytes(range(60))
 

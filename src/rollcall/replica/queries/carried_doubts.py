@@ -9,6 +9,7 @@ import numpy as np
 from rollcall.model.tables import COLUMNS, Key
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.columns.hashing import BLANK, hash_keys, hash_texts
+from rollcall.replica.columns.index import Index
 from rollcall.replica.facts.rows.chains import distinct, under, within
 from rollcall.replica.facts.rows.reported import ENDED
 from rollcall.replica.queries.census import Census
@@ -47,23 +48,39 @@ def address_hashes(world: World, part: Census) -> Hashes:
 
 def unnamed_keepers(world: World, slices: Sequence[Callable[[], Census]]) -> dict[int, str]:
     """By the hash of an address: those that none of its entries names."""
-    if not len(doubtful := _may_have_other_keepers(world, slices)):
+    parts = list(_suspects(world, slices))
+    if not len(doubtful := _may_have_other_keepers(world, parts)):
         return {}
     named: dict[Key, set[str]] = defaultdict(set)
-    for part in (each() for each in slices):
-        some = part.only(within(address_hashes(world, part), doubtful))
+    wanted = Index.of(doubtful)
+    for part in parts:
+        some = part.only(wanted.newest(address_hashes(world, part)) >= 0)
         side, rows = (world.claims, some.claim) if part.claim[0] >= 0 else (world.backup, some.backup)
         for row in side.columns.rows("ips", rows):
             named[row[:2]].add(row[_PORT])
     return {hash_texts(key): spell(more) for key, ports in named.items() if (more := keepers(world, key) - ports)}
 
 
-def _may_have_other_keepers(world: World, slices: Sequence[Callable[[], Census]]) -> Hashes:
+def _suspects(world: World, slices: Sequence[Callable[[], Census]]) -> Iterator[Census]:
+    """Yields the entries of addresses that were ever given to a port which hides its own, or which may be unheard."""
+    claims, listed = world.claims.columns, world.backup.columns
+    texts, places = claims.values("ports", len(COLUMNS["ports"]))
+    hides = np.array([unseen.hides_addresses((text,)) for text in texts], np.bool_)[places]
+    if not len(ports := distinct(np.append(view(claims.keys["ports"])[hides], _maybe_unheard(world)))):
+        return
+    keys = [view(side.keys["ips"])[side.children["ips"].find_all(ports)] for side in (claims, listed)]
+    wanted = Index.of(distinct(np.concatenate(keys)))
+    for part in (each() for each in slices):
+        if (found := wanted.newest(address_hashes(world, part)) >= 0).any():
+            yield part.only(found)
+
+
+def _may_have_other_keepers(world: World, parts: list[Census]) -> Hashes:
     """Addresses that such a port had, if their entry names another port, or that one may have a new id."""
     claims, none = world.claims, np.zeros(0, np.uint64)
     left = distinct(view(claims.columns.keys["ports"])[view(claims.status["ports"]) == ENDED])
     addresses, owners = [none], [none]
-    for part in (each() for each in slices):
+    for part in parts:
         keys, shown = address_hashes(world, part), part.hashes(world, _PORT)
         told, numbers = under(claims.columns.index["ips"], keys)
         ended = view(claims.status["ips"])[numbers] == ENDED

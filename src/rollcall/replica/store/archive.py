@@ -5,9 +5,11 @@ through twice, a slice at a time: once to measure it, and once to write it. Only
 """
 
 import hashlib
+import struct
 import tarfile
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -36,6 +38,7 @@ from rollcall.model.tables import (
 )
 from rollcall.model.views import AuditRecord
 from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.columns.index import Index
 from rollcall.replica.facts.backup import blanks, contradictions
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows import ordered
@@ -56,11 +59,12 @@ from rollcall.replica.store.attributes import Attributes, TooSparse
 from rollcall.replica.store.unshown import unshown
 
 FORMAT = 1
-THREADS = 4  # Each holds several copies of a slice. The reader is no faster than these.
+THREADS = 6  # Each holds several copies of a slice. The reader is no faster than these.
 SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
 MOST_CELLS = 1 << 24  # In a slice, with the empty ones.
 MOST_RECENT = 10_000  # Fewer than the ledger keeps of either kind.
-MANY_SUBNETS = 5000
+MANY_ROWS, MANY_SUBNETS = 500_000, 5000  # Either takes longer than forking does.
+_MEASURES = struct.Struct("<QQ")  # A file's size and rows.
 
 
 @dataclass(frozen=True, slots=True)
@@ -176,15 +180,24 @@ def _disputes(world: World) -> dict[int, str]:
     return {copy.number: " ".join(map(header, sides.disputed(world, "vms", copy.row))) for copy in copies}
 
 
-def _with_column(extras: _Extras, added: str, found: list[str]) -> _Extras:
+def _with_column(extras: _Extras, added: str, found: Sequence[str]) -> _Extras:
     """`found` has a value for each row."""
-    if not any(found):
+    return _with_values(extras, added, {at: text for at, text in enumerate(found) if text})
+
+
+def _with_values(extras: _Extras, added: str, found: dict[int, str]) -> _Extras:
+    """Returns the extras with a further column, in which only these rows have a value. Each becomes a kind."""
+    if not found:
         return extras
+    rows, kind = np.fromiter(found, np.int64), extras.kind.copy()
+    known = int(kind.max()) + 1
+    former = np.append(np.arange(known), kind[rows])  # Of each kind. There are two slices' worth at most.
+    kind[rows] = known + np.arange(len(rows))
     return _Extras(
-        np.arange(len(found), dtype=np.uint16),
-        {name: column.take(extras.kind) for name, column in extras.fields.items()}
-        | {added: cells.from_rows([found], 1)},
-        {name: np.flatnonzero(np.isin(extras.kind, kinds)).tolist() for name, kinds in extras.unseen.items()},
+        kind,
+        {name: column.take(former) for name, column in extras.fields.items()}
+        | {added: cells.from_rows([[""] * known, list(found.values())], 1)},
+        {name: np.flatnonzero(np.isin(former, kinds)).tolist() for name, kinds in extras.unseen.items()},
     )
 
 
@@ -249,6 +262,7 @@ class _Resources:
         self._world, self._grounds = world, Grounds(world)
         self._disputes = _disputes(world)
         self._keepers: dict[int, str] = {}
+        self._kept = Index.of(np.zeros(0, np.uint64))  # Their keys.
         self._unproven = set(carried_doubts.unproven_sharers(world))
         users = ((vm, claim) for volume, vm in self._unproven for claim in world.claims.find("attachments", (volume,)))
         self._unproven_rows = [claim.number for vm, claim in users if claim.row.vm == vm]
@@ -266,6 +280,7 @@ class _Resources:
             holders.Shared(self._world, found).show_each()
             _leave_out_earlier_holders(self._world, found)
             self._keepers = carried_doubts.unnamed_keepers(self._world, _slices(found, SLICE_ROWS))
+            self._kept = Index.of(np.fromiter(self._keepers, np.uint64))
         if table == "volumes":
             _prefer_unshared(self._world, found)
         marks = [self._marks_of(table, row) for row in bare]
@@ -290,10 +305,9 @@ class _Resources:
 
     def _with_marks(self, part: census.Census, extras: _Extras) -> _Extras:
         if part.table == "ips" and self._keepers:
-            keys, found = carried_doubts.address_hashes(self._world, part), [""] * len(part.claim)
-            for at in np.flatnonzero(within(keys, np.fromiter(self._keepers, np.uint64))).tolist():
-                found[at] = self._keepers[int(keys[at])]
-            return _with_column(extras, KEPT_FOR, found)
+            keys = carried_doubts.address_hashes(self._world, part)
+            kept = np.flatnonzero(self._kept.newest(keys) >= 0).tolist()
+            return _with_values(extras, KEPT_FOR, {at: self._keepers[int(keys[at])] for at in kept})
         if part.table == "attachments" and self._unproven_rows and part.claim[0] >= 0:
             flags = np.where(np.isin(part.claim, self._unproven_rows), "true", "")
             return _with_column(extras, SHARING_UNPROVEN, flags.tolist())
@@ -402,18 +416,35 @@ def _small_table(world: World, name: str) -> _File:
     return _from_dicts((*COLUMNS[name], *readings.EXPORT_COLUMNS), rows)
 
 
-def _elsewhere(world: World, name: str) -> Callable[[], _File]:
-    def work() -> tuple[bytes, int]:
-        file = _small_table(world, name)
-        return b"".join(file.pieces), file.rows
+def _elsewhere(make: Callable[[], _File]) -> Callable[[], _File]:
+    """Has another process make the file. That measures it at once, and writes its text only as fast as it is read."""
 
-    result = child.meanwhile(work, tuple[bytes, int])
+    def work(out: BinaryIO) -> None:
+        file = make()
+        out.write(_MEASURES.pack(file.size, file.rows))
+        out.writelines(file.pieces)
 
     def file() -> _File:
-        text, rows = result()
-        return _File(len(text), [text], rows)
+        size, rows = _MEASURES.unpack_from(first := next(chunks, b""))
+        return _File(size, chain([first[_MEASURES.size :]], chunks), rows)
 
+    chunks = child.meanwhile(work)
     return file
+
+
+def _tables(world: World) -> Iterator[tuple[str, _File]]:
+    """Yields them in the archive's order. Those of a large store are made side by side."""
+    resources, names = _Resources(world), ("hosts", "subnets", *JUDGED, "scopes")
+    makers: dict[str, Callable[[], _File]] = {
+        name: partial(resources.file, name) if name in JUDGED else partial(_small_table, world, name) for name in names
+    }
+    listed = sum(map(len, world.backup.columns.keys.values()))
+    with ThreadPoolExecutor(1) as beside:
+        if max(world.claims.rows, listed) > MANY_ROWS or len(world.topology.subnet_names()) > MANY_SUBNETS:
+            makers |= {name: _elsewhere(make) for name, make in makers.items() if name != "ips"}
+            makers["ips"] = beside.submit(makers["ips"]).result  # It is too large for a pipe.
+        for name, make in makers.items():
+            yield name, make()
 
 
 def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
@@ -424,14 +455,8 @@ def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
 
 
 def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]]:
-    state, resources, counts = world.state, _Resources(world), {}
-    begun: dict[str, Callable[[], _File]] = {}
-    if len(world.topology.subnet_names()) > MANY_SUBNETS:  # These three then take a second of Python each.
-        begun = {name: _elsewhere(world, name) for name in ("subnets", "scopes")}
-        addresses = resources.file("ips")
-        begun["ips"] = lambda: addresses
-    for name in ("hosts", "subnets", *JUDGED, "scopes"):
-        file = begun[name]() if name in begun else resources.file(name) if name in JUDGED else _small_table(world, name)
+    state, counts = world.state, {}
+    for name, file in _tables(world):
         counts[name] = file.rows
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.epoch.generation, "rows": counts}

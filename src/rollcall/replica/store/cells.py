@@ -29,7 +29,8 @@ def from_pool(columns: Columns, codes: NDArray[np.uint32]) -> pa.Array:
 def fields(cells: pa.Array, width: int) -> pa.Array:
     """Quote the cells that need it, end each with a comma, and take `width` at a time as one. This uses `cells` up."""
     ends, data = _parts(cells)
-    low = data[data <= max(_NEED_QUOTES)].tobytes()
+    are_low = data <= max(_NEED_QUOTES)  # Most often only each cell's last byte is.
+    low = data[are_low].tobytes() if np.count_nonzero(are_low) > len(cells) else b""
     if any(character in low for character in _NEED_QUOTES):
         inside = pc.replace_substring(pc.binary_slice(cells, 0, -1), b'"', b'""')
         quoted = pc.binary_join_element_wise(_QUOTE, inside, _QUOTE_AND_END, _NOTHING)

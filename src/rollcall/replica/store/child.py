@@ -1,24 +1,25 @@
 """Long reads run in a forked child. It sees the ledger frozen at one log position, and the store goes on serving."""
 
 import asyncio
+import fcntl
 import gc
 import mmap
 import os
 import signal
 import socket
 import struct
-from collections.abc import AsyncGenerator, Callable
+import threading
+from collections.abc import AsyncGenerator, Callable, Iterator
 from contextlib import suppress
-from typing import BinaryIO, NoReturn, TypeVar
+from functools import partial
+from typing import BinaryIO, NoReturn
 
-import msgspec
 import structlog
 
 from rollcall.model.errors import Unavailable
 
 log = structlog.get_logger()
-T = TypeVar("T")
-_PIPE = 3
+_PIPE, _PIPE_BYTES = 3, 1 << 20
 _HEADER = struct.Struct("<Q?")  # Of a pinned child's answer: its size, and whether the child stays.
 _FAILED = "This replica failed while it prepared the answer; its log says why."
 alive: set[int] = set()  # The store's children, until they have given their memory back.
@@ -26,6 +27,12 @@ alive: set[int] = set()  # The store's children, until they have given their mem
 
 def _reap(pid: int) -> None:
     asyncio.get_running_loop().run_in_executor(None, os.waitpid, pid, 0).add_done_callback(lambda _: alive.discard(pid))
+
+
+def _widen(pipe: int) -> None:
+    """Gives the pipe room for a whole chunk, unless the kernel's limits forbid it."""
+    with suppress(OSError):
+        fcntl.fcntl(pipe, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
 
 
 def _let_go_of_files() -> None:
@@ -64,6 +71,7 @@ async def stream(work: Callable[[BinaryIO], None]) -> AsyncGenerator[bytes]:
     loop = asyncio.get_running_loop()
     whole = mmap.mmap(-1, 1)  # Shared. An exit code would come only once the child's copy of the ledger is torn down.
     reading, writing = os.pipe()
+    _widen(writing)
     if not (pid := os.fork()):
         _become_child(writing, work, whole)
     alive.add(pid)
@@ -94,20 +102,20 @@ async def collect(work: Callable[[BinaryIO], None]) -> bytearray:
     return whole
 
 
-def meanwhile(work: Callable[[], T], kind: type[T]) -> Callable[[], T]:
-    """For a child: do this on another core. Calling what it returns waits for the result."""
+def meanwhile(work: Callable[[BinaryIO], None]) -> Iterator[bytes]:
+    """For a child: begins this on another core, and returns what it writes. It ends early if the work fails."""
     reading, writing = os.pipe()
+    _widen(writing)
     if not (pid := os.fork()):
-        _become_child(writing, lambda out: out.writelines([msgspec.msgpack.encode(work())]), mmap.mmap(-1, 1))
+        _become_child(writing, work, mmap.mmap(-1, 1))
     os.close(writing)
 
-    def result() -> T:
+    def written() -> Iterator[bytes]:
         with open(reading, "rb") as pipe:
-            encoded = pipe.read()
-        os.waitpid(pid, 0)
-        return msgspec.msgpack.decode(encoded, type=kind)
+            yield from iter(partial(pipe.read, _PIPE_BYTES), b"")
+        threading.Thread(target=os.waitpid, args=(pid, 0), daemon=True).start()  # Its memory is slow to be freed.
 
-    return result
+    return written()
 
 
 class Pinned:
