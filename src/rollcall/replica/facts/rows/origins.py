@@ -16,7 +16,6 @@ from rollcall.replica.columns.column import Column, view
 from rollcall.replica.facts.rows.state import Provenance
 
 _PACKED = struct.Struct("<I5QdQ?3x")  # The fields of a `Provenance`, in whole 4-byte words.
-_NOTHING_FOUND: tuple[int, int, NDArray[np.uint32]] = 0, -1, np.zeros(0, np.uint32)
 RENUMBER_AT = 1 << 31
 
 
@@ -25,7 +24,7 @@ class Origins:
         """The numbers must ascend."""
         self._numbers, self._packed = array("I"), bytearray()
         self._newest: Provenance | None = None
-        self._found = _NOTHING_FOUND
+        self._by_source: dict[int, bytes] | None = None  # Their numbers, from the first call of `of_source` on.
         for number, origin in numbered:
             self._numbers.append(number)
             self._packed += _PACKED.pack(*astuple(origin))
@@ -47,11 +46,14 @@ class Origins:
         return zip(self._numbers.tolist(), origins, strict=True)
 
     def of_source(self, source: int) -> NDArray[np.uint32]:
-        """Its callers ask for one table after another, so the last answer is kept."""
-        if self._found[:2] != (source, len(self)):
+        """Returns the numbers of this source's reports, ascending."""
+        if self._by_source is None:
             sources = np.frombuffer(self._packed, np.uint32)[:: _PACKED.size // 4]
-            self._found = source, len(self), np.asarray(np.frombuffer(self._numbers, np.uint32)[sources == source])
-        return self._found[2]
+            order = np.argsort(sources, kind="stable")
+            found, firsts = np.unique(sources[order], return_index=True)
+            parts = np.split(np.frombuffer(self._numbers, np.uint32)[order], firsts[1:])
+            self._by_source = {each: own.tobytes() for each, own in zip(found.tolist(), parts, strict=False)}
+        return np.frombuffer(self._by_source.get(source, b""), np.uint32)
 
     def last_by(self, index: int) -> int:
         """The number of the last report up to this index, which must not be older than the last renaming."""
@@ -68,6 +70,8 @@ class Origins:
             self._newest, numbers = origin, self._numbers
             numbers.append(numbers[-1] + 1 if numbers else 1)
             self._packed += _PACKED.pack(*astuple(origin))
+            if (known := self._by_source) is not None:
+                known[origin.source] = known.get(origin.source, b"") + numbers[-1:].tobytes()
         return self._numbers[-1]
 
     def keep(self, used: NDArray[np.uint32], references: Sequence[Column]) -> None:
@@ -78,6 +82,6 @@ class Origins:
             for column in references:
                 view(column)[:] = numbers.searchsorted(view(column), "right")
             numbers = np.arange(1, len(numbers) + 1, dtype=np.uint32)
-        self._newest, self._found = None, _NOTHING_FOUND
+        self._newest = self._by_source = None
         self._numbers = array("I", numbers.astype(np.uint32).tobytes())
         self._packed = bytearray(np.frombuffer(self._packed, np.uint8).reshape(-1, _PACKED.size)[kept].tobytes())

@@ -49,6 +49,7 @@ class Sample(NamedTuple):
 
 _MOST_SAMPLES = 100_000
 _ALL_LOOSE = ("", "")  # A key among the mates that is no subnet's networks.
+_FEW_ROWS = 16  # Of a subnet. One of these nearly always shows what is sought.
 _FEW_NAMERS = 8  # It is quicker to look at each.
 
 
@@ -190,7 +191,8 @@ class Spaces:
             if network and name != ANY_SUBNET:
                 if (name, version) not in self._placed[network] and name not in self._on.get(network, ()):
                     changed.add(network)
-                self._placed[network][name, version] = example
+                if not self._placed[network].get((name, version)):  # A later one is likelier to have ended.
+                    self._placed[network][name, version] = example
                 self._once_on[name].add(network)
         return changed
 
@@ -405,8 +407,9 @@ class Spaces:
         if not (example := placed.get(entry)):
             return False
         if not any(place[0] in self._port_networks(claim) for claim in self._claims.current("ips", example)):
-            found = crossings.places(self._claims, crossings.rows_in(self._claims, [name]))[0]
-            placed[entry] = found.get((name, place))
+            rows = crossings.rows_in(self._claims, [name])
+            found = (crossings.places(self._claims, some)[0].get((name, place)) for some in (rows[:_FEW_ROWS], rows))
+            placed[entry] = next(filter(None, found), None)
             if not placed[entry]:
                 self._claims.await_place(name)
         return bool(placed[entry])

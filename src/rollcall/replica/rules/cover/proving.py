@@ -58,7 +58,7 @@ def _may_prove(world: World) -> bool:
 def _prove_tables(world: World) -> None:
     roll = world.cover.roll()
     for table in JUDGED:
-        if not world.state.epoch.has_settled and not all(map(roll.has_answered, HOLDERS[table])):  # A quick no.
+        if not all(map(roll.has_answered, HOLDERS[table])):  # A quick no, which lists no host.
             continue
         windows = anywhere(world, table)
         if windows.whole() and (not windows.unfenced or table in ("ips", "volumes")):

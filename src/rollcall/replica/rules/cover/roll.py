@@ -118,6 +118,7 @@ class Roll:
         self.unsigned: set[str] = set()  # Those that answer, and would obey only a fresh signature.
         self._named: dict[str, _Named] = {}  # By kind.
         self._laggards: dict[str, int] = {}  # By kind: one that `has_answered` found wanting, to be looked at first.
+        self._in_full: set[str] = set()  # The kinds in which it found none, until any host next changes.
         self._counts = [0] * (len(_STATUSES) << _STATUS_SHIFT)  # By code,
         self._seen = {0}  # of which only these few have occurred.
         self._extremes: tuple[int, int, int] | None = None  # The latest baseline; the earliest round and its place.
@@ -195,7 +196,7 @@ class Roll:
                 racks.add(host.rack)
             rounds[place] = round
         if racks:
-            self._extremes = None
+            self._extremes, self._in_full = None, set()
         return racks
 
     def _take_answers(self, racks: set[str]) -> None:
@@ -241,10 +242,13 @@ class Roll:
 
     def has_answered(self, kind: str) -> bool:
         """Whether all of this kind are reachable, and have answered a call since their own baselines."""
+        if kind in self._in_full:
+            return True
         code, place = KIND_CODES[kind], self._laggards.get(kind)
         if place is not None and self._kinds[place] == code and self.codes[place] & _STATUS_BITS != _COVERED:
             return False
         if not (lagging := (_view(self._kinds) == code) & (_view(self.codes) & _STATUS_BITS != _COVERED)).any():
+            self._in_full.add(kind)
             return True
         self._laggards[kind] = int(lagging.argmax())
         return False
