@@ -26,8 +26,7 @@ class Fact(dict[str, str]):
 
     __slots__ = ()
 
-    def __missing__(self, column: str) -> str:
-        return ""
+    __missing__ = "".format  # It returns "" as a method would, but in C, and is called some tens of millions of times.
 
     @property
     def live(self) -> bool:

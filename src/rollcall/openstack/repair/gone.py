@@ -28,6 +28,17 @@ class Gone:
             self.waiting.append(one_line(f"{' '.join(entry)}  # {about}"))
         return entry in self._approved
 
+    def blank(self) -> "Gone":
+        """Return one that has these approvals, and has been asked nothing."""
+        blank = Gone(None)
+        blank._approved = self._approved
+        return blank
+
+    def extend(self, other: "Gone") -> None:
+        """Take over what the other has been asked."""
+        self._met |= other._met
+        self.waiting += other.waiting
+
     def unused(self) -> list[str]:
         return sorted(map(" ".join, self._approved - self._met))
 

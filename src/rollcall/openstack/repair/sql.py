@@ -2,7 +2,9 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Any
+
+import msgspec
 
 from rollcall.common.display import one_line
 from rollcall.database.mysql.sql import NOW, SESSION, Columns, Raw, condition, literal, name
@@ -20,7 +22,7 @@ def _member(path: Sequence[str]) -> str:
     return literal("$" + "".join(f'."{step}"' for step in path))
 
 
-class _Change(NamedTuple):
+class _Change(msgspec.Struct, frozen=True, gc=False):
     heading: str
     start: str  # Of its statement, or all of that.
     values: dict[str, str]  # Literals, by column.
@@ -28,7 +30,7 @@ class _Change(NamedTuple):
 
 
 def _statement(changes: list[_Change]) -> str:
-    _, start, values, where = changes[0]
+    start, values, where = changes[0].start, changes[0].values, changes[0].where
     if where is None:
         rows = ", ".join(f"({', '.join(each.values.values())})" for each in changes)
         return f"{start} ({', '.join(map(name, values))}) VALUES {rows}" if values else start
@@ -74,13 +76,26 @@ class Script:
 
     def add(self, statement: str, *tables: str, row: Columns | None = None) -> None:
         """With no `tables` it keeps its place among all statements. Else it uses only those, and adds only `row`."""
-        self._sets.add_alone(self._change(statement, {}), tables, _literals(row or {}))
-        if not tables:
-            self._sets.close()
+        self._add_alone(statement, tables, _literals(row or {}))
 
     def add_row(self, verb: str, table: str, owned_by: str, values: Columns, where: Columns | None = None) -> None:
         """For a change that may share its statement. `owned_by` is the table's column in `OWNERS`."""
-        written, found = _literals(values), None if where is None else _literals(where)
+        self._add_row(verb, table, owned_by, _literals(values), None if where is None else _literals(where))
+
+    def extend(self, draft: "Draft") -> None:
+        """Make the draft's changes, as if they had been made here."""
+        assert not draft.resources, "those are numbered in order"
+        for method, arguments in draft.calls:
+            getattr(self, method)(*arguments)
+
+    def _add_alone(self, statement: str, tables: tuple[str, ...], row: dict[str, str]) -> None:
+        self._sets.add_alone(self._change(statement, {}), tables, row)
+        if not tables:
+            self._sets.close()
+
+    def _add_row(
+        self, verb: str, table: str, owned_by: str, written: dict[str, str], found: dict[str, str] | None
+    ) -> None:
         form: tuple[object, ...] = tuple(written)
         if found is None:
             key, owner = None, written.get(owned_by)
@@ -96,6 +111,25 @@ class Script:
         heading, self._heading = self._heading, ""
         self.changes += 1
         return _Change(heading, start, values, where)
+
+
+class Draft(Script):
+    """Notes changes for a script that is to take them later, perhaps in another process."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.calls: list[tuple[str, tuple[Any, ...]]] = []
+
+    def about(self, heading: str) -> None:
+        self.calls.append(("about", (heading,)))
+
+    def _add_alone(self, *arguments: Any) -> None:
+        self.changes += 1
+        self.calls.append(("_add_alone", arguments))
+
+    def _add_row(self, *arguments: Any) -> None:
+        self.changes += 1
+        self.calls.append(("_add_row", arguments))
 
 
 def _literals(columns: Columns) -> dict[str, str]:

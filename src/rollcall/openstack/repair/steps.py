@@ -3,6 +3,7 @@
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterable
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from rollcall.model.errors import BadInput
 from rollcall.openstack.ovn import records
 from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.repair import safeguards, sql
+from rollcall.openstack.repair.branches import Rule, branch
 from rollcall.openstack.repair.cinder.volumes import Volumes
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.gone import Gone
@@ -41,7 +43,7 @@ from rollcall.openstack.repair.neutron.subnet_pools import withhold_prefixes
 from rollcall.openstack.repair.neutron.tunnels import repair_tunnels
 from rollcall.openstack.repair.nova.hosts import Hypervisors
 from rollcall.openstack.repair.nova.locks import Locks
-from rollcall.openstack.repair.nova.network_cache import repair_caches
+from rollcall.openstack.repair.nova.network_cache import cache_rules
 from rollcall.openstack.repair.nova.order import order_cards, order_volumes
 from rollcall.openstack.repair.nova.servers import Servers
 from rollcall.openstack.repair.report import report_json, report_lines
@@ -157,19 +159,27 @@ def _read_inputs(
 
 def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> None:
     """VMs come first: what becomes of a port or an attachment depends on its VM."""
-    with aside(ovn.recording(work), work.databases.size if work.northbound else 0) as recorded:
+    with ExitStack() as stack:
+
+        def begin(*rules: Rule) -> list[Callable[[], None]]:
+            return [stack.enter_context(branch(work, rule)) for rule in rules]
+
+        recorded = stack.enter_context(aside(ovn.recording(work), work.databases.size if work.northbound else 0))
         revision = safeguards.advance_revisions(work)
         servers = Servers(work, hypervisors, locks)
         servers.repair()
+        storage = begin(_repair_volumes)
         give_safe_values(work)
         ports = repair_neutron(work, segments, revision, recorded() if work.northbound else None)
-    order_cards(work, ports)
-    repair_caches(work, ports)
-
-    Volumes(work).repair()
-    order_volumes(work)
+        for join in begin(partial(order_cards, ports=ports), *cache_rules(work, ports)) + storage:
+            join()
     locks.repair(servers.rows)
     hypervisors.repair(servers.cell_ids)
+
+
+def _repair_volumes(work: Work) -> None:
+    Volumes(work).repair()
+    order_volumes(work)
 
 
 def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:

@@ -31,11 +31,16 @@ def aside(work: Callable[[], T], size: int) -> Iterator[Callable[[], T]]:
     """Gives a function, to be called once, that waits for the result or raises its error.
 
     A fork does the work at once, but a small one is done only by that call. It must give the same at either time."""
-    if size < LARGE_BYTES or cores() < 2:
+    if not is_large(size):
         yield work
         return
     with closing(Fork(work)) as fork:
         yield fork.result
+
+
+def is_large(size: int) -> bool:
+    """Returns whether work on so many bytes is worth another process."""
+    return size >= LARGE_BYTES and cores() > 1
 
 
 def size_of(*paths: Path) -> int:

@@ -4,11 +4,17 @@ Every copy is made anew from neutron's repaired rows. Since 2025.1, nova refresh
 """
 
 from collections import defaultdict
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import islice, pairwise
 from typing import Any
 
 import msgspec
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.aside import is_large
+from rollcall.backup.openstack.dump.databases import Database
+from rollcall.common.forks import cores
 from rollcall.openstack.repair.neutron.networks import TUNNELS, Subnet
 from rollcall.openstack.repair.neutron.ports import Plugged, Ports
 from rollcall.openstack.repair.nova.instances import GONE
@@ -18,18 +24,31 @@ from rollcall.openstack.repair.work import Topic, Work
 
 Entry = dict[str, Any]
 
+_SHARES = 4  # Each copies most pages of the ports' objects, so more would take more memory than they save time.
 
-def repair_caches(work: Work, ports: Ports) -> None:
-    """Write each copy that would act otherwise than the dump's. No host ever refreshes a shelved VM's."""
-    copies, done = _Copies(work, ports), set(work.deleted)
+
+def cache_rules(work: Work, ports: Ports) -> list[Callable[[Work], None]]:
+    """Return rules, each for some VMs, that write every copy which would act otherwise than the dump's."""
+    shares = min(_SHARES, cores()) if is_large(work.databases.size) else 1
+    edges = [len(work.servers) * share // shares for share in range(shares)]
+    return [partial(_repair, ports, first, last) for first, last in pairwise([*edges, None])]
+
+
+def _repair(ports: Ports, first: int | None, last: int | None, work: Work) -> None:
+    copies = _Copies(work, ports)
+    for cell, vm, dumped in islice(_dumped(work), first, last):
+        copies.repair(work.writer(cell), vm, msgspec.json.decode(dumped or "[]", type=list[Entry]))
+
+
+def _dumped(work: Work) -> Iterator[tuple[Database, str, str]]:
+    """Yield each VM's cell, id and copy. No host ever refreshes a shelved VM's."""
+    done = set(work.deleted)
     for cell in work.databases.all("nova"):
         for row in cell.rows(schema.InfoCache):
             if row.instance_uuid not in done and (row.deleted in ("0", "") or row.instance_uuid in work.servers):
                 done.add(row.instance_uuid)
-                dumped = msgspec.json.decode(row.network_info or "[]", type=list[Entry])
-                copies.repair(work.writer(cell), row.instance_uuid, dumped)
-    for vm in sorted(work.servers.keys() - done):
-        copies.repair(work.writer(work.servers[vm].cell), vm, [])
+                yield cell, row.instance_uuid, row.network_info
+    yield from ((work.servers[vm].cell, vm, "") for vm in sorted(work.servers.keys() - done))
 
 
 class _Copies:
