@@ -5,6 +5,7 @@ expects to apply in a short time. The log cannot tell that from their size: a ba
 many bytes of reports do. See journal/what-a-read-waits-for.md.
 """
 
+from collections import deque
 from itertools import islice
 
 from rollcall.model.protocol import gateway
@@ -18,6 +19,8 @@ from rollcall.replica.rules.world import World
 # Less would leave the store idle while the leader hears of its progress. Links are more crowded in a large fleet.
 LEAST_S, MOST_S, HOSTS_PER_S = 0.04, 0.12, 300_000
 REPORT_WEIGHT = 6  # Against any other item of a batch.
+MOST_LAG_S = 0.2  # Of the way to the leader and back. A longer wait is for a slower store.
+_LAG_KEPT = 0.8  # With each answer.
 _REMEMBERED_S = 0.3  # Of work.
 _MOST_ENTRIES = 1000
 
@@ -34,6 +37,20 @@ def weight(expected: Expected | None) -> int:
 class Credit:
     def __init__(self) -> None:
         self._weight, self._spent_s = 1000.0, 0.03
+        self._offers: deque[tuple[int, float]] = deque(maxlen=_MOST_ENTRIES)  # Those not yet released, and when.
+        self._lag_s = 0.0
+
+    def note_offer(self, index: int, now: float) -> None:
+        if not self._offers or index > self._offers[-1][0]:
+            self._offers.append((index, now))
+
+    def note_release(self, index: int, now: float) -> None:
+        """Times the last offer that this answers. The store goes on working meanwhile, so it offers that much more."""
+        offered_at = None
+        while self._offers and self._offers[0][0] <= index:
+            offered_at = self._offers.popleft()[1]
+        if offered_at is not None:
+            self._lag_s = _LAG_KEPT * self._lag_s + (1 - _LAG_KEPT) * min(now - offered_at, MOST_LAG_S)
 
     def note(self, weight: int, spent_s: float) -> None:
         """An entry has been applied. One long step says little of the next."""
@@ -43,7 +60,7 @@ class Credit:
 
     def offer(self, world: World) -> tuple[int, bool]:
         """The last index, and whether it will grow without any entry being applied or received."""
-        seconds = min(max(len(world.topology.hosts) / HOSTS_PER_S, LEAST_S), MOST_S)
+        seconds = min(max(len(world.topology.hosts) / HOSTS_PER_S, LEAST_S), MOST_S) + self._lag_s
         room, index = seconds * self._weight / self._spent_s, world.state.index
         if not prefetch.is_ready(world):
             return index, True

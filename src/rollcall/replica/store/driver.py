@@ -47,6 +47,7 @@ from rollcall.replica.store.log_watch import LogWatch
 from rollcall.replica.store.pages import HugePages, provide_for
 from rollcall.replica.store.restoring import Restoring
 from rollcall.replica.store.steps import StepWatch, lasting
+from rollcall.replica.store.waits import Wait, Waits
 
 logger = structlog.get_logger()
 
@@ -93,7 +94,7 @@ class Driver:
         self._log: Link[log.ToStore] = Link(log.ToStore, 1 << 30, self._from_log, on_close=self._log_closed)
         self._inlet = Inlet(self._log, self._from_log)
         self._feeds = Feeds(self.node, self._from_front, config.credentials)
-        self._inbox, self._credit = Inbox(), Credit()
+        self._inbox, self._credit, self._waits = Inbox(), Credit(), Waits()
         self._told, self._indexing, self._giving_way = log.Applied(0), False, False
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring, self._kept = Restoring(config.data), Kept(config.data)
@@ -156,11 +157,13 @@ class Driver:
         node = self.node
         if node.world.spoiled:
             return
+        self._waits.begin(None)
         if not self._giving_way:
             with lasting():
                 self._take_in(until=time.monotonic() + TURN_S)
         self._respond()
         world = node.world
+        self._waits.begin(self._wait())
         if self._giving_way:
             return
         if node.reads_due or world.cover.behind:
@@ -173,6 +176,14 @@ class Driver:
             self._give_way(PASSES)
         elif (self._inbox.due or self._indexing) and not self._poll:
             self._poll = self.loop.call_later(POLL_S, self._polled)
+
+    def _wait(self) -> Wait | None:
+        """Returns what keeps the next entry from being applied, if anything."""
+        if not self._inbox:
+            return "log"
+        if not prefetch.is_ready(self.node.world):
+            return "indexing"
+        return None if self._inbox.due else "release"
 
     def _give_way(self, passes: int) -> None:
         """Or else each of a read's own passes would wait for a whole turn."""
@@ -232,6 +243,8 @@ class Driver:
         if progress.index != self._told.index or (ready != self._told.ready and not 0 < ready <= self._inbox.released):
             self._log.send(progress)
             self._told = progress
+            if progress.ready > self._inbox.released:
+                self._credit.note_offer(progress.ready, time.monotonic())
 
     def _from_log(self, link: Link[log.ToStore], message: log.ToStore) -> None:
         self._log_watch.hear()
@@ -241,6 +254,7 @@ class Driver:
             self._guarded(self.node.on_log, message)
         else:
             self._inbox.put(message)
+            self._credit.note_release(self._inbox.released, time.monotonic())
         self._guarded(self._expect, [message])
         self.soon()
 
@@ -265,6 +279,7 @@ class Driver:
                     weight, began = credit.weight(next(iter(self.node.world.expected), None)), time.monotonic()
                     self.node.on_log(message)
                     self._credit.note(weight, time.monotonic() - began)
+                    self._waits.note_applied(len(message.entries[0].data))
             decisions, spoken = self.node.world.decisions_at, self.node.world.state.operator.spoken
             if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
                 self._note_index()
@@ -317,6 +332,7 @@ class Driver:
         if now < self._chores_at + CHORES_EVERY_S:
             return
         self._note_index()
+        self._waits.keep_up(node.world.state.index, len(self._inbox))
         self._tell_revoked()
         self._log_watch.ask()
         self._chores_at = now
