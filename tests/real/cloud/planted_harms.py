@@ -15,7 +15,7 @@ from rollcall.model.handback import EMPTY
 from tests.real.cloud.recovery import Operator
 from tests.real.cloud.scene import Scene, processes
 from tests.real.lab.nodes import CommandFailed, wait_for
-from tests.real.lab.openstack import together
+from tests.real.lab.openstack import Cloud, together
 
 DEFAULTS = """[DEFAULT]
 sync_power_state_interval = 600
@@ -62,14 +62,28 @@ HARMS = {
     ),
 }
 TABLES = "nova.instances", "nova.migrations", "cinder.volumes", "cinder.workers"
+WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
+
+
+def configure(cloud, node, project, settings):
+    with cloud._config(node, project).open("a") as file:
+        file.write(settings)
+
+
+@pytest.fixture(scope="module")
+def cloud():
+    cloud = Cloud()
+    if cloud.driver.name == "ovs":
+        cloud.daemons.append((cloud.network, "neutron-l3-agent"))
+        for node in (cloud.controller, cloud.network):
+            configure(cloud, node, "neutron", WITH_ROUTERS)
+    cloud.install()
+    return cloud
 
 
 @pytest.fixture(scope="module")
 def scene(cloud):
     cloud.add_hypervisor("hv3", 13)
-    if cloud.driver.name == "ovs":
-        cloud.daemons.append((cloud.network, "neutron-l3-agent"))
-        cloud.restart(cloud.daemons[-1])
     scene = Scene(cloud)
     scene.image, scene.flavor = scene.create_image(), scene.create_flavor("tiny", 64)
     scene.blue = scene.create_network("blue", "198.51.100.0/27")
@@ -79,8 +93,7 @@ def scene(cloud):
     cloud.api.call("PUT", "network", f"/routers/{router}/add_router_interface", {"subnet_id": subnet["id"]})
     scene.create_volume("data")
     for node in cloud.hypervisors.values():
-        with (node.folder / "nova.conf").open("a") as file:
-            file.write(DEFAULTS)
+        configure(cloud, node, "nova", DEFAULTS)
     cloud.database.dump(scene.dump, *cloud.lost_databases)
     return scene
 
