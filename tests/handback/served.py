@@ -15,6 +15,7 @@ class Plane:
     def __init__(self):
         self.closed, self.silent, self.requested, self.questions = set(), set(), set(), []
         self.is_down, self.has_started, self.windows = False, True, []
+        self.meant = set()  # The VMs that a request was meant to leave otherwise.
         self.harms, self.occupied, self.done, self.needs_start = {}, set(), set(), set()  # Of hosts.
 
     def _reach(self):
@@ -52,7 +53,7 @@ class Plane:
         self._reach()
         self.questions += duties.questions
         self.windows += map(duties.within_s, duties.questions)
-        return {each.id for each in duties.questions if self.requested.intersection(each.vms)}
+        return {each.id for each in duties.questions if (self.meant if each.lasts else self.requested) & {*each.vms}}
 
 
 class Served(Incident):

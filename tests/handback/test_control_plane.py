@@ -138,10 +138,50 @@ def test_a_request_excuses_nothing_of_another_vm(desk):
 
 def test_a_batch_passes_with_what_a_deletion_takes_along(desk):
     desk.tell("hv00", doomed := vm("doomed", "hv00", ip="10.0.0.7", volume="data"))
-    desk.plane.requested = {"doomed"}
+    desk.plane.requested = desk.plane.meant = {"doomed"}
     desk.tell(watching(desk), removed=doomed, why="deleted")
     assert desk.finish().stage == "open"
     assert {each.table for each in desk.plane.questions} == {"vms", "ports", "ips", "attachments"}
+
+
+def rebuilt(before, fault):
+    """Returns a VM's rows as a daemon builds them from a record with this fault."""
+    (row,), (port,) = before["vms"], before["ports"]
+    return (
+        before
+        | {
+            "none": {},
+            "name": {"vms": [(*row[:2], "renamed", *row[3:])]},
+            "memory": {"vms": [(*row[:5], "64", *row[6:])]},
+            "mac": {"ports": [(*port[:4], "02:00:00:00:00:99", port[5])]},
+            "volume": {"attachments": []},
+        }[fault]
+    )
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("fault", ["none", "name", "memory", "mac", "volume"])
+def test_a_reboot_excuses_only_a_vm_that_comes_back_as_it_was(desk, fault, restarts):
+    before = vm("web", "hv00", ip="10.0.0.7", volume="data")
+    before["ports"] = [(*port[:4], "02:00:00:00:00:01", port[5]) for port in before["ports"]]
+    desk.tell("hv00", before)
+    desk.plane.requested = {"web"}
+    desk.tell(watching(desk), removed=before, why="deleted")
+    desk.work(4)
+    desk.tell("hv00", rebuilt(before, fault))
+    desk.work(4)
+    if restarts:
+        desk.restart()
+    stop = desk.finish().stop
+    said = {"memory": "-> 64", "mac": "-> 02:00:00:00:00:99", "volume": "attachment data web: is gone"}
+    assert [said[fault] in each for each in stop.evidence] == [True] if fault in said else not stop
+
+
+def test_a_resize_may_leave_it_otherwise(desk):
+    desk.tell("hv00", before := vm("web", "hv00"))
+    desk.plane.requested = desk.plane.meant = {"web"}
+    desk.tell(watching(desk), {"vms": rebuilt(before, "memory")["vms"]}, {"vms": before["vms"]})
+    assert desk.finish().stage == "open"
 
 
 @pytest.mark.parametrize("fault", ["command", "plane"])

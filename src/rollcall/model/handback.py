@@ -48,6 +48,7 @@ class Question(View, kw_only=True):
     members: list[str]  # The addresses that have joined or left a group that its firewall names.
     words: str
     since: float = 0  # By the store's clock, when the thing last changed with a cause. No earlier request counts.
+    lasts: bool = False  # Its changes had causes, and it is still not as it was. Was a request meant to leave it so?
 
 
 class Proposal(View, kw_only=True):

@@ -46,9 +46,9 @@ def batch(lane="hypervisor", **daemons):
     return SimpleNamespace(lane=lane, number=1, has_server=False, daemons={h: d.split() for h, d in daemons.items()})
 
 
-def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True):
+def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True, lasts=False):
     about = {"table": table, "row": row, "change": change, "fields": [*fields], "members": [*members], "vms": [*vms]}
-    question = Question(id="q", index=1, host="hv1", words="", **about)
+    question = Question(id="q", index=1, host="hv1", words="", lasts=lasts, **about)
     duties = SimpleNamespace(questions=[question], changes_age_s=1500, oldest_request_s=1500, is_released=is_released)
     duties.within_s = lambda _: 100
     return bool(plane.asked_for(duties))
@@ -114,6 +114,47 @@ def test_a_reboot_does_not_excuse_the_destruction_of_a_guest_that_is_wrongly_del
     assert not is_excused(plane, "vms", {"vm": vm}, change="gone", vms=[vm])
     run(server, f"UPDATE nova_api.instance_mappings SET queued_for_delete = 1 WHERE instance_uuid = '{vm}'")
     assert is_excused(plane, "vms", {"vm": vm}, change="gone", vms=[vm])
+
+
+@pytest.mark.parametrize(
+    ("action", "table", "change", "is_meant"),
+    [
+        *((each, "vms", "changed", each == "resize") for each in ("reboot", "start", "rebuild", "migrate", "resize")),
+        *((each, "vms", "gone", each != "reboot") for each in ("reboot", "live-migration", "shelve", "rebuild")),
+        *((each, "attachments", "gone", False) for each in ("reboot", "resize", "rebuild", "attach_volume")),
+        *((each, "attachments", "gone", True) for each in ("detach_volume", "swap_volume", "rescue")),
+        *((each, "ports", "created", each == "attach_interface") for each in ("reboot", "attach_interface")),
+        ("reboot", "ports", "changed", False),
+    ],
+)
+def test_what_nova_builds_from_a_record_stays_excused_only_if_it_was_asked_for(
+    server, plane, action, table, change, is_meant
+):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
+    run(server, ACTED(f"'{action}', 'ana', UTC_TIMESTAMP()").format(vm=vm))
+    row, fields = {"vm": vm, "port": "p", "volume": "v", "power": "running"}, ["ram_mb"] * (change == "changed")
+    found = [
+        is_excused(plane, table, row, change=change, fields=fields, vms=[vm], lasts=each) for each in (False, True)
+    ]
+    assert found == [True, is_meant]
+
+
+@pytest.mark.parametrize(
+    ("edit", "table", "field"),
+    [
+        ("UPDATE portsecuritybindings SET port_security_enabled = 0 WHERE port_id = '{port}'", "ports", "exact_pairs"),
+        ("INSERT INTO qos_network_policy_bindings VALUES ('gold', '{network}')", "ports", "qos"),
+        ("INSERT INTO trunks (id, port_id, standard_attr_id) VALUES ('t', '{port}', 0)", "ports", "features"),
+        ("INSERT INTO allowedaddresspairs VALUES ('{port}', 'fa:16:3e:00:00:01', '192.0.2.9')", "subnets", "kept_back"),
+    ],
+)
+def test_an_edit_of_neutrons_excuses_the_attributes_that_follow_from_it(server, plane, edit, table, field):
+    port, network = first(server, ["id", "network_id"], "neutron.ports WHERE device_owner LIKE 'compute:%'")
+    row = {"network": network} | ({"port": port, "vm": "v"} if table == "ports" else {})
+    assert not is_excused(plane, table, row, fields=[field])
+    run(server, "USE neutron", "SET foreign_key_checks = 0", edit.format(port=port, network=network))
+    assert is_excused(plane, table, row, fields=[field])
+    assert table == "ports" or not is_excused(plane, table, row, fields=[field, "gateway"])
 
 
 def test_a_record_that_agrees_excuses_only_a_host_that_is_still_held(server, plane):

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from rollcall.openstack.live.databases import LiveDatabases, among
 
-Family = Literal["port", "rules", "address", "member", "network", "volume"]
+Family = Literal["port", "rules", "address", "member", "network", "mentions", "volume"]
 
 
 class _Part(NamedTuple):
@@ -35,17 +35,33 @@ _ALLOCATED = f"ipallocations a JOIN ports p ON p.id = a.port_id AND {_OF_CUSTOME
 _GROUPS = "JOIN securitygroupportbindings b ON b.port_id = a.port_id"
 _OF_ROUTERS = "ipallocations a JOIN routerports r ON r.port_id = a.port_id"
 _RULES = "(SELECT SUM(CRC32(r.id)) FROM securitygrouprules r WHERE r.security_group_id = b.security_group_id)"
+_ADDRESS_GROUPS = (
+    "securitygroupportbindings b JOIN securitygrouprules r ON r.security_group_id = b.security_group_id"
+    " JOIN address_associations g ON g.address_group_id = r.remote_address_group_id"
+)
+_POLICY = "q.policy_id, " + ", ".join(
+    f"(SELECT SUM(CRC32(r.id)) FROM qos_{kind}_rules r WHERE r.qos_policy_id = q.policy_id)"
+    for kind in ("bandwidth_limit", "minimum_bandwidth", "dscp_marking")
+)
+_PAIRS = (
+    "allowedaddresspairs a JOIN ports p ON p.id = a.port_id"
+    " LEFT JOIN ipallocations h ON h.ip_address = a.ip_address AND h.network_id = p.network_id"
+)
+_ROUTERS_PORTS = "routerports r JOIN ports p ON p.id = r.port_id"
 _IS_GONE = "(deleted OR status IN ('deleting', 'deleted', 'error_deleting'))"
 _PARTS: dict[Family, list[_Part]] = {
     "port": [
         _Part("p.id", "mac_address, admin_state_up, device_id", f"(SELECT * FROM ports p WHERE {_OF_CUSTOMERS}) p"),
         _Part("a.port_id", "a.ip_address", _ALLOCATED),
         _Part("port_id", "mac_address, ip_address", "allowedaddresspairs"),
-        _Part("port_id", "policy_id", "qos_port_policy_bindings"),
+        _Part("port_id", "port_security_enabled", "portsecuritybindings"),
+        _Part("q.port_id", _POLICY, "qos_port_policy_bindings q"),
+        _Part("t.port_id", "t.id, s.port_id", "trunks t LEFT JOIN subports s ON s.trunk_id = t.id"),
         _Part("port_id", "trunk_id, segmentation_id", "subports"),
     ],
     "rules": [
         _Part("b.port_id", f"b.security_group_id, {_RULES}", "securitygroupportbindings b"),
+        _Part("b.port_id", "g.address", _ADDRESS_GROUPS),
         _Part("port_id", "port_security_enabled", "portsecuritybindings"),
     ],
     "address": [
@@ -74,6 +90,23 @@ _PARTS: dict[Family, list[_Part]] = {
         _Part("network_id", "id, cidr, gateway_ip, enable_dhcp", "subnets"),
         _Part("s.network_id", "d.address", "subnets s JOIN dnsnameservers d ON d.subnet_id = s.id"),
         _Part("s.network_id", "t.destination, t.nexthop", "subnets s JOIN subnetroutes t ON t.subnet_id = s.id"),
+        _Part("q.network_id", _POLICY, "qos_network_policy_bindings q"),
+    ],
+    # Whatever names a network's address that no port need have.
+    "mentions": [
+        _Part("p.network_id", "a.port_id, a.ip_address, h.port_id", _PAIRS),
+        _Part("p.network_id", "o.port_id, o.opt_value", "extradhcpopts o JOIN ports p ON p.id = o.port_id"),
+        _Part(
+            "p.network_id",
+            "t.destination, t.nexthop",
+            f"{_ROUTERS_PORTS} JOIN routerroutes t ON t.router_id = r.router_id",
+        ),
+        _Part("p.network_id", "p.id", _ROUTERS_PORTS),
+        _Part(
+            "p.network_id",
+            "f.id, f.internal_ip_address",
+            "portforwardings f JOIN ports p ON p.id = f.internal_neutron_port_id",
+        ),
     ],
     "volume": [
         _Part("id", f"size, {_IS_GONE}, status = 'extending', multiattach", "volumes"),

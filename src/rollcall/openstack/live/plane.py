@@ -9,6 +9,7 @@ from rollcall.database.mysql.client import Server as DatabaseServer
 from rollcall.model.errors import Refused
 from rollcall.model.handback import Attempt, Duties, Proposal, Question
 from rollcall.model.machine import ORDERLY, STOPPED_BY
+from rollcall.model.tables import first_part
 from rollcall.openstack.live import requests, scheduling, threats
 from rollcall.openstack.live.databases import COMPUTE, LiveDatabases
 from rollcall.openstack.live.edits import Edits, Family
@@ -17,6 +18,7 @@ from rollcall.openstack.live.heartbeats import Heartbeats
 
 _STATES = {"running": "active", "stopped": "stopped", "paused": "paused"}
 _OF_RULES = {"firewall", "security_groups"}
+_OF_NETWORKS = {"qos"}  # A port has its network's policy, unless it has its own.
 _Record = tuple[Family, tuple[str, str]]
 
 
@@ -88,7 +90,9 @@ class OpenStack:
             if question.row.get(STOPPED_BY) == ORDERLY and server.state == "active" and server.is_untouched:
                 self._ended.add(vm)
                 return True
-        ended = ["stop"] * (not self._ended.isdisjoint(question.vms) and "power" not in question.fields)
+        ended = ["stop"] * (
+            not self._ended.isdisjoint(question.vms) and "power" not in question.fields and not question.lasts
+        )
         actions = (
             *ended,
             *(action for vm in question.vms for action in servers[vm].asked_within(duties.within_s(question))),
@@ -107,7 +111,7 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     own: list[_Record] = [("port", ("", row["port"]))] if "port" in row else []
     if question.table == "ports":
         if question.change != "changed" or fields - _OF_RULES:
-            yield own + [("network", ("", network))] * ("vm" not in row)
+            yield own + [("network", ("", network))] * ("vm" not in row or fields - _OF_RULES == _OF_NETWORKS)
         if fields & _OF_RULES:
             yield [("rules", ("", row["port"]))]
         for address in question.members:
@@ -115,6 +119,7 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     elif question.table == "ips":
         yield [*own, ("address", (network, row["ip"])), ("network", ("", network))]
     elif question.table == "subnets":
-        yield [("network", ("", network))]
+        is_only_kept = question.change == "changed" and all(first_part(name) == "kept_back" for name in fields)
+        yield [("network", ("", network))] + [("mentions", ("", network))] * is_only_kept
     elif question.table in ("volumes", "exports"):
         yield [("volume", ("", row["volume"]))]

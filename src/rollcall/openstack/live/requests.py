@@ -17,6 +17,8 @@ _REBUILDING = {
     *("create", "delete", "restore", "start", "reboot", "rebuild", "evacuate", "rescue", "unrescue", "resume"),
     *("resize", "migrate", "confirmResize", "revertResize", "live-migration", "shelve", "shelveOffload", "unshelve"),
 }
+_IN_PLACE = {"start", "reboot", "resume"}  # These bring it back at once, as it was.
+_RESIZING = {"resize", "revertResize"}
 _POWERS = {"stop": ("stopped",), "suspend": ("stopped",), "pause": ("paused",), "unpause": ("running",)}
 _POWERS_IN_A_COPY = dict.fromkeys(
     ("createImage", "createBackup", "trigger_crash_dump"), ("running", "paused", "stopped")
@@ -76,9 +78,22 @@ def columns_changed(question: Question) -> set[str]:
     return {*COLUMNS[question.table], LINK_DOWN}.intersection(question.fields)
 
 
+def _is_meant(action: str, question: Question) -> bool:
+    """Returns whether such a request leaves the thing so. Any other difference has come from the VM's record."""
+    if question.table == "vms":
+        return action in (_RESIZING if question.change == "changed" else _REBUILDING - _IN_PLACE)
+    if action in ("rescue", "unrescue"):  # A VM in rescue may lack its volumes.
+        return question.table in _OF_VOLUMES and question.change == ("gone" if action == "rescue" else "created")
+    kind = "gone" if action.startswith("detach") else "created"
+    is_that_way = question.change == kind or action in ("swap_volume", "extend_volume", "delete")
+    return is_that_way and (action == "delete" or question.table in (_DEVICES | _CARDS).get(action, ()))
+
+
 def explains(action: str, question: Question) -> bool:
     """Returns whether nova makes such a change of a VM's things when it is asked for this."""
     table, columns = question.table, columns_changed(question)
+    if question.lasts:
+        return _is_meant(action, question)
     if action in _REBUILDING or table in (_DEVICES | _CARDS).get(action, ()):
         return True
     powers = (_POWERS | _POWERS_IN_A_COPY).get(action, ())

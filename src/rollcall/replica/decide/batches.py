@@ -17,7 +17,7 @@ from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.handback import Batch, Release
 from rollcall.replica.rules import handing_back
-from rollcall.replica.rules.batch_watch import OF_GUESTS, Change, Watch
+from rollcall.replica.rules.batch_watch import LASTING_S, OF_GUESTS, Change, Watch
 from rollcall.replica.rules.handing_back import obedient
 from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
@@ -107,6 +107,7 @@ def _watch(world: World, release: Release, lane: str, batch: Batch, watch: Watch
     watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
     watch.follow(world, watched, batch.began)
     final = watch.final(world, release.causes.asked_for)
+    final += watch.outcomes(world, set(batch.watched), release.causes.asked_for, LASTING_S)
     if harm := [each.words for each in causes.unasked_for(release, final)]:
         return stop(world, "something changed while the batch was watched", harm)
     if final and causes.is_overdue(world, release):
@@ -143,6 +144,7 @@ def _unsettled(world: World, release: Release, batch: Batch, watch: Watch) -> li
     others = {host for each in release.batches.values() if each is not batch for host in each.watched}
     others.difference_update(batch.watched)
     passing = [each for each in watch.every(world, release.causes.asked_for) if each.thing.host not in others]
+    passing += watch.outcomes(world, set(batch.watched), release.causes.asked_for, 0)
     return passing + [each for each in watch.final(world, release.causes.asked_for) if each.thing.host in others]
 
 

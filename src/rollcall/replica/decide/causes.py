@@ -13,7 +13,7 @@ _MOST_AT_ONCE = 500
 def unasked_for(release: Release, changes: list[Change]) -> list[Change]:
     """Returns those that the control plane knows no request for, which is all if there is none to ask."""
     denied = release.causes.denied
-    return [each for each in changes if not release.control_plane or denied.get(each.thing.id, 0) >= each.since]
+    return [each for each in changes if not release.control_plane or denied.get(each.id, 0) >= each.since]
 
 
 def is_overdue(world: World, release: Release) -> bool:
@@ -23,8 +23,8 @@ def is_overdue(world: World, release: Release) -> bool:
 
 def ask(world: World, release: Release, lane: str, watch: Watch, changes: list[Change]) -> Ruling | None:
     """Returns the next questions, once the last have been answered."""
-    denied = {each.thing for each in unasked_for(release, changes)}
-    due = [each for each in changes if each.thing not in denied][:_MOST_AT_ONCE]
+    denied = {each.id for each in unasked_for(release, changes)}
+    due = [each for each in changes if each.id not in denied][:_MOST_AT_ONCE]
     if release.causes.questions or not due:
         return None
     return Ruling([effects.CausesAsked([watch.question(world, each, release.causes.asked_for) for each in due], lane)])

@@ -4,6 +4,8 @@ A guest's own things count at once, even if they have changed back. But a starti
 exports down and builds them again, and holding it half way would do the harm. So those count once they have lasted.
 
 A cause is the machine's word that a guest shut itself down, or the control plane's that a customer asked.
+A request may excuse a VM's being taken apart, as a reboot does, and not what is built in its place. So a thing whose
+changes had a cause is asked about once more if it stays otherwise than it was at the beginning.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -57,6 +59,11 @@ class Change:
     old: Row | None
     states: list[_State]
     words: str = ""
+    lasts: bool = False  # `old` is from before the changes that had a cause, and `states` has only the outcome.
+
+    @property
+    def id(self) -> str:
+        return self.thing.id + " lasts" * self.lasts
 
     @property
     def since(self) -> int:
@@ -87,6 +94,7 @@ class Watch:
         self._began = self._checked = began
         self._at_once: dict[Thing, Change] = {}
         self._lasting: dict[Thing, Change] = {}  # Oldest first.
+        self._outcomes: dict[Thing, Change] = {}  # Of the guests' things that have changed with a cause.
         self._comparer = Comparer(began)
 
     def follow(self, world: World, hosts: Collection[str] | None, began: int) -> None:
@@ -101,6 +109,8 @@ class Watch:
                 change = self._at_once.get(thing) or self._lasting.get(thing)
                 change = change or Change(thing, earlier[0].row if earlier else None, [])
                 change.states += states[len(earlier) :]
+                if thing in self._outcomes:
+                    self._outcomes[thing].states = states[-1:]
                 self._judge(world, change)
 
     def final(self, world: World, asked_for: Mapping[str, int]) -> list[Change]:
@@ -115,6 +125,23 @@ class Watch:
         """Returns those too that one may yet put back."""
         return self._without_cause(world, [*self._at_once.values(), *self._lasting.values()], asked_for)
 
+    def outcomes(
+        self, world: World, hosts: Collection[str], asked_for: Mapping[str, int], age_s: float
+    ) -> list[Change]:
+        """Returns what requests have left otherwise on these hosts for so long, unless one was meant to."""
+        found = []
+        for thing, outcome in self._outcomes.items():
+            if thing.host not in hosts or asked_for.get(outcome.id, 0) >= outcome.since or not _is_rebuilt(outcome):
+                continue
+            row = outcome.new or outcome.old or ()
+            of_vms = (Thing(thing.host, "vms", (vm,)) for vm in _vms(world, thing.table, row_fields(thing.table, row)))
+            vms = [self._outcomes[each] for each in of_vms if each != thing and each in self._outcomes]
+            is_settled = all(clock.age_s(world.state, each.since) >= age_s for each in (outcome, *vms))
+            if is_settled and all(each.old and each.new for each in vms):  # Or else it came or went with its VM.
+                outcome.words = self._described(world, thing, outcome.old, outcome.new)
+                found.append(outcome)
+        return found
+
     def net(self, world: World, hosts: Collection[str], asked_for: Mapping[str, int]) -> list[Change]:
         """Returns the guests' things on these hosts that are now otherwise."""
         changes = [each for each in self._at_once.values() if each.thing.host in hosts]
@@ -123,6 +150,10 @@ class Watch:
     def _without_cause(self, world: World, changes: list[Change], asked_for: Mapping[str, int]) -> list[Change]:
         for change in changes:
             if (position := asked_for.get(change.thing.id, 0)) >= change.since:
+                if change.thing.table in OF_GUESTS:
+                    self._outcomes.setdefault(
+                        change.thing, Change(change.thing, change.old, change.states[-1:], lasts=True)
+                    )
                 change.rebase_at(position)
                 self._lasting.pop(change.thing, None)  # What is left of it is younger.
                 self._judge(world, change)
@@ -132,7 +163,7 @@ class Watch:
 
     def _judge(self, world: World, change: Change) -> None:
         """Puts it among the changes that count at once or once they have lasted, or forgets it."""
-        host, table, key = thing = change.thing
+        thing, table = change.thing, change.thing.table
         others = _others(change)
         if table == "vms" and others and _shut_itself_down(change.old, others[0].row):
             change.rebase(change.states.index(others[0]) + 1)
@@ -140,14 +171,21 @@ class Watch:
         if position := _went_with_a_guest(world, change, others):
             change.rebase_at(position)
             return self._judge(world, change)
-        what = self._in_words(world, table, change.old, [*others, change.states[-1]][0].row) if change.states else ""
-        change.words = f"{host}: {table.removesuffix('s')} {' '.join(key).strip()}: {what}"[:_MAX_WORDS]
+        shown = [*others, *change.states[-1:]]
+        what = change.words = self._described(world, thing, change.old, shown[0].row) if shown else ""
         for kept, belongs in ((self._at_once, others), (self._lasting, what and not others)):
             if belongs:
                 kept[thing] = change
             else:
                 kept.pop(thing, None)
         return None
+
+    def _described(self, world: World, thing: Thing, old: Row | None, new: Row | None) -> str:
+        """Returns the difference with the thing's name, or nothing if it is none."""
+        what = self._in_words(world, thing.table, old, new)
+        return (
+            what and f"{thing.host}: {thing.table.removesuffix('s')} {' '.join(thing.key).strip()}: {what}"[:_MAX_WORDS]
+        )
 
     def _in_words(self, world: World, table: str, old: Row | None, new: Row | None) -> str:
         """Returns the difference, or nothing if it is none."""
@@ -164,9 +202,9 @@ class Watch:
         rules = rules if len(rules) <= _MAX_MEMBERS else {""}  # So many are a change of the firewall itself.
         fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
         # Attributes are read less often, and may trail a request that has ended.
-        spent = asked_for.get(change.thing.id, 0) if change.thing in self._at_once else 0
+        spent = asked_for.get(change.thing.id, 0) if change.thing in self._at_once and not change.lasts else 0
         return Question(
-            id=change.thing.id,
+            id=change.id,
             index=change.states[-1].position,
             host=host,
             table=table,
@@ -179,6 +217,7 @@ class Watch:
             members=sorted(rules - {""}),
             words=change.words,
             since=clock.now(world.state) - clock.age_s(world.state, spent) if spent else 0,
+            lasts=change.lasts,
         )
 
 
@@ -188,12 +227,17 @@ def _others(change: Change) -> list[_State]:
     return [state for state in states if columns(state.row) != columns(change.old)]
 
 
-def _is_otherwise(change: Change) -> bool:
+def _is_rebuilt(change: Change) -> bool:
+    """Returns whether it is now other hardware. A VM may take on its record's name and project at any start."""
+    return _is_otherwise(change, ("name", "project", "power") if change.thing.table == "vms" else ())
+
+
+def _is_otherwise(change: Change, ignored: Collection[str] = ()) -> bool:
     """Returns whether it differs now, in more than a column that the host could not see then or cannot now."""
     table, old, new = change.thing.table, change.old, change.new
     if not (old and new):
         return bool(old or new)
-    unseen = {*blanks.lacking(table, old), *blanks.lacking(table, new)}
+    unseen = {*ignored, *blanks.lacking(table, old), *blanks.lacking(table, new)}
     sides = zip((*COLUMNS[table], LINK_DOWN), columns(old) or (), columns(new) or (), strict=True)
     return any(before != after and name not in unseen for name, before, after in sides)
 
