@@ -19,7 +19,18 @@ It is done in nova's root, as its user and under its own lock, within the signed
 
 **Cost.** Unused images stay for a year, unless someone touches them. A release is refused while the file server does not answer in 6 s.
 
-**What remains.** nova sets back the date of an image that a known VM uses. If all such VMs are then deleted, and a day passes, it erases the image although a VM that the database lacks rests on it.
-That needs a host to stay dark and unrepaired for that long. And no agent acts where no daemon was held on any host of that storage.
+**A second hole.** nova sets back the date of an image that a known VM uses. If all such VMs were then deleted, and a day passed, it erased the image although a dark host's VM that the database lacked rested on it.
+
+| Option | Outcome |
+| --- | --- |
+| An immutable flag, or another owner in a sticky folder | Dropped. NFS has no such flag, nova's own `utime` would fail, and nothing would set either back |
+| A hard link elsewhere | Dropped. It keeps the data but not the name, so the guest's next start fails |
+| Read every folder's disk for its base | Dropped. Each of 4,000 agents would open 120,000 files |
+| **Date the images anew every ten minutes, while an entry in `compute_nodes` is still ahead** | Built. nova's shortest age is an hour. The entry is the hold's own mark, and ends when its host is back |
+
+So a scan does write to a machine now, but only dates of files, and only where a signed hold has left its mark. Any agent of that storage with a guest of nova's will do.
+On local storage there is no dark host. There the hand-back [keeps a host held](../watching-by-evidence.md) while a guest that rests on a base has no record on it.
+
+**What remains.** Nothing renews the dates once every agent of that storage has been removed. And no agent acts where no daemon was held on any host of it.
 
 **Tests.** tests/real/machines/test_image_cache.py runs nova's own task beside a held stand-in, with only its query replaced.

@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import json
 import os
+import sys
 import time
 from pathlib import Path
 
@@ -32,8 +33,8 @@ def age(root, *hosts):
         os.chown(path, NOVA, NOVA)
 
 
-def left_by_nova(node):
-    node.run("/usr/bin/python3", "-I", Path(__file__).with_name("cache_task.py"), INSTANCES, "hv2,of-a-dark-host")
+def left_by_nova(node, known=("hv2,of-a-dark-host",)):
+    node.run("/usr/bin/python3", "-I", Path(__file__).with_name("cache_task.py"), INSTANCES, *known)
     return {image for image, name in IMAGES.items() if node.path(f"{INSTANCES}/_base/{name}").exists()}
 
 
@@ -56,6 +57,28 @@ def test_nova_keeps_the_images_of_hosts_that_stay_held_or_dark(bare, agent, acti
     assert left_by_nova(bare) == IMAGES.keys()
     users, now = json.loads((root / "compute_nodes").read_text()), time.time()
     assert users["hv1"] <= now < users["hv2"] and (root / "_base" / IMAGES["of-a-dark-host"]).stat().st_mtime <= now
+
+
+def renew(node):
+    tick = "from rollcall.agent.machines.hypervisor.image_cache import Renewal; Renewal().tick()"
+    node.run(sys.executable, "-c", f"{tick}; import threading; [each.join() for each in threading.enumerate()[1:]]")
+
+
+def two_days_pass(root):
+    for path in (root / "_base").iterdir():
+        os.utime(path, (then := path.stat().st_mtime - 2 * 86_400, then))
+
+
+def test_also_one_whose_last_user_that_nova_knows_is_deleted_until_the_dark_host_is_back(bare, agent):
+    age(root := bare.path(INSTANCES), "hv1", "hv2")
+    agent.act("hold", {}), agent.act("restart", {})
+    for is_back in (False, True):
+        assert left_by_nova(bare, [f"hv1,{image}" for image in IMAGES]) == IMAGES.keys()
+        if is_back:
+            (root / "compute_nodes").write_text(json.dumps(dict.fromkeys(("hv1", "hv2"), time.time())))
+        renew(bare)
+        two_days_pass(root)
+        assert left_by_nova(bare, []) == (set() if is_back else IMAGES.keys())
 
 
 def test_also_in_a_container_under_novas_own_user(bare):

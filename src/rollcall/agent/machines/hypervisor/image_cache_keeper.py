@@ -1,5 +1,6 @@
 """Keeps nova from erasing base images on shared storage: see `image_cache`. Its arguments are nova's process, its
-folder of instances, the name of the cache in it, and `shared` if that is on a file server.
+folder of instances, the name of the cache in it, and `shared` if that is on a file server. With `renew` instead, it
+dates only the images, and only while some host has yet to run nova's task again.
 
 It is a program of its own, because a dead file server can hold it for ever, and because it acts as nova or a file's
 owner: a server may give root no rights, and a file of root's would shut nova out.
@@ -16,6 +17,7 @@ import time
 
 _USERS, _LOCK = "compute_nodes", "locks/nova-storage-registry-lock"
 _AHEAD_S = 365 * 86_400
+_SKEW_S = 86_400  # No host's clock is so far ahead.
 
 
 def _become(user: int, group: int) -> None:
@@ -58,9 +60,11 @@ def main(pid: str, instances: str, cache: str, kind: str) -> None:
         images = {each.path: each.stat() for each in os.scandir(cache) if each.is_file()}
     except FileNotFoundError:
         return
-    if kind != "shared" and len(_users()) < 2:  # A host may itself serve its folder to others.
+    if kind == "renew" and all(at < time.time() + _SKEW_S for at in _users().values()):
         return
-    users = os.stat(_USERS) if os.path.exists(_USERS) else None
+    if kind == "local" and len(_users()) < 2:  # A host may itself serve its folder to others.
+        return
+    users = os.stat(_USERS) if os.path.exists(_USERS) and kind != "renew" else None
     for path, found in images.items():
         if found.st_mtime < enough:
             _become(found.st_uid, found.st_gid)

@@ -13,6 +13,7 @@ from rollcall.agent.machines.hypervisor import (
     autodestroy,
     departures,
     disks,
+    image_cache,
     logbook,
     neighbours,
     networks,
@@ -57,6 +58,7 @@ class Hypervisor(Source):
         self._actions = Actions(described, self._surveyor, state)
         self._folders = Folders()
         self._resizes = Resizes()
+        self._renewal = image_cache.Renewal()
         self._kept = Kept(described.networks)
         self._watch: Watch | None = None
         self._previous: dict[str, Tables] | None = None  # By domain UUID.
@@ -94,6 +96,8 @@ class Hypervisor(Source):
         reading = Reading(self._host)
         look = self._look(reading)
         domains = look.domains + self._as_domains(look.strays)
+        if any(domain.manager == "nova" for domain in domains):
+            self._renewal.tick()
         around = self._surveyor.survey(domains)
         heard = list(neighbours.read(self._described.timeout_s, with_routes=bool(self._described.networks)))
         around.neighbours, around.layouts = neighbours.by_mac(heard), look.layouts
