@@ -96,7 +96,7 @@ def test_a_host_on_which_harm_is_foreseen_stays_held_and_the_others_go_on(incide
 
 
 @pytest.mark.parametrize("lasts", [True, False])
-def test_a_harm_that_is_foreseen_during_the_watch_stops_every_lane_if_it_lasts(incident, lasts):
+def test_a_harm_that_is_foreseen_during_the_watch_stops_it_if_it_lasts(incident, lasts):
     desk = incident(2, OTHERS)
     desk.plane.done = set()
     begin(desk)
@@ -106,20 +106,29 @@ def test_a_harm_that_is_foreseen_during_the_watch_stops_every_lane_if_it_lasts(i
     assert not desk.progress.released
     if lasts:
         assert desk.finish().stop.evidence == ["hv00: its daemon is stopping a guest"]
-        assert desk.held == set(desk.daemons) and not desk.progress.unheld
+        assert desk.daemons.keys() - desk.held == {"st1", "sw1"} and not desk.progress.unheld
     else:
         desk.plane.harms, desk.plane.done = {}, set(desk.daemons)
         assert desk.finish().stage == "open"
 
 
-def test_a_change_still_stops_it(incident):
-    desk = incident(2, OTHERS)
-    desk.plane.done = {"st1"}
+@pytest.mark.parametrize("also", [False, True])
+def test_a_change_holds_its_own_batch_at_once_and_neutrons_server_ends_its_watch(incident, also):
+    desk = incident(2, {"sw1": "neutron-server"})
+    desk.plane.done = set()
     begin(desk)
-    desk.work_until(lambda progress: "st2" in progress.batch)
+    desk.work(20)
     desk.stop_vm("hv00")
-    assert desk.finish().stop.evidence == ["hv00: vm on-hv00: power running -> stopped"]
-    assert desk.daemons.keys() - desk.held == {"st1"}
+    desk.work(10)
+    assert desk.held == {"hv00", "hv01"} and desk.progress.stopping and not desk.progress.stop
+    changed = ["hv00", "hv01"] if also else ["hv00"]
+    if also:
+        desk.stop_vm("hv01")
+    assert desk.finish().stop.evidence == [f"{host}: vm on-{host}: power running -> stopped" for host in changed]
+    assert desk.held == desk.plane.closed == {"hv00", "hv01"} | ({"sw1"} if also else set())
+    desk.plane.done = set(desk.daemons)
+    desk.release(control_plane="script", by_evidence=True, despite=desk.progress.stop.index)
+    assert desk.finish().stage == "open" and not desk.held
 
 
 def test_hosts_pass_while_the_control_plane_starts_but_none_is_used_nor_released_if_it_needs_that(incident):

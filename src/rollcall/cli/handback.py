@@ -320,6 +320,8 @@ class _Lines:
             if "" not in progress.lanes:
                 line = f"Watching batches: {', '.join(f'{lane} {n:,}' for lane, n in sorted(progress.lanes.items()))}."
             line += f" Passed: {progress.released:,}. To come: {progress.waiting:,}."
+        if stop := progress.stopping:
+            line = f"A batch is held again: {stop.why}. {stop.evidence[0]}. The other roles' batches end their watch."
         if line != self._last:
             say(line, stderr=True)
         self._last = line

@@ -115,6 +115,7 @@ class HandBack(View, kw_only=True):
     duties: Duties | None = None
     control_plane: str = ""  # The kind that leaves hosts out for this hand-back, or for the last one.
     lanes: dict[str, int] = msgspec.field(default_factory=dict)  # The size of each one's batch.
+    stopping: Stop | None = None  # One lane's, while the others end their watch.
 
 
 class Change(View, kw_only=True):

@@ -9,6 +9,8 @@ the lanes go side by side, it must clear each batch beforehand, and its word on 
 """
 
 from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable
+from functools import partial
 
 from rollcall.model.machine import RESTARTING
 from rollcall.replica.decide import causes, lanes
@@ -45,13 +47,22 @@ def advance(world: World, watches: Watches) -> Ruling | None:
         return None
     is_signed = handing_back.is_signed(world, release)
     if release.stop:
-        return _hold_again(world, release) if is_signed else None
+        return _hold_again(world, release.batches.values()) if is_signed else None
     if not is_signed:
-        return stop(world, "the store was restored, or has a new generation", ["So the signature can hold nothing."])
+        return _stop_all(
+            world, "the store was restored, or has a new generation", ["So the signature can hold nothing."]
+        )
     for lane, batch in release.batches.items():
-        if ruling := _watch(world, release, lane, batch, watches.batches[lane]):
+        ruling = (
+            _hold_again(world, [batch]) if batch.stop else _watch(world, release, lane, batch, watches.batches[lane])
+        )
+        if ruling:
             return ruling
-    return _next_batch(world, release, watches)
+    if not (stops := release.stops):
+        return _next_batch(world, release, watches)
+    if len(stops) < len(release.batches) or (release.to_open and clock.now(world.state) < release.since + PATIENCE_S):
+        return None
+    return Ruling([effects.ReleaseStopped(stops[0].why, [line for each in stops for line in each.evidence])])
 
 
 def _next_batch(world: World, release: Release, watches: Watches) -> Ruling | None:
@@ -105,29 +116,30 @@ def to_standby(world: World) -> list[Effect]:
 
 def _watch(world: World, release: Release, lane: str, batch: Batch, watch: Watch) -> Ruling | None:
     watched, waited_s = handing_back.watched(world, batch), clock.now(world.state) - batch.since
+    halt = partial(stop, world, release, lane)
     watch.follow(world, watched, batch.began)
-    final = watch.final(world, release.causes.asked_for)
+    final = _own(release, batch, watch.final(world, release.causes.asked_for))
     final += watch.outcomes(world, set(batch.watched), release.causes.asked_for, LASTING_S)
     if harm := [each.words for each in causes.unasked_for(release, final)]:
-        return stop(world, "something changed while the batch was watched", harm)
+        return halt("something changed while the batch was watched", harm)
     if final and causes.is_overdue(world, release):
-        return stop(world, "something changed, and the control plane has not said why", [each.words for each in final])
+        return halt("something changed, and the control plane has not said why", [each.words for each in final])
     changes = _unsettled(world, release, batch, watch) if batch.called else final
     if asking := causes.ask(world, release, lane, watch, changes):
         return asking
     if batch.failed:
-        return stop(world, "a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
+        return halt("a host did not release its daemons", [f"{h}: {why}" for h, why in batch.failed.items()])
     if not batch.is_running:
         if due := [source for source in _idle(world, batch) if source.host not in batch.released]:
             return _order(world, due, holds=False)
-        return _once(world, _not_running(world, batch), waited_s, effects.BatchRan(lane))
+        return _once(halt, _not_running(world, batch), waited_s, effects.BatchRan(lane))
     if ended := _not_running(world, batch):
         if batch.restarts >= MOST_RESTARTS:
-            return stop(world, "the batch's daemons keep ending", ended)
+            return halt("the batch's daemons keep ending", ended)
         return Ruling([effects.BatchInterrupted(lane)])
     if _awaits_word(release, batch):
         why = ["Its daemons have not reported to it, or `rollcall handback` no longer runs."]
-        return stop(world, "the control plane has not vouched for the batch", why) if waited_s > START_S else None
+        return halt("the control plane has not vouched for the batch", why) if waited_s > START_S else None
     if not batch.called:
         is_over = batch.is_done or waited_s >= release.watch_s + _TICK_S
         return Ruling([effects.BatchCalled(watched, lane)]) if is_over else None
@@ -136,16 +148,20 @@ def _watch(world: World, release: Release, lane: str, batch: Batch, watch: Watch
     if watched is None and not world.cover.progress().answered(batch.called - 1):
         silent.append("not every host has answered the roll call")
     record = effects.Audited("decision", "store", f"Released the daemons of {', '.join(batch.hosts)}")
-    return _once(world, silent or [each.words for each in changes], waited_s, effects.BatchPassed(lane), record)
+    return _once(halt, silent or [each.words for each in changes], waited_s, effects.BatchPassed(lane), record)
 
 
 def _unsettled(world: World, release: Release, batch: Batch, watch: Watch) -> list[Change]:
-    """Returns its changes, but for those that another lane's starting daemons may yet put back."""
-    others = {host for each in release.batches.values() if each is not batch for host in each.watched}
-    others.difference_update(batch.watched)
-    passing = [each for each in watch.every(world, release.causes.asked_for) if each.thing.host not in others]
-    passing += watch.outcomes(world, set(batch.watched), release.causes.asked_for, 0)
-    return passing + [each for each in watch.final(world, release.causes.asked_for) if each.thing.host in others]
+    """Returns all that keeps it from passing."""
+    asked_for = release.causes.asked_for
+    return _own(release, batch, watch.every(world, asked_for)) + watch.outcomes(world, {*batch.watched}, asked_for, 0)
+
+
+def _own(release: Release, batch: Batch, changes: list[Change]) -> list[Change]:
+    """Returns those that no other lane is watching. neutron's server has every host under its watch."""
+    others = (other for other in release.batches.values() if changes and other is not batch)
+    began = {host: other.began for other in others for host in {*other.watched}.difference(batch.watched)}
+    return [each for each in changes if each.since <= began.get(each.thing.host, each.since)]
 
 
 def _awaits_word(release: Release, batch: Batch) -> bool:
@@ -154,10 +170,12 @@ def _awaits_word(release: Release, batch: Batch) -> bool:
     return bool(release.control_plane and release.watch_s and not is_vouched)
 
 
-def _once(world: World, lacking: list[str], waited_s: float, *then: Effect) -> Ruling | None:
+def _once(
+    halt: Callable[[str, list[str]], Ruling], lacking: list[str], waited_s: float, *then: Effect
+) -> Ruling | None:
     if not lacking:
         return Ruling(list(then))
-    return stop(world, "the batch is not seen to be in order", lacking) if waited_s > PATIENCE_S else None
+    return halt("the batch is not seen to be in order", lacking) if waited_s > PATIENCE_S else None
 
 
 def _has_answered(world: World, host: str, called: int) -> bool:
@@ -187,24 +205,34 @@ def _order(world: World, sources: list[Source], *, holds: bool) -> Ruling:
     return Ruling([effects.DaemonsOrdered([source.id for source in sources], holds)], hosts=present)
 
 
-def _hold_again(world: World, release: Release) -> Ruling | None:
+def _hold_again(world: World, batches: Iterable[Batch]) -> Ruling | None:
     """For as long as the stop stands, since a supervisor may start a daemon late, and a silent host may return."""
     before = clock.now(world.state) - HOLD_AGAIN_S
-    batches = release.batches.values()
     idle = ((source, batch.held_at.get(source.host)) for batch in batches for source in _idle(world, batch))
     due = [source for source, at in idle if at is None or (source.legacy and at < before)]
     return _order(world, due, holds=True) if due else None
 
 
-def recall(world: World) -> list[Effect]:
+def recall(world: World, hosts: Collection[str] | None = None) -> list[Effect]:
     """A new session drops the orders that an agent has not begun."""
-    sources = world.state.fleet.sources.values()
+    sources = (each for each in world.state.fleet.sources.values() if hosts is None or each.host in hosts)
     busy = (each for each in sources if any(task.session == each.session for task in each.tasks))
     return [effects.SessionEnded(source.id, source.session) for source in busy]
 
 
-def stop(world: World, why: str, evidence: list[str]) -> Ruling:
-    """Returns the end of the release, after which every lane's batch is held again."""
-    evidence = evidence[:MAX_EVIDENCE]
-    record = effects.Audited("decision", "store", f"Stopped the hand-back: {why}", "; ".join(evidence))
-    return Ruling([effects.ReleaseStopped(why, evidence), *recall(world), record])
+def stop(world: World, release: Release, lane: str, why: str, evidence: list[str]) -> Ruling:
+    """Holds this lane's batch again. The others end their watch, since to hold neutron's server is an outage."""
+    if len(release.batches) == 1 and not release.to_open:
+        return _stop_all(world, why, evidence)
+    stopped = effects.BatchStopped(lane, why, evidence[:MAX_EVIDENCE])
+    return Ruling([stopped, *recall(world, set(release.batches[lane].hosts)), _record_of_a_stop(why, evidence)])
+
+
+def _stop_all(world: World, why: str, evidence: list[str]) -> Ruling:
+    return Ruling(
+        [effects.ReleaseStopped(why, evidence[:MAX_EVIDENCE]), *recall(world), _record_of_a_stop(why, evidence)]
+    )
+
+
+def _record_of_a_stop(why: str, evidence: list[str]) -> Effect:
+    return effects.Audited("decision", "store", f"Stopped the hand-back: {why}", "; ".join(evidence[:MAX_EVIDENCE]))

@@ -498,6 +498,14 @@ class BatchCalled(Message, frozen=True):
     lane: str = ""
 
 
+class BatchStopped(Message, frozen=True):
+    """It is held again. No further batch begins, and the release stops once the other lanes' have ended."""
+
+    lane: str
+    why: str
+    evidence: list[str]
+
+
 class BatchPassed(Message, frozen=True):
     lane: str = ""
 
@@ -526,7 +534,7 @@ class IncidentEnded(Message, frozen=True):
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
 OfReleases = ReleaseBegan | HostsKept | ReleaseStopped | ReleaseEnded
 OfControlPlanes = ControlPlaneJoined | SchedulingSet | CausesAsked | CausesAnswered | DaemonsVouched
-OfLanes = LanesLaid | BatchProposed | ProposalAnswered
+OfLanes = LanesLaid | BatchStopped | BatchProposed | ProposalAnswered
 OfReturns = HandedBack | JobsEnded | IncidentEnded
 OfHandBacks = ProvisioningClosed | ProvisioningReopened | OfReleases | OfBatches | OfControlPlanes | OfLanes | OfReturns
 

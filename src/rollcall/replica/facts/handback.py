@@ -22,6 +22,7 @@ class Batch(msgspec.Struct):
     at_work: bool = False  # By the control plane's word, in this attempt.
     is_steady: bool = False  # Likewise, until the end of its watch.
     is_done: bool = False  # Likewise, its daemons have done their first round.
+    stop: Stop | None = None  # While other lanes go on.
 
 
 class Proposal(msgspec.Struct):
@@ -82,6 +83,11 @@ class Release(msgspec.Struct):
     def watched_hosts(self) -> list[str]:
         """Those of every lane's batch."""
         return [host for batch in self.batches.values() for host in batch.hosts]
+
+    @property
+    def stops(self) -> list[Stop]:
+        """Those of single batches, oldest first."""
+        return sorted((batch.stop for batch in self.batches.values() if batch.stop), key=lambda stop: stop.index)
 
     def batch_of(self, host: str) -> Batch | None:
         """Returns the batch under way that has this host."""

@@ -68,7 +68,7 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
                     batch.held_at |= {source.host: now} if holds else {}
         case effects.BatchRan(lane) | effects.BatchInterrupted(lane) | effects.BatchPassed(lane):
             _of_a_batch(facts, release, lane, effect)
-        case effects.BatchCalled(lane=lane) | effects.DaemonsVouched(lane=lane):
+        case effects.BatchCalled(lane=lane) | effects.DaemonsVouched(lane=lane) | effects.BatchStopped(lane):
             _of_a_batch(facts, release, lane, effect)
         case effects.ReleaseStopped(why, evidence):
             release.stop = Stop(index=state.index, why=why, evidence=evidence)
@@ -101,6 +101,9 @@ def _of_a_batch(facts: Facts, release: Release, lane: str, effect: effects.OfHan
         case effects.BatchCalled(watched):
             batch.called, batch.since = state.index, now
             sessions.call(facts, watched)
+        case effects.BatchStopped(_, why, evidence):
+            batch.stop, release.proposals = Stop(index=state.index, why=why, evidence=evidence), {}
+            release.causes.questions *= release.causes.lane != lane
         case effects.BatchPassed():
             release.causes.questions *= release.causes.lane != lane
             release.since, back.released = now, back.released.union(release.batches.pop(lane).hosts)

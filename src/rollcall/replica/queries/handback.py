@@ -54,7 +54,7 @@ def _attempt(world: World, lane: str, batch: Batch) -> Attempt:
 def _duties(world: World, release: Release) -> Duties:
     back, now, goes_on = world.state.handback, clock.now(world.state), not release.stop
     watched = release.batches.items() if goes_on and release.watch_s else ()
-    attempts = [_attempt(world, lane, batch) for lane, batch in watched if batch.is_running]
+    attempts = [_attempt(world, lane, batch) for lane, batch in watched if batch.is_running and not batch.stop]
     proposals = [
         Proposal(lane=lane, number=each.index, daemons=each.daemons, has_server=lane == "server")
         for lane, each in release.proposals.items()
@@ -148,6 +148,7 @@ def progress(world: World) -> HandBack:
         acted=back.acted,
         terms=_terms(release) if release else None,
         control_plane=back.control_plane,
+        stopping=next(iter(release.stops), None) if release and not stop else None,
         lanes={lane: len(batch.hosts) for lane, batch in batches.items()},
         duties=_duties(world, release) if release and release.control_plane else None,
     )

@@ -90,10 +90,10 @@ def _hear_of_a_lane(world: World, release: Release, what: requests.ControlPlaneS
         occupied = [host for host in what.occupied if host in proposal.daemons and lane == EMPTY]
         ruling.effects.append(effects.ProposalAnswered(lane, threats, occupied))
         return [f"it foresees {f'harm on {name_some(harms)}' if harms else f'no harm in the next {lane} batch'}"]
-    if not (batch and batch.is_running and batch.attempt == what.number):
+    if not (batch and batch.is_running and batch.attempt == what.number) or batch.stop:
         return []
     if what.daemons == "harmful":
-        ruling.effects += batches.stop(world, "the batch's daemons are about to do harm", harms).effects
+        ruling.effects += batches.stop(world, release, lane, "the batch's daemons are about to do harm", harms).effects
     elif what.daemons in _words_awaited(batch):
         ruling.effects.append(effects.DaemonsVouched(what.daemons, lane, what.lead_s))
     else:

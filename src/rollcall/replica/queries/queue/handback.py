@@ -12,7 +12,7 @@ _FIRST = 10**9  # As a weight. Nothing else matters until the hand-back goes on.
 
 
 def handback_items(world: World) -> Iterator[QueueItem]:
-    if (release := world.state.handback.release) and (stop := release.stop):
+    if (release := world.state.handback.release) and (stop := release.stop or next(iter(release.stops), None)):
         title = f"The hand-back has stopped: {stop.why}"
         commands = [*handback.to_hold(world), command("handback")]
         item = make_item("handback-stopped", "", title, stop.evidence, commands)
