@@ -155,7 +155,8 @@ def test_one_that_is_planted_after_the_release_stops_that_batch(cloud, scene, op
 
         with pytest.raises(CommandFailed, match=f"The hand-back has stopped(.|\n)*{scene.vms['victim']}"):
             hand_back(cloud, operator, repair, ["hv1", "hv2"], "--again", meanwhile=plant)
-        assert operator.progress().batch == ["hv1"] and operator.hosts()["hv2"]["fenced"]
+        assert operator.progress().batch == ["hv1"]
+        assert cloud.hypervisors["hv2"].run("pgrep", "--runstates", "T", "--full", "nova-compute")
 
 
 def test_neutrons_agents_start_is_stopped_in_its_first_batch(cloud, scene, operator, repair):

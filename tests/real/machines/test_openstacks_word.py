@@ -88,6 +88,8 @@ def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):
         ("stop:by-nova delete", {}, "gone", True),
         ("stop:long-ago", {}, "changed", False),
         ("stop:spent", {}, "changed", False),
+        ("stop:spent+taken-up", {}, "changed", True),
+        ("stop:long-ago+taken-up", {}, "changed", False),
         ("stop", {}, "gone", False),
         ("stop", {"power": "running"}, "changed", False),
         ("lock attach_volume", {}, "changed", False),
@@ -97,10 +99,13 @@ def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):
 )
 def test_only_a_users_recent_request_for_such_a_change_excuses_it(server, plane, actions, row, change, excused):
     (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
-    for action, _, how in (each.partition(":") for each in actions.split()):
+    for action, _, how in (each.partition(":") for each in actions.removesuffix("+taken-up").split()):
         user, age_s = "NULL" if how == "by-nova" else "'ana'", {"spent": 1000, "long-ago": 2000}.get(how, 10)
         values = f"'{vm}', '{action}', {user}, UTC_TIMESTAMP() - INTERVAL {age_s} SECOND"
         run(server, f"INSERT INTO nova.instance_actions (instance_uuid, action, user_id, created_at) VALUES ({values})")
+    if actions.endswith("+taken-up"):
+        event = "SELECT id, UTC_TIMESTAMP() FROM nova.instance_actions"
+        run(server, f"INSERT INTO nova.instance_actions_events (action_id, created_at) {event}")
     row = {"vm": vm, "power": "stopped"} | row
     assert is_excused(plane, "vms", row, change=change, fields=["power"], vms=[vm]) == excused
 
@@ -155,6 +160,15 @@ def test_an_edit_of_neutrons_excuses_the_attributes_that_follow_from_it(server, 
     run(server, "USE neutron", "SET foreign_key_checks = 0", edit.format(port=port, network=network))
     assert is_excused(plane, table, row, fields=[field])
     assert table == "ports" or not is_excused(plane, table, row, fields=[field, "gateway"])
+
+
+def test_a_routers_new_port_excuses_a_subnet_and_its_gateway_but_no_other_address(server, plane):
+    port, network = first(server, ["id", "network_id"], "neutron.ports")
+    gateway = {"subnet": f"{network}-v4", "ip": "192.0.2.1"}
+    things = ("subnets", {"network": network}), ("ips", gateway), ("ips", gateway | {"port": "p"})
+    assert not any(is_excused(plane, *each, change="created") for each in things)
+    run(server, "SET foreign_key_checks = 0", f"INSERT INTO neutron.routerports VALUES ('edge', '{port}', 'gateway')")
+    assert [is_excused(plane, *each, change="created") for each in things] == [True, True, False]
 
 
 def test_a_record_that_agrees_excuses_only_a_host_that_is_still_held(server, plane):

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from rollcall.openstack.live.databases import LiveDatabases, among
 
-Family = Literal["port", "rules", "address", "member", "network", "mentions", "volume"]
+Family = Literal["port", "rules", "address", "member", "network", "mentions", "routers", "volume"]
 
 
 class _Part(NamedTuple):
@@ -101,13 +101,13 @@ _PARTS: dict[Family, list[_Part]] = {
             "t.destination, t.nexthop",
             f"{_ROUTERS_PORTS} JOIN routerroutes t ON t.router_id = r.router_id",
         ),
-        _Part("p.network_id", "p.id", _ROUTERS_PORTS),
         _Part(
             "p.network_id",
             "f.id, f.internal_ip_address",
             "portforwardings f JOIN ports p ON p.id = f.internal_neutron_port_id",
         ),
     ],
+    "routers": [_Part("p.network_id", "p.id", _ROUTERS_PORTS)],
     "volume": [
         _Part("id", f"size, {_IS_GONE}, status = 'extending', multiattach", "volumes"),
         _Part("volume_id", f"id, {_IS_GONE}", "snapshots"),

@@ -109,6 +109,8 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     row, fields = question.row, set(question.fields)
     network = row.get("network") or row.get("subnet", "").rpartition("-")[0]
     own: list[_Record] = [("port", ("", row["port"]))] if "port" in row else []
+    # OVN knows a subnet with no DHCP, and its gateway, only by a router's port.
+    routers: list[_Record] = [("routers", ("", network))]
     if question.table == "ports":
         if question.change != "changed" or fields - _OF_RULES:
             yield own + [("network", ("", network))] * ("vm" not in row or fields - _OF_RULES == _OF_NETWORKS)
@@ -117,9 +119,13 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
         for address in question.members:
             yield [("rules", ("", row["port"])), ("member", ("", address))]
     elif question.table == "ips":
-        yield [*own, ("address", (network, row["ip"])), ("network", ("", network))]
+        yield [*own, ("address", (network, row["ip"])), ("network", ("", network)), *routers * ("port" not in row)]
     elif question.table == "subnets":
         is_only_kept = question.change == "changed" and all(first_part(name) == "kept_back" for name in fields)
-        yield [("network", ("", network))] + [("mentions", ("", network))] * is_only_kept
+        yield (
+            [("network", ("", network))]
+            + [("mentions", ("", network))] * is_only_kept
+            + routers * (is_only_kept or not fields)
+        )
     elif question.table in ("volumes", "exports"):
         yield [("volume", ("", row["volume"]))]

@@ -53,15 +53,18 @@ def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float
         present.add(vm)
         busy |= {vm} if task else set()
     oldest_s += _SLACK_S
-    idle = "TIMESTAMPDIFF(SECOND, COALESCE(updated_at, created_at, '1970-01-01'), UTC_TIMESTAMP())"
-    source = f"instance_actions WHERE {among('instance_uuid', vms)} ORDER BY id"
-    actions = databases.select("nova", ["instance_uuid", "action", "user_id", idle], source)
+    last = "COALESCE({0}.updated_at, {0}.created_at, '1970-01-01')".format
+    # A nova-compute that takes up a task as it starts adds an event to the last action, and leaves that as it was.
+    times = last("a"), f"(SELECT MAX({last('e')}) FROM instance_actions_events e WHERE action_id = a.id)"
+    ages = (f"TIMESTAMPDIFF(SECOND, {each}, UTC_TIMESTAMP())" for each in times)
+    source = f"instance_actions a WHERE {among('instance_uuid', vms)} ORDER BY id"
+    actions = databases.select("nova", ["instance_uuid", "action", "user_id", *ages], source)
     latest = {row[0]: row for row in actions}
     for row in actions:
-        vm, action, user, idle_s = row
-        if (
-            age_s := 0 if vm in busy and row is latest[vm] and int(idle_s) <= oldest_s else int(idle_s)
-        ) <= within_s + _SLACK_S:
+        vm, action, user, idle_s, event_s = row
+        if (age_s := int(idle_s)) <= oldest_s:
+            age_s = 0 if vm in busy and row is latest[vm] else min(age_s, int(event_s or age_s))
+        if age_s <= within_s + _SLACK_S:
             found[vm].requests = [*found[vm].requests, (action, age_s)] if user else []
             found[vm].is_untouched = False
     for vm in found.keys() - present:  # nova destroys such a guest with no action of its own.
