@@ -162,10 +162,9 @@ def test_one_that_is_planted_after_the_release_stops_that_batch(cloud, scene, op
 def test_neutrons_agents_start_is_stopped_in_its_first_batch(cloud, scene, operator, repair):
     if cloud.driver.name != "ovs":
         pytest.skip("OVN has no such agent")
-    cloud.database.execute("UPDATE neutron.subnets SET enable_dhcp = 0")
-    with pytest.raises(CommandFailed, match=r"The hand-back has stopped(.|\n)*net1: "):
+    cloud.database.execute("UPDATE neutron.networks SET mtu = mtu - 50")
+    with pytest.raises(CommandFailed, match=r"The hand-back has stopped(.|\n)*net1: subnet .*mtu"):
         hand_back(cloud, operator, repair, ["net1"], "--again")
-    cloud.database.execute("UPDATE neutron.subnets SET enable_dhcp = 1")
 
 
 def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, scene, operator, repair):
