@@ -34,6 +34,7 @@ class Forecast:
     harms: dict[str, str] = field(default_factory=dict)  # By host, in words.
     occupied: list[str] = field(default_factory=list)  # Those that may have work to do, even with no guest.
     needs_start: bool = False  # They must wait until `unstarted` gives no reason.
+    waits: list[str] = field(default_factory=list)  # What else they must wait for.
 
 
 class Settling:
@@ -123,7 +124,7 @@ class Liaison:
     def serve(self, duties: Duties) -> None:
         """Does what it can of these. Whatever fails is due again at the next call."""
         steps: list[Callable[[Duties], None]] = [self._await_start, self._schedule, self._answer]
-        steps += [partial(self._clear, each) for each in duties.proposals]
+        steps += [partial(self._clear, each) for each in duties.proposals if self._has_begun]
         for step in steps + [partial(self._vouch, each) for each in duties.attempts]:
             try:
                 step(duties)
@@ -187,7 +188,9 @@ class Liaison:
     def _clear(self, proposal: Proposal, duties: Duties) -> None:
         lane, number = proposal.lane, proposal.number
         found = self._poll(lane, number, partial(self._plane.foresee, duties, proposal, self._client))
-        if found and self._has_begun and not (found.needs_start and self._unstarted):
+        if found and found.waits:
+            self._tell(lane, f"No {lane} is released yet: {found.waits[0]}")
+        if found and (found.harms or not (found.waits or (found.needs_start and self._unstarted))):
             for host, harm in found.harms.items():
                 self._say(f"{host} stays held, as {harm}.")
             about = partial(requests.ControlPlaneSays, release=duties.release, lane=lane, number=number)

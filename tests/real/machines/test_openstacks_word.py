@@ -318,6 +318,16 @@ def test_so_is_a_deletion_that_cinder_would_finish_unasked(server, plane, record
     assert list(plane.foresee(duties(), batch(ceph1="cinder-volume"), None).harms) == ["ceph1"] * is_harm
 
 
+def test_nova_compute_waits_for_a_conductor_but_only_neutrons_agents_for_neutron(server, plane, records):
+    def needs(daemons):
+        found = plane.foresee(duties(), batch(hv2=daemons), store_with({"hv2": {}}))
+        return bool(found.waits), found.needs_start
+
+    assert [needs("nova-compute"), needs("neutron-openvswitch-agent")] == [(True, False), (False, True)]
+    run(server, "UPDATE nova.services SET report_count = report_count + 1 WHERE `binary` = 'nova-conductor'")
+    assert needs("nova-compute") == (False, False)
+
+
 @pytest.fixture
 def done_after(plane, monkeypatch):
     def done_after(attempt):

@@ -43,6 +43,8 @@ class Heartbeats:
         """`neutron` is its API's URL, or empty for those of keystone's catalog."""
         self._databases, self._urls = databases, [neutron] * bool(neutron)
         self._pulses: dict[str, tuple[int, dict[tuple[str, str], _Pulse]]] = {}  # By lane, with its attempt's number.
+        self._uses_catalog = not neutron  # Or else its URLs may be out of reach from here.
+        self._conductors, self._has_nova = set[tuple[str, ...]](), False
         # It sends no credential, and reads only the status.
         self._http = urllib3.PoolManager(cert_reqs="CERT_NONE", timeout=10, retries=urllib3.Retry(1, redirect=False))
         warnings.simplefilter("ignore", urllib3.exceptions.InsecureRequestWarning)
@@ -70,6 +72,25 @@ class Heartbeats:
                     found.setdefault((name, daemon), []).append(value)
         return found
 
+    def note_conductors(self) -> None:
+        """Notes their last heartbeats, which may be the backup's."""
+        self._conductors = self._read_conductors()
+
+    def _read_conductors(self) -> set[tuple[str, ...]]:
+        source = "services WHERE deleted = 0 AND `binary` = 'nova-conductor'"
+        return set(self._databases.select("nova", ["uuid", "report_count"], source))
+
+    def without_nova(self) -> list[str]:
+        """Returns why not, unless a conductor and placement have been up. nova-compute may end without those."""
+        if not self._has_nova:
+            if self._read_conductors() == self._conductors:
+                return ["no nova-conductor has reported. Start the control plane"]
+            urls = [url for _, url in self._endpoints("placement")] if self._uses_catalog else []
+            if urls and not any(map(self._answers, urls)):
+                return [f"placement does not answer at {' or '.join(urls)}. Start it, or add --neutron URL"]
+        self._has_nova = True
+        return []
+
     def without_neutron(self) -> list[str]:
         """Returns why not, unless its API answers. nova puts off the destruction of a guest while it does not."""
         self._urls = self._urls or self._catalog()
@@ -84,9 +105,12 @@ class Heartbeats:
         except urllib3.exceptions.HTTPError:
             return False
 
+    def _endpoints(self, kind: str) -> list[tuple[str, ...]]:
+        source = f"endpoint e JOIN service s ON s.id = e.service_id WHERE s.type = '{kind}' AND e.enabled"
+        return self._databases.select("keystone", ["e.region_id", "e.url"], source)
+
     def _catalog(self) -> list[str]:
-        source = "endpoint e JOIN service s ON s.id = e.service_id WHERE s.type = 'network' AND e.enabled"
-        rows = self._databases.select("keystone", ["e.region_id", "e.url"], source)
+        rows = self._endpoints("network")
         if len({region for region, _ in rows}) != 1:
             raise BadInput("keystone's catalog does not say which neutron is this cloud's. Add --neutron URL")
         return sorted({url for _, url in rows})

@@ -35,6 +35,7 @@ class OpenStack:
             raise Refused("the database server has no database of nova's", code="database-differs", next_step=next_step)
 
     def begin(self) -> None:
+        self._heartbeats.note_conductors()
         self._edits = Edits(self._databases)
 
     def close(self, hosts: Hosts) -> None:
@@ -55,7 +56,9 @@ class OpenStack:
         is_known = self._first_rounds.knows(duties, batch)
         has_agents = any(name.startswith("neutron") for names in batch.daemons.values() for name in names)
         needs_start = not batch.has_server and (has_agents or not is_known)
-        return Forecast(harms, sorted(occupied if is_known else batch.daemons), needs_start)
+        has_compute = any(COMPUTE in names for names in batch.daemons.values())
+        waits = self._heartbeats.without_nova() if has_compute else []
+        return Forecast(harms, sorted(occupied if is_known else batch.daemons), needs_start, waits)
 
     def idle(self, duties: Duties, attempt: Attempt) -> list[str]:
         """Returns why not. nova-compute needs neutron only for tasks that `foresee` shows to have nothing to do."""
@@ -121,11 +124,8 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     elif question.table == "ips":
         yield [*own, ("address", (network, row["ip"])), ("network", ("", network)), *routers * ("port" not in row)]
     elif question.table == "subnets":
+        mentions: list[_Record] = [("mentions", ("", network))]
         is_only_kept = question.change == "changed" and all(first_part(name) == "kept_back" for name in fields)
-        yield (
-            [("network", ("", network))]
-            + [("mentions", ("", network))] * is_only_kept
-            + routers * (is_only_kept or not fields)
-        )
+        yield [("network", ("", network)), *mentions * is_only_kept, *routers * (is_only_kept or not fields)]
     elif question.table in ("volumes", "exports"):
         yield [("volume", ("", row["volume"]))]
