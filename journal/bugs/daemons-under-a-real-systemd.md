@@ -25,8 +25,21 @@ The last is for `PR_SET_PDEATHSIG`, which /proc does not show. Moving guests to 
 | Count every daemon as free for a minute after it ends | Dropped. Each `systemctl stop` would cost that minute |
 | **Ask systemd, wait for the start, and stop the process** | Built. The daemon runs for the tenth of a second between two looks, in which Python has not imported it |
 
-Docker's restart policy, supervisord and a shell's loop cannot be asked. There a daemon that has been replaced under the same parent or container within five minutes counts as free for 70 s after it ends.
-Before its first return, and for a daemon that cron starts, the host reads fenced until the next scan finds the process.
+**Other supervisors** were first said to be past asking. A daemon counted in a pause only once the agent had seen it come back, so its host read fenced in the first pause, and always under cron.
+But most do tell, and without any earlier sighting, which matters because the agent is often installed while the daemon is failing.
+
+| Supervisor | Evidence |
+| --- | --- |
+| supervisord, Docker | Their own sockets say what is backing off or restarting, and what is left down |
+| runit, daemontools, s6 | The service's `run` script, and whether it is wanted up |
+| cron | A command in a crontab |
+| A shell | A command inside a loop of its script |
+| Any other parent or container | The daemon counts for 70 s after it ends, while that parent lives. The agent keeps this through its own restart |
+
+The last row is the option that was dropped above, now only where nothing can be asked. So stopping a daemon under Podman or a supervisor of the site's own costs 70 s.
+Such a supervisor shows nothing before the agent has once seen its daemon. Name it in `legacy`, and it is held too.
+tests/machines/test_what_an_agent_has_not_seen.py has real shells, and stand-ins for the rest. supervisord and runit were also tried by hand, and Docker, daemontools, s6 and cron were not.
+
 The hand-back does not take such a daemon for started.
 
 **Cost.** One `systemctl list-units` for each scan, and a `show` while a service is starting. A systemd that does not answer in 4 s blinds the agent.

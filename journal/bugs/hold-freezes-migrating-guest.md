@@ -31,7 +31,11 @@ A guest that is only `migrating-in` counts too, since its source may have finish
 
 **Cost.** One roll call at the plan's end. Any such migration wakes all of the plan's daemons that could lead it.
 
-**What remains.** An agent that restarts or is cut off between its hold and the order wakes nothing, and the plan's message says to send SIGCONT. A migration between two silent hosts is not seen.
+**An agent that restarts** between its hold and the order used to wake nothing: the store sent the order only to the approval's boot, and the agent had forgotten both the approval and the processes.
+Now the machine's side writes the processes to daemons-1.json before it signals them. The store sends the order to the host's present agent. One that has not yet acted on daemons takes it once,
+with an earlier boot's approval of a hold on this host in this generation, and the record must be under 15 minutes old. Waking at every start, with no order, would have ended good holds too.
+
+**What remains.** An agent that stays cut off for a minute, or has lost its `state`, wakes nothing. The plan then fails, and says to send SIGCONT. A migration between two silent hosts is not seen.
 A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

@@ -318,6 +318,24 @@ def test_approval_nothing_live_changes_without_one(action):
     assert not agent.machine.acts
 
 
+@pytest.mark.parametrize(
+    ("changes", "is_taken"),
+    [
+        ({}, True),
+        ({"action": "unhold"}, False),
+        ({"host": "other"}, False),
+        ({"generation": 99}, False),
+        ({"expires_at": TODAY - 1000}, False),
+    ],
+)
+def test_an_earlier_agents_hold_can_be_taken_back_once(changes, is_taken):
+    world, agent = started()
+    hold = approved(agent, **{"action": "hold", "resource": "hv", "rows": {}, "boot": "earlier"} | changes)
+    wake = Order("wake", "wake", "hv", {}, hold.approval)
+    assert ask(world, agent, wake) == ("" if is_taken else "not-approved")
+    assert ask(world, agent, replace(wake, id="again")) == "not-approved"
+
+
 def test_approval_of_a_hold_covers_waking_its_daemons_once():
     world, agent = started()
     hold, other = (approved(agent, action="hold", resource="hv", rows={}, step=step) for step in (1, 2))

@@ -75,6 +75,16 @@ def test_a_hold_is_taken_back_if_a_migration_began_on_its_way(power, then):
     assert "web is migrating" in ending(desk, file) and not orders(desk)
 
 
+def test_also_if_its_agent_has_restarted_since():
+    desk, _, approval = just_held()
+    desk.cut("sw-control")
+    desk.connect("sw-control", boot="later")
+    desk.report("sw-control", rows(hosts=[host_row("sw-control") | {"held": "cloud-manager"}]))
+    desk.report("a", web("migrating-out"), web("running"))
+    answer(desk)
+    assert [(order.action, order.approval) for order in orders(desk)] == [("wake", approval)]
+
+
 def test_it_stands_once_every_hypervisor_has_answered_with_none():
     desk, file, _ = just_held()
     answer(desk)

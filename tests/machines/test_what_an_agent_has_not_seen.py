@@ -1,37 +1,165 @@
-"""Known faults of an agent that goes by what it has itself seen of a daemon."""
+"""A daemon counts, and its hold can be taken back, although this agent has not seen it run or held it."""
 
+import contextlib
+import json
+import os
+import signal
 import subprocess
 import sys
 import uuid
 
 import pytest
 
-from rollcall.agent.machines import processes
+from rollcall.agent.machines import legacy, processes
+from rollcall.agent.machines.daemons import restarting, shell, supervisors
 from rollcall.agent.machines.legacy import Legacy
+from tests.outsider.cloud import until
+
+# Each says when its daemon has ended, and starts it again at a line of input.
+SHELL = ["sh", "-c", 'while "$@"; do echo ended; read line || exit; done', "sh"]
+OTHER = [
+    sys.executable,
+    "-c",
+    "import subprocess, sys\nwhile 1: subprocess.run(sys.argv[1:]); print(flush=True); input()",
+]
+ANSWERS = """
+import http.server, pathlib, socketserver, xmlrpc.client, json
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.answer(pathlib.Path("answer").read_text())
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.answer(xmlrpc.client.dumps((json.load(open("answer")),), methodresponse=True))
+    def answer(self, text):
+        self.wfile.write(b"HTTP/1.0 200 OK\\r\\n\\r\\n" + text.encode())
+server = socketserver.UnixStreamServer(str(pathlib.Path("docker.sock").absolute()), Handler)
+print(flush=True)
+server.serve_forever()
+"""
 
 
 @pytest.fixture
-def looping(tmp_path):
-    """A supervisor that says when its daemon has ended, and starts it again at a line of input."""
+def daemon(tmp_path):
     (script := tmp_path / f"daemon-{uuid.uuid4()}").write_text("import os; print(os.getpid(), flush=True); input()")
-    command = ["sh", "-c", 'while "$@"; do echo ended; read line || exit; done', "sh", sys.executable, script]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
-    with subprocess.Popen(command, bufsize=0, **pipes) as loop:
-        loop.name, loop.daemon = script.name, int(loop.stdout.readline())
-        yield loop
-        Legacy([script.name]).unhold()
+    return script
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/daemons-under-a-real-systemd.md")
-def test_a_daemon_counts_in_its_first_pause_under_another_supervisor(looping):
-    (legacy := Legacy([looping.name])).survey()
-    looping.stdin.write(b"\n")
-    looping.stdout.readline()
-    assert legacy.survey().free == [looping.name]
+@pytest.fixture
+def start(tmp_path):
+    """Starts a supervisor, and returns it with its first line of output."""
+    with contextlib.ExitStack() as stack:
+
+        def start(*command, **options):
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+            options = {"bufsize": 0, "cwd": tmp_path, "start_new_session": True} | pipes | options
+            process = stack.enter_context(subprocess.Popen(command, **options))
+            stack.callback(os.killpg, process.pid, signal.SIGKILL)
+            return process, process.stdout.readline()
+
+        yield start
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/hold-freezes-migrating-guest.md")
-def test_an_agent_that_has_restarted_can_take_its_hold_back(looping):
-    Legacy([looping.name]).hold()
-    Legacy([looping.name]).take_back()
-    assert not processes.is_stopped(looping.daemon)
+def pause(supervisor):
+    supervisor.stdin.write(b"\n")
+    supervisor.stdout.readline()
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_daemon_counts_in_its_first_pause_under_any_supervisor(start, daemon, tmp_path, monkeypatch, has_restarted):
+    supervisor, _ = start(*OTHER, sys.executable, daemon)
+    (found := Legacy([daemon.name], tmp_path)).survey()
+    pause(supervisor)
+    found = Legacy([daemon.name], tmp_path) if has_restarted else found
+    assert found.survey() == ([daemon.name], [], [daemon.name])
+    monkeypatch.setattr(restarting, "_LONGEST_PAUSE_S", 0)
+    assert not found.survey().free
+
+
+def test_but_not_once_that_has_ended_too(start, daemon):
+    supervisor, _ = start(*OTHER, sys.executable, daemon)
+    (found := Legacy([daemon.name])).survey()
+    pause(supervisor)
+    supervisor.kill()
+    os.waitid(os.P_PID, supervisor.pid, os.WEXITED | os.WNOWAIT)
+    assert not found.survey().free
+
+
+@pytest.mark.parametrize("is_a_file", [False, True])
+def test_a_shells_loop_tells_what_it_starts(start, daemon, tmp_path, is_a_file):
+    (tmp_path / "keep-up").write_text(SHELL[2])
+    pause(start(*(["sh", "keep-up"] if is_a_file else SHELL), sys.executable, daemon)[0])
+    assert Legacy([daemon.name]).survey().restarting == [daemon.name]
+
+
+@pytest.mark.parametrize(
+    ("text", "is_started"),
+    [
+        ("while true; do /opt/paneld --serve >>log 2>&1; sleep 5; done", True),
+        ("D='python3 /opt/paneld.py'\nuntil ${D}\ndo\n  sleep 1\ndone", True),
+        ("for n in 1 2 3; do pgrep x || A=1 sudo -u panel \\\n paneld; done", True),
+        ("paneld & while :; do sleep 9; done", False),
+        ("while :; do pgrep paneld; tail /var/log/paneld; done # Or; paneld\npaneld", False),
+    ],
+)
+def test_only_a_command_in_a_loop_counts(text, is_started):
+    assert ("paneld" in shell.programs(text, only_in_loops=True)) == is_started
+
+
+@pytest.mark.parametrize("wanted", ["u", "d"])
+def test_runit_tells_by_its_files(start, daemon, tmp_path, wanted):
+    (tmp_path / "run").write_text(f"#!/bin/sh\nexec chpst -u panel {daemon}\n")
+    (tmp_path / "supervise").mkdir()
+    (tmp_path / "supervise/status").write_bytes(bytes(17) + wanted.encode() + bytes(2))
+    start("runsv", "-c", "echo; read line", executable="sh")
+    assert Legacy([daemon.name]).survey().restarting == [daemon.name] * (wanted == "u")
+
+
+@pytest.mark.parametrize(
+    ("when", "is_due"), [("*/5 * * * *", True), ("@hourly", True), ("@reboot", False), ("#", False)]
+)
+def test_so_does_cron(start, daemon, tmp_path, monkeypatch, when, is_due):
+    (tmp_path / "crontab").write_text(f"MAILTO=root\n{when} root pgrep -f {daemon.name} || {daemon}\n")
+    monkeypatch.setattr(supervisors, "_CRONTABS", {str(tmp_path / "crontab")[1:]: 6})
+    start("cron", "-c", "echo; read line", executable="sh")
+    assert Legacy([daemon.name]).survey().restarting == [daemon.name] * is_due
+
+
+@pytest.mark.parametrize(
+    ("server", "state", "is_due"),
+    [
+        ("dockerd", ("restarting", "Restarting (1) 9 seconds ago"), True),
+        ("dockerd", ("running", "Up Less than a second"), True),
+        ("dockerd", ("running", "Up 2 days"), False),
+        ("dockerd", ("exited", "Exited (0) 1 second ago"), False),
+        ("supervisord", "BACKOFF", True),
+        ("supervisord", "FATAL", False),
+    ],
+)
+def test_docker_and_supervisord_are_asked(start, daemon, tmp_path_factory, server, state, is_due):
+    folder = tmp_path_factory.mktemp("s")  # A socket's path is short.
+    (folder / server).write_text(ANSWERS)
+    job = {"name": "api", "group": "api", "command": f"python3 {daemon}", "statename": state}
+    kolla = {"Id": "0" * 64, "Names": ["/" + daemon.name.replace("-", "_")], "Command": "dumb-init -- kolla_start"}
+    answer = kolla | {"State": state[0], "Status": state[1]} if server == "dockerd" else job
+    (folder / "answer").write_text(json.dumps([answer]))
+    start(sys.executable, server, cwd=folder)
+    found = Legacy([daemon.name])
+    assert until(lambda: found.survey().restarting) == [daemon.name] if is_due else not found.survey().free
+
+
+def test_an_agent_that_has_restarted_can_take_its_hold_back(start, daemon, tmp_path):
+    pids = []
+    for _ in range(2):
+        pids.append(int(start(*SHELL, sys.executable, daemon)[1]))
+        Legacy([daemon.name], tmp_path).hold()
+    Legacy([daemon.name], tmp_path).take_back()
+    assert list(map(processes.is_stopped, pids)) == [True, False]
+    assert not Legacy([daemon.name], tmp_path).last_hold()
+
+
+def test_but_only_for_minutes(start, daemon, tmp_path, monkeypatch):
+    start(*SHELL, sys.executable, daemon)
+    Legacy([daemon.name], tmp_path).hold()
+    assert Legacy([daemon.name], tmp_path).last_hold()
+    monkeypatch.setattr(legacy, "WAKE_WITHIN_S", 0)
+    assert not Legacy([daemon.name], tmp_path).last_hold()

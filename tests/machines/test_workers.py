@@ -75,10 +75,38 @@ def test_the_helpers_of_openstack_run_on(start, monkeypatch, child, is_held):
     assert processes.is_stopped(pid) == is_held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/workers-without-the-name.md")
-def test_a_worker_that_has_outlived_its_daemon_still_counts(start):
-    name, worker = start(NAMELESS)
-    (found := legacy.Legacy([name])).survey()
+def orphan(worker):
     os.kill(daemon := processes.parent_of(worker), signal.SIGKILL)
     os.waitid(os.P_PID, daemon, os.WEXITED | os.WNOWAIT)
-    assert found.survey().free == [name]
+
+
+@pytest.mark.parametrize("child", [NAMELESS, SCRIPT], ids=["nameless", "with a script"])
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_a_worker_that_has_outlived_its_daemon_still_counts(start, tmp_path, child, has_restarted):
+    name, worker = start(child)
+    (found := legacy.Legacy([name], tmp_path)).survey()
+    orphan(worker)
+    found = legacy.Legacy([name], tmp_path) if has_restarted else found
+    found._restarting.forget_ends()  # Or this process would pass for its supervisor.
+    assert found.survey() == ([name], [], [])
+    found.hold()
+    assert processes.is_stopped(worker)
+    found.restart()
+    assert not processes.arguments_of(worker)
+
+
+@pytest.mark.parametrize(
+    ("child", "counts"),
+    [
+        (f"{NAMELESS}, env={{'SUPERVISOR_GROUP_NAME': __file__.split('/')[-1]}}", True),
+        (f"{NAMELESS}, env={{'_': __file__}}", True),
+        (f"[sys.executable, '-c', {WAITS!r} + '#' + repr(dict(main_path=__file__))]", True),
+        (f"{SCRIPT}, env={{'_': __file__}}", False),
+        (NAMELESS, False),
+    ],
+    ids=["supervisord", "a shell", "a fork server", "a service", "no mark"],
+)
+def test_so_does_one_that_no_agent_saw_with_it_if_it_bears_its_mark(start, child, counts):
+    name, worker = start(child)
+    orphan(worker)
+    assert legacy.Legacy([name]).survey().free == [name] * counts

@@ -13,12 +13,11 @@ from rollcall.model.machine import AGAIN, UNSTARTED
 from rollcall.model.made_up import all_as_reported
 from rollcall.model.pending import Pending, of_order, of_step
 from rollcall.model.protocol.agent import Order
-from rollcall.model.signed import ON_DAEMONS, Approval, Creating, Signed, verify
+from rollcall.model.signed import ON_DAEMONS, WAKE_WITHIN_S, Approval, Creating, Signed, verify
 from rollcall.model.tables import COLUMNS, Row, Tables, make_row, row_fields, unpack_attributes
 
 # Each action adds exactly one row of its first table.
 _MAY_ADD = {"create": ("vms", "ports", "ips", "attachments"), "bind": ("ips",), "export": ("exports",)}
-WAKE_WITHIN_S = 900  # A plan holds thousands of hosts before the store calls the roll.
 
 
 def is_creating(order: Order) -> bool:
@@ -32,6 +31,7 @@ class Approvals:
         self._used: set[tuple[str, int, str, str]] = set()
         self._stopped: dict[tuple[str, str], Tables] = {}  # By plan and VM: a duplicate as it was just before its stop.
         self._last_hold: tuple[Signed, float] | None = None  # Its approval, and until when it may be taken back.
+        self._has_acted_on_daemons = False
 
     def foresee(self, order: Order) -> list[Pending]:
         """What the order could set going, if it is sound. A create is noted later, once it has leave."""
@@ -48,7 +48,7 @@ class Approvals:
         if order.approval is None:
             raise Refused(f"{order.action} needs an operator's approval", code="not-approved")
         if order.action == "wake":
-            return self._take_back(order.approval, unix)
+            return self._take_back(order.approval, generation, unix)
         approval = verify(order.approval, Approval, self._operator)
         for field, signed, actual in (
             ("host", approval.host, self._host),
@@ -71,6 +71,7 @@ class Approvals:
             raise Refused(f"{order.resource} is no longer as the operator saw it", code="changed-since-approval")
         self._used.add(_key(approval))
         if approval.action in ON_DAEMONS:
+            self._has_acted_on_daemons = True
             self._last_hold = (order.approval, unix + WAKE_WITHIN_S) if approval.action == "hold" else None
         if approval.action == "stop" and approval.kept:
             self._stopped[approval.plan, approval.resource] = subject("delete", seen, rows.find)
@@ -78,9 +79,17 @@ class Approvals:
 
     def forget_hold(self) -> None:
         """Keeps the last hold from being taken back, since something else has acted on the daemons."""
-        self._last_hold = None
+        self._last_hold, self._has_acted_on_daemons = None, True
 
-    def _take_back(self, approval: Signed, unix: float) -> Tables:
+    def _take_back(self, approval: Signed, generation: int, unix: float) -> Tables:
+        if not self._has_acted_on_daemons:  # The hold may be an earlier agent's. The machine knows its age.
+            step = verify(approval, Approval, self._operator)
+            if (step.action, step.host, step.generation) == (
+                "hold",
+                self._host,
+                generation,
+            ) and step.boot != self._boot:
+                self._last_hold = approval, step.expires_at + WAKE_WITHIN_S
         if not self._last_hold or self._last_hold[0] != approval or unix >= self._last_hold[1]:
             raise Refused("only the last hold can be taken back, once and within minutes", code="not-approved")
         self.forget_hold()

@@ -19,7 +19,7 @@ def open_machine(config: AgentConfig) -> tuple[Collector, Actuator]:
     except msgspec.ValidationError as error:
         raise BadInput(f"cannot use the [machine] table: {error}", next_step="See docs/machines.md.") from error
     sources = [_open(config.host, source, config.state) for source in described.sources]
-    machine = Machine(config.host, described, sources)
+    machine = Machine(config.host, described, sources, config.state)
     return machine, machine
 
 

@@ -10,6 +10,8 @@ _PYTHON = re.compile(r"(platform-)?python[\d.]*|pypy[\d.]*")
 _INTERPRETER = re.compile(r"(ruby|perl|php|node|nodejs|lua|tclsh|mono|dotnet)[\d.]*")
 _JAVA = ("java", "jsvc", "jsvc.exec")
 SHELLS = ("sh", "bash", "dash", "ksh", "zsh")
+# They start one program and end with it. The first three stop themselves when it is stopped.
+WRAPPERS = ("sudo", "su", "runuser", "timeout", "flock", "tini", "dumb-init", "catatonit")
 _CLASS_PATH = ("-cp", "-classpath", "--class-path", "-p", "--module-path")
 # The options whose value is the next word.
 _OF_PYTHON, _OF_OTHERS = ("-W", "-X"), ("-I", "-r", "--require", "-d")
@@ -33,6 +35,11 @@ def of_daemon(process: Process) -> set[str]:
     return {program} - {""} | (
         _of_script(_first_operand(rest, _OF_OTHERS)) if _INTERPRETER.fullmatch(program) else set()
     )
+
+
+def is_nameless(process: Process) -> bool:
+    """Returns whether it is a Python that runs code from its command line, as multiprocessing's workers are."""
+    return bool(_PYTHON.fullmatch(words(process)[0])) and not of_daemon(process)
 
 
 def of_launcher(process: Process) -> set[str]:

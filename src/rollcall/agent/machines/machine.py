@@ -5,6 +5,7 @@ import hashlib
 import time
 from collections.abc import Sequence
 from itertools import chain
+from pathlib import Path
 
 import msgspec
 
@@ -51,13 +52,14 @@ _PLANNED = {
 class Machine:
     blocking = True
 
-    def __init__(self, host: str, described: settings.Machine, sources: Sequence[Source]) -> None:
+    def __init__(
+        self, host: str, described: settings.Machine, sources: Sequence[Source], state: Path | None = None
+    ) -> None:
         self._host = host
         self._described = described
         self._sources = sources
         self._sources_digest = hashlib.sha256(msgspec.json.encode(described.sources, enc_hook=str)).hexdigest()[:16]
-        self._legacy = Legacy(DAEMONS[described.kind] if described.legacy is None else described.legacy)
-        self._scripted: list[Source] = []  # Those whose daemons ran until the last hold.
+        self._legacy = Legacy(DAEMONS[described.kind] if described.legacy is None else described.legacy, state)
         self._deltas = Deltas()
         self._changes: list[Change] = []  # A source tells each once, and another source may then fail the scan.
         self._lost_events = False
@@ -195,12 +197,13 @@ class Machine:
         """A daemon may begin something between the check and its signal, so the check is made again afterwards."""
         free = self._legacy.survey().free
         scripted = scripts if any(reading.legacy for reading in self._readings.values()) else []
-        self._scripted = scripted
         daemons = None if scripted else Legacy(free).pids()
         self._check_hold(daemons, has_daemons=bool(free or scripts))
         for script in scripts:
             script.act("hold", {})
         self._legacy.hold()
+        if scripted:
+            self._legacy.note_scripts()
         try:
             if free or scripted:
                 self._check_hold(daemons, has_daemons=True)
@@ -214,8 +217,10 @@ class Machine:
 
     def _take_back(self) -> None:
         """Wakes what the last hold stopped. Those that were held before stay held."""
+        if not (hold := self._legacy.last_hold()):
+            raise ActionFailed("this host has no record of a hold in the last minutes, so no daemon was woken")
         self._legacy.take_back()
-        for script in (each for each in self._scripted if each.offers("unhold", {})):
+        for script in (each for each in self._sources if hold.has_scripts and each.offers("unhold", {})):
             script.act("unhold", {})
 
     def _check_hold(self, daemons: list[int] | None, *, has_daemons: bool) -> None:

@@ -5,21 +5,19 @@ from itertools import takewhile
 from pathlib import Path
 
 from rollcall.agent.machines import daemon_names, keeper, processes
+from rollcall.agent.machines.daemon_names import WRAPPERS
 from rollcall.agent.machines.daemons import systemd
 from rollcall.agent.machines.processes import Process
-
-# They start one program and end with it. The first three stop themselves when it is stopped.
-_WRAPPERS = ("sudo", "su", "runuser", "timeout", "flock", "tini", "dumb-init", "catatonit")
 
 
 def launchers(pid: int) -> list[int]:
     """Returns the wrappers and shells just above it."""
-    return list(takewhile(lambda each: _program(each) in (*_WRAPPERS, *daemon_names.SHELLS), processes.ancestors(pid)))
+    return list(takewhile(lambda each: _program(each) in (*WRAPPERS, *daemon_names.SHELLS), processes.ancestors(pid)))
 
 
 def stopped_with(pid: int) -> list[Process]:
     """Returns the wrappers that have stopped themselves with it. Until they are woken, they miss its end."""
-    wrappers = (each for each in launchers(pid) if _program(each) in _WRAPPERS and processes.is_stopped(each))
+    wrappers = (each for each in launchers(pid) if _program(each) in WRAPPERS and processes.is_stopped(each))
     return [Process(each, processes.arguments_of(each)) for each in wrappers]
 
 
@@ -32,12 +30,23 @@ def service_for(pid: int) -> str:
 def is_unsupervised(pid: int) -> bool:
     """Returns whether it is an orphan, or was started from a terminal. Any other parent may be a supervisor."""
     for parent in processes.ancestors(pid):
-        program, *rest = daemon_names.words(Process(parent, processes.arguments_of(parent)))
-        if program not in _WRAPPERS:
+        if _program(parent) not in WRAPPERS:
             if _is_systemd(parent):
                 return not ((unit := processes.unit_of(pid)) and systemd.main_process(unit))
-            return program.lstrip("-") in daemon_names.SHELLS and set(rest) <= {"-i", "-l", "--login"}
+            return _is_a_terminal(parent)
     return False
+
+
+def keepers(pid: int) -> list[int]:
+    """Returns the processes above it that may start it again, other than systemd: its scripts, and what runs those."""
+    above = processes.ancestors(pid)[: len(launchers(pid)) + 1]
+    able = takewhile(lambda each: each != 1 and not _is_systemd(each) and not _is_a_terminal(each), above)
+    return [each for each in able if _program(each) not in WRAPPERS]
+
+
+def _is_a_terminal(pid: int) -> bool:
+    program, *rest = daemon_names.words(Process(pid, processes.arguments_of(pid)))
+    return program.lstrip("-") in daemon_names.SHELLS and set(rest) <= {"-i", "-l", "--login"}
 
 
 def guests_at_stake(daemons: Collection[int]) -> Iterator[tuple[int, str]]:

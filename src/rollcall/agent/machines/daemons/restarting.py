@@ -4,44 +4,37 @@ spends most of its time like that."""
 import re
 import time
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
-from math import inf
-from pathlib import Path
 
 from rollcall.agent.machines import daemon_names, processes
-from rollcall.agent.machines.daemons import systemd
+from rollcall.agent.machines.daemons import killing, systemd
+from rollcall.agent.machines.daemons.recollection import Known, Life, Recollection
+from rollcall.agent.machines.daemons.supervisors import Intent, Supervisors, named_by
 from rollcall.agent.machines.processes import Process
 
 _BETWEEN = ("auto-restart", "auto-restart-queued", "condition", "start-pre")  # Phases with no daemon in the service.
 _LAUNCH_S = 15  # A script or a container engine may take this long to come to the daemon.
 _LONGEST_PAUSE_S = 70  # Docker's between two tries is a minute.
 _NEW_PER_SCAN = 100  # Services whose commands are read, so that systemd answers in time.
-_STEADY_S = 300  # A daemon that has run for so long is in no loop.
-
-
-@dataclass
-class _Life:
-    """A daemon's latest process under one supervisor."""
-
-    pid: int
-    began: float  # If it took the place of another.
-    seen: float
 
 
 class Restarting:
-    def __init__(self, names: Collection[str]) -> None:
-        self._names = names
+    def __init__(self, names: Collection[str], recollection: Recollection) -> None:
+        self._names, self._recollection, self._supervisors = names, recollection, Supervisors(names)
         self._homes: dict[str, set[str]] = {}  # The daemons that each service has been seen to run.
         self._launches: dict[str, set[str]] = {}  # Those that the commands of each listed service name.
-        self._lives: dict[tuple[str, int | str], _Life] = {}  # By name, and its parent or container.
+        self._seen: dict[Life, float] = dict.fromkeys(recollection.kept.lives, time.monotonic())
 
-    def find(self, running: Mapping[int, str]) -> dict[str, str]:
+    def find(self, running: Mapping[int, str], everyone: list[Process]) -> dict[str, str]:
         """Returns what is about to start each such daemon. `running` has the others' names by process."""
-        return self._in_loops(running) | self._under_systemd(running) if self._names else {}
+        if not self._names:
+            return {}
+        intents = self._supervisors.intents(everyone, set(self._names).difference(running.values()))
+        told = {each.daemon: _described(each.supervisor) for each in intents if each.is_due}
+        return self._lately_ended(running, intents) | told | self._under_systemd(running)
 
-    def forget_loops(self) -> None:
-        """Keeps a start that the agent itself has caused from passing for a loop."""
-        self._lives.clear()
+    def forget_ends(self) -> None:
+        """Keeps an end that the agent itself has caused from passing for a pause."""
+        self._seen.clear()
 
     def _under_systemd(self, running: Mapping[int, str]) -> dict[str, str]:
         serving = {pid: unit for pid in running if (unit := processes.unit_of(pid))}
@@ -75,36 +68,43 @@ class Restarting:
 
     def _of(self, unit: str, commands: str = "") -> set[str]:
         """Returns the daemons that a service runs. Kolla's `kolla-nova_compute-container` starts `nova_compute`."""
-        own = "-" + re.sub(r"(-container)?(@.*)?\.service$", "", unit).replace("_", "-")
+        own = re.sub(r"(-container)?(@.*)?\.service$", "", unit)
         words: set[str] = set()
         for line in re.findall(r"argv\[\]=(.+?) ; ", commands):
             words |= daemon_names.of_daemon(Process(0, line.split()))
             words |= {word.rpartition("/")[2].replace("_", "-") for word in re.split(r"[\s='\"]", line)}
-        named = {name for name in self._names if name in words or own.endswith("-" + name.replace("_", "-"))}
-        return named | self._homes.get(unit, set())
+        return words.intersection(self._names) | named_by(own, self._names) | self._homes.get(unit, set())
 
-    def _in_loops(self, running: Mapping[int, str]) -> dict[str, str]:
-        """No other supervisor can be asked. One that has lately replaced a daemon is taken to do so again."""
-        now, present = time.monotonic(), dict[tuple[str, int | str], list[int]]()
+    def _lately_ended(self, running: Mapping[int, str], intents: list[Intent]) -> dict[str, str]:
+        """Returns the daemons that have just ended under a supervisor which has not said that it leaves them down."""
+        now, present = time.monotonic(), list[Life]()
         for pid, name in running.items():
-            if (parent := processes.parent_of(pid)) not in running and (keeper := _supervisor(pid, parent)):
-                present.setdefault((name, keeper), []).append(pid)
-        for key, pids in present.items():
-            if (life := self._lives.setdefault(key, _Life(pids[0], -inf, now))).pid not in pids:
-                life.pid, life.began = pids[0], now
-            life.seen = now
-        self._lives = {key: life for key, life in self._lives.items() if now < life.seen + _LONGEST_PAUSE_S}
+            if processes.parent_of(pid) not in running:
+                present += (Life(name, keeper, Known.of(pid)) for keeper in _keepers(pid))
+        over = {life[:2] for life in present}
+        over |= {(each.daemon, each.container or Known.of(each.supervisor.pid)) for each in intents if not each.is_due}
+        ended = {
+            life: seen
+            for life, seen in self._seen.items()
+            if life[:2] not in over
+            and now < seen + _LONGEST_PAUSE_S
+            and life.process.pid not in running  # A daemon may leave its parent.
+            and (isinstance(life.keeper, str) or life.keeper.lives())
+        }
+        self._seen = ended | dict.fromkeys(present, now)
+        self._recollection.kept.lives = list(self._seen)
         return {
-            name: f"process {keeper}" if isinstance(keeper, int) else f"the engine of container {keeper[:12]}"
-            for (name, keeper), life in self._lives.items()
-            if (name, keeper) not in present
-            and life.seen < life.began + _STEADY_S
-            and (isinstance(keeper, str) or processes.arguments_of(keeper))
+            name: f"the engine of container {keeper[:12]}" if isinstance(keeper, str) else f"process {keeper.pid}"
+            for name, keeper, _ in ended
         }
 
 
-def _supervisor(pid: int, parent: int) -> int | str:
-    """Returns its container, or else its parent, unless that is systemd or has only adopted it."""
+def _keepers(pid: int) -> list[Known | str]:
+    """Returns its container, or else the processes that may start it again."""
     if (container := processes.container_of(pid)) and container != processes.container_of("self"):
-        return container
-    return 0 if parent == 1 or processes.text_of(Path(f"/proc/{parent}/comm")).strip() == "systemd" else parent
+        return [container]
+    return list(map(Known.of, killing.keepers(pid)))
+
+
+def _described(supervisor: Process) -> str:
+    return f"process {supervisor.pid} ({min(daemon_names.of_daemon(supervisor), default=supervisor.program)})"

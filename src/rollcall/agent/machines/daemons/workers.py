@@ -2,11 +2,15 @@
 
 import contextlib
 import os
+import re
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cache
+from pathlib import Path
 
 from rollcall.agent.machines import daemon_names, keeper, processes
+from rollcall.agent.machines.daemons.recollection import Known, KnownWorker
+from rollcall.agent.machines.daemons.supervisors import named_by
 from rollcall.agent.machines.processes import Process
 
 
@@ -39,7 +43,38 @@ def find(everyone: list[Process], daemons: Mapping[int, str], with_helpers: Coll
     return found
 
 
-def _is_guest(pid: int, daemon: int) -> bool:
+def recalled(everyone: list[Process], known: list[KnownWorker]) -> list[Worker]:
+    """Returns those that were seen as workers, and are the same still. They may have outlived their daemon."""
+    by_pid = {each.process.pid: each for each in known}
+    same = (Worker(each.pid, each.arguments, by_pid[each.pid].daemon) for each in everyone if each.pid in by_pid)
+    return [each for each in same if as_known(each) == by_pid[each.pid] and not keeper.is_guest(each.pid)]
+
+
+def as_known(worker: Worker) -> KnownWorker:
+    likeness = repr((_executable(worker.pid), _session(worker.pid), daemon_names.is_nameless(worker)))
+    return KnownWorker(Known.of(worker.pid), worker.daemon, likeness)
+
+
+def strays(everyone: list[Process], names: frozenset[str]) -> list[Worker]:
+    """Returns the nameless processes that bear a daemon's mark, which they keep even if no agent saw that run."""
+    found = []
+    for process in filter(daemon_names.is_nameless, everyone):
+        if (marks := _marks(process, names)) and not (_is_guest(process.pid, "self") or process.pid == os.getpid()):
+            found += [Worker(process.pid, process.arguments, min(marks))] * processes.is_here(process.pid)
+    return found
+
+
+def _marks(process: Process, names: frozenset[str]) -> set[str]:
+    """Returns the daemons that its service is named after, that a shell started it under, or whose script it loads."""
+    environment = processes.text_of(Path(f"/proc/{process.pid}/environ"))
+    services = re.findall(r"(?:^|\0)SUPERVISOR_GROUP_NAME=([^\0]+)", environment)
+    services.append(processes.unit_of(process.pid).removesuffix(".service"))
+    paths = re.findall(r"(?:^|\0)_=([^\0]+)", environment) + re.findall(r"'main_path': '(.+?)'", process.arguments[-1])
+    started = {name for path in paths for name in daemon_names.of_daemon(Process(0, ["python", path]))}
+    return started.intersection(names).union(*(named_by(service, names) for service in services))
+
+
+def _is_guest(pid: int, daemon: int | str) -> bool:
     """Returns whether it is a guest's monitor, or in a container that its daemon is not in."""
     return keeper.is_guest(pid) or processes.namespace(pid, "pid") != processes.namespace(daemon, "pid")
 

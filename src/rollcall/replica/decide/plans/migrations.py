@@ -60,7 +60,8 @@ def _wake(world: World, run: Run, places: list[int], call: LastCall) -> Ruling |
     ruling, is_open = Ruling([] if run.progress.problem else [effects.PlanLapsed(run.progress.plan, message)]), False
     for place in places:
         step = run.step(place)
-        for source in (each for each in world.topology.sources.get(step.host, ()) if each.boot == step.boot):
+        agents = world.topology.sources.get(step.host, ())
+        for source in [each for each in agents if each.boot == step.boot] or agents:  # Its agent may have restarted.
             if any(task.order.action == "wake" for task in source.tasks) or not source.reachable:
                 is_open = True
             elif not source.legacy and (source.id, source.session) not in call.woken:
