@@ -32,7 +32,7 @@ The witnesses stay for random UUIDs as `vm`. `terms.is_contested` stays for a re
 ## Costs
 
 - A program that sends its own ids stops working until it joins the era to them.
-- If 0.6.0 made a VM for such an id, the store was restored from before that, and the VM's host is silent, the repeat gets the error and not `uncertain`. The message says so.
+- A store that was upgraded [gives the error only once its hypervisors have answered](bugs/old-id-is-told-never.md).
 - A caller may still send one random UUID as `vm` under two request ids. The store takes the caller's word that it is new.
 
 ## Tests

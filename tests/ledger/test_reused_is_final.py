@@ -1,11 +1,15 @@
 """Terms that were told `request-reused` never run. See journal/bugs/reused-was-not-final.md."""
 
+import io
 from unittest.mock import patch
 
 import pytest
 
+from rollcall.agent.core.pending import for_report
 from rollcall.model.errors import BadInput
+from rollcall.model.pending import Pending
 from rollcall.replica.facts import entries
+from rollcall.replica.formats import recent, snapshot
 from rollcall.replica.queries import provisions
 from tests.ledger.test_eras import cloud, ending, entry_for, made, ordered, returns, through, wish
 
@@ -56,3 +60,27 @@ def test_what_a_release_told_an_id_with_no_era_stands(terms, outcome):
     assert ending(through(desk, "cold"), request) == outcome
     assert told(desk, wish(desk, "order-77", name="other")) == "request-reused"
     assert told(desk, wish(desk, "order-78")) == "request-id-has-no-era"
+
+
+def upgraded(desk):
+    snapshot.write(desk.world, saved := io.BytesIO())
+    saved.seek(0)
+    desk.world = snapshot.read(io.BytesIO(recent.Replay(4, saved).result()))
+    return desk
+
+
+@pytest.mark.parametrize("at_last", ["created", "request-id-has-no-era"])
+def test_an_upgraded_copy_that_lacks_such_an_id_waits_for_the_reports(at_last):
+    request = wish(desk := through(upgraded(cloud()), "cold"), "order-77")
+    assert told(desk, request) == "uncertain"
+    returns(desk, made(request) if at_last == "created" else {})
+    assert told(desk, request) == at_last
+
+
+@pytest.mark.parametrize("store", [upgraded, lambda desk: desk], ids=["upgraded", "new"])
+def test_any_store_waits_while_a_host_may_yet_finish_its_create(store):
+    request = wish(desk := through(store(cloud()), "cold"), "order-77")
+    desk.connect("a")
+    desk.report("a", pending=for_report([Pending("create", "vms", made(request)["vms"][0])]))
+    desk.run(3)
+    assert told(desk, request) == "uncertain"

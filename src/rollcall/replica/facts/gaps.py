@@ -52,6 +52,7 @@ class Gaps(msgspec.Struct):
     obeyed: set[str] | None = None  # The hosts that have in this incident, until they are a `majority`.
     to_vouch: dict[str, int] = {}  # By host: the position that it remembers must be before this.
     unsearched: int = 0  # The last cold start that may have lost a history, until an incident has found all its VMs.
+    is_upgraded: bool = False  # From a release that served ids with no era, as it may have in a lost history too.
 
     def assume_a_loss(self) -> None:
         self.unsearched, self.to_vouch = self.cold, {}

@@ -11,6 +11,7 @@ from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.facts import Effects
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State
+from rollcall.replica.facts.switches import Switch
 from rollcall.replica.formats import snapshot
 from rollcall.replica.rules.world import World
 
@@ -45,6 +46,7 @@ class Replay:
         if self.entry_format == FORMAT_OF_0_5:
             _doubt_begun_creates(self._world.state)
         self._catch_up()
+        self._world.state.gaps.is_upgraded |= self.entry_format < Switch.IDS_NEED_AN_ERA.first_format
         snapshot.write(self._world, file := BytesIO())
         return file.getvalue()
 

@@ -9,6 +9,7 @@ from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.queries import reservations
 from rollcall.replica.rules.grants import made, repeats
+from rollcall.replica.rules.grants.proofs import Obstacle
 from rollcall.replica.rules.world import World
 
 _AGAIN = "Send the same request again later."
@@ -32,10 +33,12 @@ def answer(world: World, request: Provision) -> Provisioned:
         raise terms.reused(request.request)
     has_been_served = job.phase is Phase.ENDED or made.has_trace(world, job) or made.is_in_backup(world, job)
     if not (era_of(request.request) or has_been_served):
-        raise terms.lacks_an_era(request.request)
+        if not (obstacle := repeats.may_have_been_served(world, job)):
+            raise terms.lacks_an_era(request.request)
+        why = f"This store begins no request whose id has no era, but 0.6.0 or earlier may have. {obstacle.message}"
+        return _waiting_on(request, obstacle._replace(message=why))
     if obstacle := repeats.may_have_a_vm(world, job):
-        told = {"message": f"{obstacle.message}.", "next_step": f"{obstacle.next_step} {_AGAIN}".lstrip()}
-        return uncertain(request, replace(obstacle.problem(), **told))
+        return _waiting_on(request, obstacle)
     if job.shows_by is not None:
         message = "Its create broke off and left nothing on its host, but a VM may still be on its way to another."
         return uncertain(request, Problem(code=repeats.CODE, message=message, next_step=_AGAIN))
@@ -58,6 +61,11 @@ def to_tell(world: World, request: Provision) -> Provisioned:
 
 def uncertain(request: Provision, problem: Problem) -> Provisioned:
     return Provisioned(request=request.request, vm=request.vm, outcome="uncertain", problem=problem)
+
+
+def _waiting_on(request: Provision, obstacle: Obstacle) -> Provisioned:
+    told = {"message": f"{obstacle.message}.", "next_step": f"{obstacle.next_step} {_AGAIN}".lstrip()}
+    return uncertain(request, replace(obstacle.problem(), **told))
 
 
 def _under_way(job: Job) -> Problem:

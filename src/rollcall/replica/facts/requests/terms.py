@@ -126,8 +126,8 @@ def reused(id: str) -> BadInput:
 
 def lacks_an_era(id: str) -> BadInput:
     message = (
-        f"The request id {id} has no era, so it will never be carried out. Nothing was changed."
-        " If 0.6.0 or earlier made its VM and the store has lost that, a repeat says so once the VM is reported."
+        f"The request id {id} has no era, so this store will never carry it out. Nothing was changed."
+        " If you first sent it to another store, of 0.6.0 or earlier, repeat it once every hypervisor answers."
     )
     next_step = (
         "For a new request, leave the id out, or get one from `rollcall request-id`. Over HTTP, join the answer of"

@@ -61,6 +61,11 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
     return obstacle or _may_be_forgotten(world, job) or _may_be_reserved(world, job)
 
 
+def may_have_been_served(world: World, job: Job) -> Obstacle | None:
+    """Returns why an earlier release may have begun a request whose id has no era, and of which nothing is saved."""
+    return may_have_a_vm(world, job) if world.state.gaps.is_upgraded else _may_yet_be_made(world, job.request.vm)
+
+
 def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
     for each in pending.creates(world, "vms"):
         if each.vm == vm:
