@@ -2,12 +2,13 @@
 
 import json
 import random
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from rollcall.client import control_plane
-from rollcall.client.scripted_plane import ScriptedPlane
+from rollcall.client.scripted_plane import ScriptedPlane, run_script
 from rollcall.replica.decide import batches, causes
 from tests.handback.served import Plane, Served
 from tests.ledger.desk import rows, vm
@@ -220,7 +221,7 @@ esac
 def test_a_script_speaks_for_any_other_control_plane(desk, tmp_path):
     (script := tmp_path / "plane").write_text(SCRIPT)
     script.chmod(0o700)
-    desk.start_command(ScriptedPlane(script))
+    desk.start_command(ScriptedPlane(partial(run_script, script)))
     desk.stop_vm(watching(desk))
     desk.work_until(lambda progress: "hv01" in progress.batch and progress.watch_left_s)
     assert sorted(path.name for path in tmp_path.glob("hv*")) == ["hv01", "hv02"]

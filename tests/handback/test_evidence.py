@@ -1,12 +1,13 @@
 """A hand-back by evidence: lanes side by side, a forecast for each batch, and a watch that a first round ends."""
 
 import random
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from rollcall.client import control_plane
-from rollcall.client.scripted_plane import ScriptedPlane
+from rollcall.client.scripted_plane import ScriptedPlane, run_script
 from rollcall.model.handback import EMPTY
 from rollcall.replica.decide import lanes
 from rollcall.replica.queries import handback
@@ -198,7 +199,7 @@ def test_a_script_may_say_that_a_first_round_is_done(incident, tmp_path, verb, i
     script.chmod(0o700)
     desk = incident(1)
     empty(desk, "hv00")
-    desk.start_command(ScriptedPlane(script))
+    desk.start_command(ScriptedPlane(partial(run_script, script)))
     began = desk.now
     begin(desk)
     assert list(batches(desk)) == ["hypervisor"]

@@ -1,13 +1,14 @@
 """Which control plane `rollcall handback` speaks for."""
 
 import os
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from rollcall.client.control_plane import ControlPlane
-from rollcall.client.scripted_plane import ScriptedPlane
+from rollcall.client.scripted_plane import ScriptedPlane, run_script
 from rollcall.model.errors import BadInput, Refused
 
 OPENSTACK = "openstack"
@@ -16,7 +17,7 @@ ControlPlaneOption = Annotated[
     typer.Option(
         "--control-plane",
         metavar="SCRIPT",
-        help="It keeps your scheduler from held hosts, and says what customers asked for. `openstack` is built in.",
+        help="It, or a map, steers your scheduler, and says what customers asked for. `openstack` is built in.",
     ),
 ]
 NeutronOption = Annotated[
@@ -24,16 +25,21 @@ NeutronOption = Annotated[
 ]
 
 
-def choose(named: str, kind: str, defaults_file: Path | None, neutron: str) -> ControlPlane | None:
+def choose(named: str, kind: str, defaults_file: Path | None, neutron: str, database: str) -> ControlPlane | None:
     """Returns the one that the operator has `named`, or else the `kind` that the release or its database calls for."""
     if (named or kind) == OPENSTACK:
         from rollcall.database.mysql.client import operators_server
         from rollcall.openstack.live.plane import OpenStack
 
         return OpenStack(operators_server(defaults_file), neutron)
+    if named.endswith(".sql"):
+        from rollcall.maps.handback import MapSpeaker
+        from rollcall.maps.mapfile import read_map
+
+        return ScriptedPlane(MapSpeaker(read_map(Path(named)), database, defaults_file))
     if named and not (Path(named).is_file() and os.access(named, os.X_OK)):
         raise BadInput(f"--control-plane names {named}, which is no program")
     if kind and not named:
         message = "A script has taken hosts from your scheduler, and only it can put them back."
         raise Refused(message, code="handing-back", next_step="Run it again with --control-plane SCRIPT.")
-    return ScriptedPlane(Path(named)) if named else None
+    return ScriptedPlane(partial(run_script, Path(named))) if named else None

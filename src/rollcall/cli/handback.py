@@ -93,7 +93,7 @@ def handback(
     progress, releases, show = client.handback(), bool(backup or repair), _Lines()
     kind = progress.control_plane
     if cancel:
-        _cancel(client, why, partial(control_plane.choose, script, kind, defaults_file, neutron))
+        _cancel(client, why, partial(control_plane.choose, script, kind, defaults_file, neutron, database))
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
         return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
@@ -107,7 +107,7 @@ def handback(
     if has_work and releases:
         kind = kind or OPENSTACK * bool(verdict.is_openstacks if verdict else reloaded and reloaded.is_a_dump)
     is_needed = progress.stage == "releasing" or (has_work and releases)
-    plane = control_plane.choose(script, kind, defaults_file, neutron) if is_needed else None
+    plane = control_plane.choose(script, kind, defaults_file, neutron, database) if is_needed else None
     if has_work:
         was_open = progress.stage == "open"
         stands_by = was_open and not progress.in_incident

@@ -37,6 +37,7 @@ OPTIONAL_KINDS = (
     "second-volume",
     "detach",
 )
+VERBS = ("close", "open", "at-work", "first-round", "asked")  # Of a hand-back. The last three are queries.
 _MOST_EVIDENCE = 10
 _HEADING = re.compile(r"\s*--\s*rollcall:\s*(\S*)\s*(.*?)\s*", re.IGNORECASE | re.DOTALL)
 _READ = re.compile(r"(\w+)(?:, *ids from (\S+)\.([^\s.]+))?")
@@ -45,6 +46,7 @@ _TEMPORARY = r"CREATE\s+TEMP(?:ORARY)?\s+(?:TABLE|VIEW)\b|SET\s+@\w"
 _ALLOWED = {
     "read": (_QUERY, "a query"),
     "check": (_QUERY, "a query"),
+    "handback": (rf"{_QUERY}|(?:INSERT|UPDATE|DELETE)\b", "queries, INSERT, UPDATE and DELETE"),
     "prelude": (
         rf"{_TEMPORARY}|CREATE\s+(?:OR\s+REPLACE\s+)?(?:FUNCTION|PROCEDURE)\s+pg_temp\.|SET\s+search_path\b",
         "temporary tables, views and functions, variables and a search_path",
@@ -180,6 +182,8 @@ class _Parser:
             self._splitter = Splitter(map.engine.lexis)
         elif word in _ALLOWED:
             self._end_section()
+            if word == "handback" and (rest not in VERBS or any(each.name == rest for each in map.all(word))):
+                raise BadInput(f"`handback` takes each of {', '.join(VERBS)} once")
             map.sections.append(self._read(rest) if word == "read" else Section(word, rest, self.line))
         elif word == "database":
             map.database = rest
@@ -220,5 +224,6 @@ class _Parser:
         if not self._splitter.is_between_statements:
             raise BadInput("the statement before this line lacks its semicolon, or a closing parenthesis")
         last = self._map.sections[-1] if self._map.sections else None
-        if last and last.kind in ("read", "check") and len(last.statements) != 1:
+        is_query = last and (last.kind in ("read", "check") or (last.kind == "handback" and last.name in VERBS[2:]))
+        if last and is_query and len(last.statements) != 1:
             raise BadInput(f"{last} must hold exactly one query")

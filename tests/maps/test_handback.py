@@ -1,0 +1,69 @@
+"""A map speaks for its application in a hand-back, on each engine."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from rollcall.cli.control_plane import choose
+from rollcall.client import control_plane
+from rollcall.model.errors import BadInput
+from tests.handback.served import Served
+from tests.maps import servers
+
+SCHEMA = """CREATE TABLE nodes (name varchar(50), state varchar(20), synced integer);
+CREATE TABLE jobs (vm varchar(50));
+INSERT INTO nodes VALUES ('hv00', 'up', 1), ('hv01', 'up', 0), ('hv02', 'broken', 1);
+INSERT INTO jobs VALUES ('on-hv00');
+"""
+SECTIONS = """-- rollcall: read vms
+SELECT vm FROM jobs;
+-- rollcall: handback close
+UPDATE nodes SET state = 'handback' WHERE state = 'up' AND name IN (SELECT host FROM rc_batch);
+-- rollcall: handback open
+UPDATE nodes SET state = 'up' WHERE state = 'handback' AND name IN (SELECT host FROM rc_batch);
+-- rollcall: handback at-work
+SELECT name FROM nodes;
+-- rollcall: handback first-round
+SELECT name FROM nodes JOIN rc_batch ON host = name WHERE synced = 1 AND within_s >= 0;
+-- rollcall: handback asked
+SELECT id FROM rc_changes c JOIN jobs j ON j.vm = c.vm WHERE kind = 'vms' AND how = 'changed' AND power = 'stopped';
+"""
+
+
+def written(folder, engine, sections):
+    (path := folder / "panel.sql").write_text(f"-- rollcall: map 1 {engine}\n-- rollcall: database panel\n{sections}")
+    return str(path)
+
+
+@pytest.mark.parametrize("engine", servers.ENGINES)
+def test_its_sections_steer_the_scheduler_end_a_watch_and_excuse_a_change(engine, tmp_path, monkeypatch):
+    with servers.installed(engine), servers.server(engine, tmp_path / "db") as server:
+        server.must(SCHEMA)
+        option, where = server.options
+        reached = (Path(where), "", "") if option == "--defaults-file" else (None, "", str(where))
+        desk = Served(3)
+        monkeypatch.setattr(control_plane, "time", SimpleNamespace(monotonic=lambda: desk.now))
+        desk.start_command(choose(written(tmp_path, engine, SECTIONS), "", *reached))
+        desk.hand_back(control_plane="script", by_evidence=True, watch_s=7000)
+        desk.work_until(lambda progress: progress.watch_left_s)
+        desk.stop_vm("hv00")
+        desk.work_until(lambda progress: "hv01" in progress.batch and progress.watch_left_s)
+        desk.stop_vm("hv01")
+        assert desk.finish().stop.evidence == ["hv01: vm on-hv01: power running -> stopped"]
+        assert server.must("SELECT state FROM nodes ORDER BY name;").split() == ["up", "handback", "broken"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "said"),
+    [
+        ("handback open", "handback reopen", "takes each of"),
+        ("handback open", "handback close", "takes each of"),
+        ("handback at-work", "check nodes", "no section `-- rollcall: handback at-work`"),
+        ("SELECT name FROM nodes;", "SELECT 1; SELECT 2;", "exactly one query"),
+        ("SELECT name FROM nodes;", "DROP TABLE nodes;", "may hold only"),
+    ],
+)
+def test_a_map_that_cannot_is_refused_before_anything_is_released(tmp_path, old, new, said):
+    with pytest.raises(BadInput, match=said):
+        choose(written(tmp_path, "sqlite", SECTIONS.replace(old, new)), "", None, "", "")
