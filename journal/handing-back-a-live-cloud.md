@@ -74,5 +74,5 @@ The first version took every blank for a column that the host could not see, and
 
 ## What can still hide harm
 
-A customer's reboot or rebuild has nova define the domain anew, and that request excuses whatever nova builds from its record, even a wrong flavor. This is open, and has no test.
+A customer's reboot [excused whatever nova built](bugs/reboot-excuses-a-wrong-record.md). A wrong attribute, such as a volume's path, still passes with one.
 An edit of neutron's or cinder's database by hand during a release also passes for a customer's request.

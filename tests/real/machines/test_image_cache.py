@@ -60,7 +60,7 @@ def test_nova_keeps_the_images_of_hosts_that_stay_held_or_dark(bare, agent, acti
 
 
 def renew(node):
-    tick = "from rollcall.agent.machines.hypervisor.image_cache import Renewal; Renewal().tick()"
+    tick = "from rollcall.agent.machines.hypervisor import image_cache as i; i._RENEW_EVERY_S = 0; i.Renewal().tick()"
     node.run(sys.executable, "-c", f"{tick}; import threading; [each.join() for each in threading.enumerate()[1:]]")
 
 

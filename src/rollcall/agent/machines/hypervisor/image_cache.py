@@ -41,7 +41,7 @@ class Renewal:
     """Goes on with what a hold has begun on this host's storage, and changes nothing where none has."""
 
     def __init__(self) -> None:
-        self._due = 0.0
+        self._due = time.monotonic() + _RENEW_EVERY_S
 
     def tick(self) -> None:
         """Renews the dates if that is due, in a thread, so that a dead file server delays no scan."""
