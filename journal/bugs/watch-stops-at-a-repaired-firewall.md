@@ -9,6 +9,9 @@
 **Fix.** A stopped VM may lose rules. It may still gain none. A port may regain a member of a list that has the port itself, if that member's own port has had the whole list since before the watch began.
 A wrong database that joins two groups changes both ports, and still stops it.
 
+**A second reader** (a model) found the second rule too wide. One member's list excused every address in it, though a list can keep a port that has left. And any project's port with the same addresses could be that member.
+Each regained address now needs its own port's word, in the same project. The first rule stands: it only narrows what a VM passes that passes nothing now.
+
 **Rejected.** Taking a stopped VM's flows for current. An agent reports remembered flows just like present ones, and a mark for that would change each port's row when its VM stops.
 
-**Tests.** The last two in tests/handback/test_causes.py. The second case was not seen on a real cloud.
+**Tests.** The last three in tests/handback/test_causes.py. The second case was not seen on a real cloud.

@@ -159,3 +159,20 @@ def test_a_firewall_may_regain_a_member_whose_own_list_had_the_port_all_along(be
     for name, ip, old, new in changes:
         desk.tell("hv00", *({"ports": member(name, ip, more)["ports"]} for more in (new, old)))
     assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize("harm", ["", "a third that it lacks too", "another project's list"])
+def test_but_one_members_list_speaks_only_for_that_member_and_in_its_project(harm):
+    """A list can keep a port that has left, and two projects can have the same addresses."""
+
+    def member(name, ip, listed, vm="guest"):
+        firewall = "ingress,4,,,,@self+" + "+".join(f"10.0.0.{each}" for each in listed)
+        address = {"subnet": "s", "ip": f"10.0.0.{ip}", "port": name, "host": "hv00"}
+        return port(port=name, vm=vm, firewall=firewall) | rows(ips=[address])
+
+    other = guest(vm="other", project="theirs" if harm.startswith("another") else "mine")
+    ports = member("p", 4, "4"), member("q", 5, "456", "other"), member("r", 6, "6")
+    desk = watched(guest(project="mine"), other, *ports)
+    now = member("p", 4, "456" if harm.startswith("a third") else "45")
+    desk.tell("hv00", {"ports": now["ports"]}, {"ports": ports[0]["ports"]})
+    assert desk.finish().stage == ("stopped" if harm else "open")

@@ -55,13 +55,14 @@ class Comparer:
         rules = [(rule, address) for rule, address in rules if not address or self._in_use[address]]
         if rules and _is_stopped(world, after.get("vm", "")):  # A repair withholds what no running port confirms.
             rules = [(rule, address) for rule, address in rules if not rule.startswith((_LOST, f"{_GAINED}none"))]
-        regained = self._regained(world, firewall, rules) if rules and "@self" in firewall else ()
+        regained = self._regained(world, after.get("vm", ""), firewall, rules) if rules and "@self" in firewall else ()
         return Differing(fields, [(rule, address) for rule, address in rules if rule not in regained])
 
-    def _regained(self, world: World, firewall: str, rules: list[tuple[str, str]]) -> set[str]:
+    def _regained(self, world: World, vm: str, firewall: str, rules: list[tuple[str, str]]) -> set[str]:
         """Returns the changes that bring back a member whose own port has had the whole list all along.
 
         Since 2025.1, neutron's agent forgets a member that migrates away from its host, until it starts anew.
+        A member's list speaks only for its own addresses and for ranges, which may be its pairs.
         """
         found, now = set(), _rules(firewall)
         for rule, address in (each for each in rules if each[1] and each[0].startswith(_GAINED)):
@@ -69,8 +70,10 @@ class Comparer:
             listed = {each for each, ip in now if each.startswith(start) and (ip or "/" in each)}
             for claim in (each for port in self._in_use[address] for each in world.claims.current("ports", (port,))):
                 its = attribute(claim.row, FIREWALL)
-                if f"{start}self" in its and world.claims.provenance("ports", claim).log_index <= self._began:
-                    found |= {_GAINED + each for each in listed} if listed <= dict(_rules(its)).keys() else set()
+                is_older = world.claims.provenance("ports", claim).log_index <= self._began
+                is_whole = f"{start}self" in its and listed <= dict(_rules(its)).keys()
+                if is_older and is_whole and _projects(world, claim.row.vm) == _projects(world, vm):
+                    found |= {rule, *(_GAINED + each for each in listed if "/" in each)}
         return found
 
     def _look_up(self, world: World, addresses: set[str]) -> None:
@@ -86,6 +89,10 @@ class Comparer:
 
 def _is_stopped(world: World, vm: str) -> bool:
     return {claim.row.power for claim in world.claims.current("vms", (vm,))} == {"stopped"}
+
+
+def _projects(world: World, vm: str) -> set[str]:
+    return {claim.row.project for claim in world.claims.current("vms", (vm,))}
 
 
 def columns(row: Row | None) -> Row | None:
