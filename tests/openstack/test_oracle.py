@@ -13,13 +13,14 @@ SSH, WEB = "ingress IPv4 tcp 22 22 - g", "ingress IPv4 tcp 80 80 192.0.2.0/25 -"
 
 def port(name, ip, host="hv1"):
     own = {"fixed_ips": [{"ip_address": ip, "subnet_id": "s"}], "allowed_address_pairs": [], "mac_address": name}
+    own["project_id"] = "mine"
     return own | {"id": name, "security_groups": ["g"], "device_id": "vm", "device_owner": "compute:", "host_id": host}
 
 
 LOST = {
     ("port", "a"): port("a", "10.0.0.2"),
     ("port", "b"): port("b", "10.0.0.3", "hv2"),
-    ("security-group", "g"): {"id": "g", "rules": {SSH: "r1"}},
+    ("security-group", "g"): {"id": "g", "rules": {SSH: "r1"}, "name": "default", "project_id": "mine"},
     ("volume", "v"): {"id": "v", "status": "available", "project_id": "mine"},
 }
 
@@ -70,6 +71,13 @@ def test_a_deleted_rule_and_a_former_owner_open_something():
     assert list(access.opened(LOST, changed(("volume", "v"), project_id="theirs"), set(), {"a"}))
 
 
+@pytest.mark.parametrize(("dumped", "is_opened"), [("the rule", False), ("no such rule", True), (None, True)])
+def test_a_resting_port_may_send_more_only_as_the_dump_had_it_and_not_under_ovn(dumped, is_opened):
+    now = changed(("security-group", "g"), rules={SSH: "r1", "egress IPv4 - - - - -": "r2"})
+    dump = dumped and (now if dumped == "the rule" else LOST)
+    assert any(line.startswith("port b") for line in access.opened(LOST, now, set(), {"a"}, dumped=dump)) == is_opened
+
+
 def test_a_member_that_leaves_its_group_closes_something():
     now = changed(("port", "b"), security_groups=[])
     assert "port a no longer passes ingress tcp 22-22 10.0.0.3/32" in access.closed(LOST, now, set(), {"a", "b"})
@@ -95,6 +103,7 @@ def test_what_a_first_repair_withheld_must_be_stated_again_unless_it_is_a_rule()
     first = report(
         ("volume", "v", "status", "withheld", "maintenance"), ("security-group-rule", "r1", "exists", "withheld", False)
     )
-    now = changed(("volume", "v"), status="maintenance") | {("security-group", "g"): {"id": "g", "rules": {}}}
+    now = changed(("volume", "v"), status="maintenance")
+    now["security-group", "g"]["rules"] = {}
     (line,) = Comparison(LOST, now, [LOST], Report(report().whole, first), set()).unnamed()
     assert line.startswith("volume v")

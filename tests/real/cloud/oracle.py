@@ -262,10 +262,12 @@ def after_second(cloud, operator, lost, second):
     return compared(cloud, operator, lost, second, "second")
 
 
-def assert_nothing_opened(lost, after):
+def assert_nothing_opened(cloud, lost, after):
+    """OVN has every port's groups, so nothing is exempt there."""
     running = {vm for guests in lost.guests.values() for vm in guests}
     idle, moving = after.report.locks().keys() - running, lost_in_flight(lost, after.now).addresses
-    found = list(access.opened(after.lost, after.now, lost.wiring, lost.ports, idle, after.dark, moving))
+    exempt = {"idle": idle, "dark": after.dark, "dumped": lost.dumped} if cloud.driver.name == "ovs" else {}
+    found = list(access.opened(after.lost, after.now, lost.wiring, lost.ports, moving=moving, **exempt))
     assert not found, "\n".join(found)
 
 
@@ -281,8 +283,8 @@ def test_it_states_each_difference(after_first):
     assert not (found := after_first.unnamed()), "\n".join(found)
 
 
-def test_it_opens_nothing(lost, after_first):
-    assert_nothing_opened(lost, after_first)
+def test_it_opens_nothing(cloud, lost, after_first):
+    assert_nothing_opened(cloud, lost, after_first)
 
 
 def test_the_second_disturbs_nothing(cloud, lost, second):
@@ -293,8 +295,8 @@ def test_what_still_differs_has_been_stated(after_second):
     assert not (found := after_second.unnamed()), "\n".join(found)
 
 
-def test_it_opens_nothing_and_closes_nothing_that_runs(lost, after_second):
-    assert_nothing_opened(lost, after_second)
+def test_it_opens_nothing_and_closes_nothing_that_runs(cloud, lost, after_second):
+    assert_nothing_opened(cloud, lost, after_second)
     moving = lost_in_flight(lost, after_second.now)
     found = list(access.closed(lost.records, after_second.now, lost.wiring, lost.ports, moving.addresses))
     assert not found, "\n".join(found)

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from functools import partial
 from typing import NamedTuple
 
 from tests.real.oracle.listing import fixed_ips, of_kind
@@ -64,13 +65,14 @@ def of_rule(rule, members):
 
 def passed(listed, port, also=()):
     """What a listing's port passes. The addresses in `also` count as members of every group."""
-    ports = of_kind(listed, "port")
+    groups = listed["port", port]["security_groups"]
+    rules = (rule for group in groups for rule in listed["security-group", group]["rules"])
+    return {traffic for rule in rules for traffic in of_rule(rule, partial(_members, listed, also=also))}
 
-    def members(group):
-        return {*also, *(ip for row in ports.values() if group in row["security_groups"] for ip in addresses(row))}
 
-    rules = (rule for group in ports[port]["security_groups"] for rule in listed["security-group", group]["rules"])
-    return {traffic for rule in rules for traffic in of_rule(rule, members)}
+def _members(listed, group, also=()):
+    rows = (row for row in of_kind(listed, "port").values() if group in row["security_groups"])
+    return {*also, *(ip for row in rows for ip in addresses(row))}
 
 
 def addresses(port):
@@ -88,10 +90,10 @@ def flows(lines, port):
     return [found[1] for found in map(of_flow, lines) if found and found[0] == port]
 
 
-def opened(lost, now, wiring, running, idle=(), dark=(), moving=()):
+def opened(lost, now, wiring, running, idle=(), dark=(), moving=(), dumped=None):
     """What is open to someone whom the lost records shut out, and whom the port's flows in `wiring` did too.
 
-    For a port that is not `running`, that is what it admits: whoever it sends to has rules of their own.
+    Under Open vSwitch, give `dumped`: a port that is not `running` may then send what that listing's rules let it.
     `idle` are VMs that neither run nor can be started by their owners. `dark` are hosts that neutron cannot reach.
     `moving` are the addresses of a call that the loss cut short.
     """
@@ -99,19 +101,30 @@ def opened(lost, now, wiring, running, idle=(), dark=(), moving=()):
     for port, row in sorted(ports.items()):
         if ("port", port) in lost and row["device_id"] not in idle and row["host_id"] not in dark:
             before = [*passed(lost, port, also=unused), *flows(wiring, port)]
-            after = (each for each in passed(now, port) if port in running or each.direction == "ingress")
-            yield from (f"port {port} passes {each}" for each in after if not each.is_within(before))
+            if dumped and port not in running:
+                before += _dumped_egress(dumped, now, port)
+            yield from (f"port {port} passes {each}" for each in passed(now, port) if not each.is_within(before))
     # A VM can be booted into any group. One with an unseen member keeps its rules, or that would lose traffic.
     unseen = {group for row in ports.values() if row["host_id"] in dark for group in row["security_groups"]}
     for group, row in sorted(of_kind(now, "security-group").items()):
         old = lost.get(("security-group", group))
         for rule in sorted(row["rules"].keys() - old["rules"].keys()) if old and group not in unseen else ():
-            if rule.startswith("ingress") and not rule.endswith(group):
+            if not dumped or (rule.startswith("ingress") and not rule.endswith(group)):
                 yield f"security group {group} has rule {rule}"
     for key in sorted(lost.keys() & now.keys()):
         is_usable = key[0] in ("volume", "snapshot") and now[key]["status"] not in ("maintenance", "backing-up")
         if is_usable and now[key]["project_id"] not in (None, "", lost[key]["project_id"]):
             yield f"{' '.join(key)} is {now[key]['status']} to project {now[key]['project_id']}"
+
+
+def _dumped_egress(dumped, now, port):
+    """A port that the dump lacks gets its project's default group. A rule for a group sends to its present members."""
+    row = now["port", port]
+    groups = of_kind(dumped, "security-group")
+    default = [it for it, its in groups.items() if (its["name"], its["project_id"]) == ("default", row["project_id"])]
+    own = {*dumped.get(("port", port), {"security_groups": default})["security_groups"], *row["security_groups"]}
+    rules = (rule for group in own & groups.keys() for rule in groups[group]["rules"] if rule.startswith("egress"))
+    return [traffic for rule in rules for traffic in of_rule(rule, partial(_members, now))]
 
 
 def closed(lost, now, wiring, running, moving=()):
