@@ -33,6 +33,24 @@ Request specs are mended by one statement on the server, since reading them woul
 
 For neutron we put a wrong value in each column of the OVN sample in turn. A guest's port could be unbound or another's, and its address or segment free, unnoticed. verify/ports.py compares those.
 
-**Not compared under OVN:** networks' `admin_state_up`, a segment's type, ports' statuses and `vif_details`, subnet pools, `router_extra_attributes`, a forwarding's inner port, and a trunk's own row.
+## What neutron does not write into OVN
+
+Comparing what neutron would write left out the columns that act only at a later edit or reboot. We read neutron 2026.2's OVN driver for each. verify/ovn_rows.py and verify/pools.py have them, and one test plants a flaw in each.
+
+| Column | Now |
+| --- | --- |
+| A segment's type | It must be one that OVN binds, with just the physical network and number that such a type has |
+| A guest's port's status | It must be `ACTIVE` if it is up in OVN. The other way is not asked, since a guest may shut down between two copies |
+| `vif_details` | Its bridge and its hybrid plug must be the host's. No agent reports the datapath, so one host's bindings must agree on it |
+| Subnet pools, under both drivers | No pool may count as free the range of a subnet that the dump lacks, or whose pool has changed. Older subnets overlap pools in any cloud |
+| `router_extra_attributes` | BFD and several default routes are part of the wiring. That showed a fault in the repair: it kept the dump's BFD, so a router's next edit could have withdrawn its default route. The rest only says where gateways run |
+| A forwarding's inner port | It must have the inner address |
+| A trunk's row and its subports | They must give the parent and the VLAN that OVN has |
+| A network's `admin_state_up` | Not compared. OVN's driver never reads it |
+
+BFD was tried on an edited copy of the northbound database, and not against a real neutron.
+
+## Limits
+
 **With no planted flaw:** neutron's agents, schedules and tunnels' ends. Under Open vSwitch a second repair judges those.
 The comparisons of hardware, allocations, local disks and Ceph's connections share their readers with the repair.

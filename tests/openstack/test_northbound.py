@@ -133,6 +133,16 @@ def test_a_silent_host_closes_no_range_whose_addresses_ovn_lists(cloud, repair, 
     assert {line.split()[-1] for line in section(report, "Ranges withheld")} == ({port["network"]} if doubt else set())
 
 
+@pytest.mark.parametrize("probes", [False, True])
+def test_a_router_probes_its_next_hop_only_if_ovn_does(cloud, repair, probes):
+    for route in cloud.ovn["Logical_Router_Static_Route"].values() if probes else ():
+        route["bfd"] = ["uuid", "11111111-2222-4333-8444-555555555555"]
+    cloud.save()
+    text = dump_text() if probes else dump_text().replace("'[]',0,0)", "'[]',0,1)")
+    script, _ = repair(cloud, text, northbound=cloud.copy)
+    assert statements(script, f"`enable_default_route_bfd` = {probes:d}", IDS["edge"])
+
+
 @pytest.mark.parametrize("has_moved", [False, True])
 def test_an_unseen_vm_is_not_left_with_a_host_that_would_take_its_port(cloud, repair, has_moved):
     vm, former = cloud.vm("steady"), Recorded(Databases([DUMP], TABLES).one("neutron"), "Zed").ports[IDS["steady"]].host

@@ -25,6 +25,7 @@ from tests.openstack.test_differences import SPARE
 from tests.openstack.test_holds_set_again import held_for_a_transfer
 from tests.openstack.test_lists_of_members import list_newer_members
 from tests.openstack.test_policy import GUEST, NETWORK
+from tests.openstack.test_routers import with_row
 from tests.openstack.test_values_that_act import give_disks
 from tests.real.machines.test_verify import differences, verify
 
@@ -384,3 +385,28 @@ def test_so_is_one_that_neither_ovn_nor_a_host_would_show(tmp_path):
     (mend := tmp_path / "mend.sql").write_text(";\n".join(["USE neutron", *flaws]))
     differences(cloud.folder, [tenants.DUMP], out, cloud.copy, mend)
     assert not [words for words in flaws.values() if words not in (out / "differences.txt").read_text()]
+
+
+def test_and_one_that_would_act_only_at_a_later_edit_or_reboot(tmp_path):
+    cloud, out, ids = tenants.Tenants(tmp_path / "export"), tmp_path / "out", tenants.IDS
+    text = with_row(tenants.dump_text(), "standardattributes", "900,'subnetpools',NULL,NULL,'',0")
+    text = with_row(text, "subnetpools", "'p','pool','pool',4,24,8,32,0,NULL,'',NULL,0,900")
+    (dump := tmp_path / "dump.sql").write_text(with_row(text, "subnetpoolprefixes", "'10.0.0.0/8','pool'"))
+    write_repair(cloud.folder, [dump], out, northbound=cloud.copy)
+    verify(cloud.folder, [dump], out, cloud.copy)
+    details = "ml2_port_bindings SET vif_details = JSON_SET(vif_details, '$.{}', {}) WHERE port_id = '{}'".format
+    flaws = {
+        f"networksegments SET network_type = 'gre' WHERE network_id = '{ids['grey']}'": "of type gre",
+        f"ports SET status = 'DOWN' WHERE id = '{ids['steady']}'": "up in OVN, and DOWN",
+        details("ovs_hybrid_plug", "true", ids["steady"]): "behind a Linux bridge",
+        details("bridge_name", "'br-ex'", ids["holder"]): "names bridge br-ex",
+        details("datapath_type", "'system'", ids["newborn"]): "datapath",
+        "subnetpoolprefixes SET subnetpool_id = 'pool'": "subnet pool pool counts",
+        f"router_extra_attributes SET enable_default_route_bfd = 1 WHERE router_id = '{ids['edge']}'": "probes",
+        f"portforwardings SET internal_neutron_port_id = '{ids['spare']}'": "does not have",
+        f"trunks SET port_id = '{ids['spare']}'": f"of port {ids['spare']} in neutron's trunks",
+    }
+    (mend := tmp_path / "mend.sql").write_text(";\n".join(f"UPDATE neutron.{flaw}" for flaw in flaws))
+    differences(cloud.folder, [dump], out, cloud.copy, mend)
+    found = (out / "differences.txt").read_text()
+    assert not [words for words in flaws.values() if words not in found]

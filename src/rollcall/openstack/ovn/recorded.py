@@ -161,8 +161,13 @@ class Recorded(wiring.Wiring):
     def _read_routers(self) -> None:
         ports = grouped(self._neutron.rows(records.RouterPort), lambda row: row.router_id)
         routes = grouped(self._neutron.rows(schema.Route), lambda row: row.router_id)
+        extras = {row.router_id: row for row in self._neutron.rows(records.RouterExtras)}
         for row in self._neutron.rows(records.Router):
-            outside = self._allocations.get(row.gw_port_id, ())
+            extra = extras.get(row.id, records.RouterExtras(row.id))
+            gateways = {row.gw_port_id}
+            if extra.enable_default_route_ecmp == "1":
+                gateways |= {each.port_id for each in ports[row.id] if each.port_type == wiring.GATEWAY}
+            outside = (each for port in gateways for each in self._allocations.get(port, ()))
             self.routers[row.id] = wiring.Router(
                 enabled=row.admin_state_up != "0",
                 ports=frozenset(each.port_id for each in ports[row.id]),
@@ -170,6 +175,7 @@ class Recorded(wiring.Wiring):
                 snat=row.enable_snat != "0",
                 exits=frozenset(filter(None, (self.subnets[each.subnet_id].gateway_ip for each in outside))),
                 routes=frozenset((range_of(each.destination), each.nexthop) for each in routes[row.id]),
+                probes=extra.enable_default_route_bfd == "1",
                 limits=self._limits(row.id, self.ports[row.gw_port_id].network) if row.gw_port_id else frozenset(),
             )
         for provided in self._neutron.rows(records.RouterProvider):

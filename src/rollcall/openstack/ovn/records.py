@@ -47,6 +47,14 @@ class RouterPort(Record, frozen=True):
     table = "routerports"
     router_id: str
     port_id: str
+    port_type: str = ""
+
+
+class RouterExtras(Record, frozen=True):
+    table = "router_extra_attributes"
+    router_id: str
+    enable_default_route_ecmp: str = ""
+    enable_default_route_bfd: str = ""
 
 
 class RouterProvider(Record, frozen=True):
@@ -106,5 +114,5 @@ class RouterPolicy(PortPolicy, frozen=True, rename={"holder": "router_id"}):
 POLICY_BINDINGS = (PortPolicy, NetworkPolicy, FloatingPolicy, RouterPolicy)
 TABLES: tuple[type[Record], ...] = (
     *(Network, Router, Forwarding, AddressGroup, PortOption, PortName, Trunk, RouterPort, RouterProvider),
-    *(QosPolicy, BandwidthLimit, MinimumBandwidth, DscpMarking, *POLICY_BINDINGS),
+    *(RouterExtras, QosPolicy, BandwidthLimit, MinimumBandwidth, DscpMarking, *POLICY_BINDINGS),
 )

@@ -248,12 +248,13 @@ class _Reader:
             if len(subnets) == len(ranges) == 1:
                 into.subnet_ids[into.ports[port].network, range_of(ranges[0])] = subnets[0]
         gateway = min((port for port in peers if into.about[port].owner == wiring.GATEWAY), default="")
-        exits, routes = set(), set()
+        exits, routes, probes = set(), set(), False
         for route in self._follow("Logical_Router_Static_Route", row["static_routes"]):
             if route["policy"] == "src-ip" or route.get("route_table"):
                 self._cannot_read("Logical_Router_Static_Route", route, "ip_prefix", "nexthop")
             elif gateway and "neutron:is_ext_gw" in route["external_ids"]:
                 exits.add(hop := route["nexthop"])
+                probes |= bool(route.get("bfd"))
                 for cidr in map(range_of, into.ports[gateway].addresses):
                     if ipaddress.ip_address(hop) in ipaddress.ip_network(cidr):
                         into.gateways[into.ports[gateway].network, cidr] = hop
@@ -271,6 +272,7 @@ class _Reader:
             snat=translates if translates or gateway in with_v4 else None,
             exits=frozenset(exits),
             routes=frozenset(routes),
+            probes=probes if exits else None,
             limits=frozenset(self.limits.get(router, ())),
         )
         self._read_floating_ips(router, row)

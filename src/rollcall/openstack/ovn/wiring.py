@@ -130,6 +130,7 @@ class Router(Part, frozen=True):
     snat: bool | None = True
     exits: frozenset[str] = frozenset()  # The next hops of the default routes that the gateway gives it.
     routes: Routes = frozenset()
+    probes: bool | None = False  # Its default routes are used only while their next hops answer BFD.
     limits: Limits = frozenset()
 
 

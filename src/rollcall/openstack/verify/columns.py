@@ -79,6 +79,18 @@ class Gre(Flat, frozen=True, rename={"number": "gre_id"}):
     number: str = ""
 
 
+class SubnetPool(schema.SubnetPool, frozen=True):
+    max_prefixlen: str = ""
+
+
+class Subport(schema.Record, frozen=True):
+    table = "subports"
+    port_id: str
+    trunk_id: str
+    segmentation_type: str
+    segmentation_id: str
+
+
 class Attachment(schema.Attachment, frozen=True):
     connector: str = ""
 
@@ -96,7 +108,7 @@ class Worker(schema.SoftDeleted, frozen=True):
 SEGMENTS: tuple[type[Flat], ...] = (Flat, Vlan, Vxlan, Geneve, Gre)
 TABLES: tuple[type[schema.Record], ...] = (
     *steps.TABLES,
-    BindingLevel,
+    *(BindingLevel, SubnetPool, Subport),
     *SEGMENTS,
     *(Instance, BlockDevice, Interface, RequestSpec, HostMapping, Provider, Consumer, Attachment, Snapshot, Worker),
 )

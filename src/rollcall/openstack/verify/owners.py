@@ -12,6 +12,7 @@ from rollcall.openstack.repair.work import MARK, Work, is_derived
 # By table, the column that names a row, and then the values.
 _COLUMNS = {
     schema.Instance.table: ("uuid", "project_id"),
+    schema.Subnet.table: ("id", "subnetpool_id"),
     schema.Volume.table: ("id", "project_id", "volume_type_id"),
     schema.Snapshot.table: ("id", "project_id", "status"),
     schema.VolumeNote.table: ("id", "volume_id", "key", "deleted"),

@@ -32,10 +32,11 @@ from rollcall.openstack.repair.steps import (
     write_files,
 )
 from rollcall.openstack.repair.work import Doubt, Topic, Work, is_provisioned
-from rollcall.openstack.verify import applied
+from rollcall.openstack.verify import applied, ovn_rows
 from rollcall.openstack.verify.agents import Difference, neutrons_hosts, unlike_the_hosts
 from rollcall.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.openstack.verify.owners import read_owners, unfounded
+from rollcall.openstack.verify.pools import offered_again
 from rollcall.openstack.verify.ports import unlike_their_guests
 from rollcall.openstack.verify.rehearsal import Rehearsal, rehearsing
 from rollcall.openstack.verify.side_by_side import MENDED
@@ -150,9 +151,11 @@ def _compare(work: Work, rehearsal: Rehearsal, behind: list[str]) -> tuple[list[
     checks: list[Callable[[Work], Iterable[str]]] = [
         beyond_a_lock,
         lambda work: unfounded(work, dumped, read_owners(scratch)),
+        lambda work: offered_again(work, dumped),
         _unallocated,
         unlike_their_guests,
         _unlike_ovn,
+        ovn_rows.unlike_what_runs,
     ]
     with ExitStack() as stack:
         results = [stack.enter_context(aside(partial(_lines, check, work), work.databases.size)) for check in checks]

@@ -93,6 +93,8 @@ class Routers:
             Writer(self.work.undo, self.sql.database).update("routers", {"id": router}, {"enable_snat": 1})
         for port in sorted(wired.ports - (dumped.ports if dumped else frozenset())):
             self.sql.insert("routerports", {**key, "port_id": port, "port_type": self.running.about[port].owner})
+        if "probes" in changes and (dumped or wired.probes):  # Older releases lack the column.
+            self.sql.update("router_extra_attributes", key, {"enable_default_route_bfd": wired.probes})
         if "routes" in changes:
             self.sql.delete("routerroutes", key)
             for destination, hop in sorted(wired.routes):
