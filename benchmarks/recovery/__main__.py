@@ -68,7 +68,7 @@ def recover(options, folder):
         return is_right
     checklist.reopen(options.watch)
     clock.print_total("the whole recovery")
-    print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, as it does for all at a start.")
+    print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, of {len(ports):,}.")
     wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
     return _judge("The databases in use", wrong) and is_right
 

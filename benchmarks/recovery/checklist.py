@@ -135,10 +135,19 @@ class Checklist:
     def _create(self, name):
         """In the largest project's network. Only the real hypervisors have a nova-compute that builds anything."""
         network = self._estate.projects[0].networks[0].id
-        self._run(f"openstack server create --flavor tiny --image blank --network {network} --host hv1 --wait {name}")
+        line = f"openstack server create --flavor tiny --image blank --network {network} --host hv1 --wait {name}"
+        with ThreadPoolExecutor(1) as pool:
+            created = pool.submit(self._run, line)
+            while wait([created], 0.5).not_done:
+                self._cloud.bring_ports_up("hv1")
+            created.result()
         server = json.loads(self._run(f"openstack server show -f json {name}"))  # A failed build exits with 0.
         if server["status"] != "ACTIVE":
             raise CommandFailed(f"the server {name} is {server['status']}: {server.get('fault')}")
+        if (ports := self._cloud.database.rows("status", f"FROM neutron.ports WHERE device_id = '{server['id']}'")) != [
+            ["ACTIVE"]
+        ]:
+            raise CommandFailed(f"the ports of the server {name} are {ports}")
 
     def _keep_asking(self, command):
         """Returns how many servers it went through before the command ended."""

@@ -1,5 +1,7 @@
 """The lab's OpenStack with its two real hypervisors, and an estate added to its dump and to OVN."""
 
+import json
+import re
 import shutil
 from pathlib import Path
 
@@ -16,8 +18,6 @@ NORTHBOUND = "unix:/run/ovn/ovnnb_db.sock"
 _MARIADB = ("--innodb-buffer-pool-size=8G", "--innodb-log-file-size=1G", "--max-allowed-packet=1G")
 _MARIADB += ("--innodb-flush-log-at-trx-commit=2",)  # A starting neutron may commit once for each row of OVN's.
 _NEUTRON = f"[ovn]\novsdb_connection_timeout = {PATIENCE_S}\novsdb_probe_interval = 0\n"
-# A new port's `vif-plugged` would wait for hours behind `ports_swept`. OVN wires the port with no word from neutron.
-_NOVA = "[DEFAULT]\nvif_plugging_timeout = 0\nvif_plugging_is_fatal = false\n"
 
 
 class LargeCloud(Cloud):
@@ -25,6 +25,7 @@ class LargeCloud(Cloud):
         """The lab's folder is in memory, so the databases and the dump go to `disk`."""
         super().__init__()
         self.dump, self._api_workers = disk / "backup.sql.gz", api_workers
+        self._up = set()
         self.database.folder = disk / "mariadb"
         self.database._options = ("--no-defaults", "--user=root", f"--datadir={self.database.folder}")
         self._fast_parser = lab_folder() / "python"
@@ -42,12 +43,8 @@ class LargeCloud(Cloud):
         self.database._options += _MARIADB
         self.database._start()
         APIS["neutron-api"] = (*APIS["neutron-api"][:2], self._api_workers)
-        for node, project, settings in (
-            (self.controller, "neutron", f"{_NEUTRON}[DEFAULT]\napi_workers = {self._api_workers}\n"),
-            (self.hypervisors["hv1"], "nova", _NOVA),
-        ):
-            with self._config(node, project).open("a") as file:
-                file.write(settings)
+        with self._config(self.controller, "neutron").open("a") as file:
+            file.write(f"{_NEUTRON}[DEFAULT]\napi_workers = {self._api_workers}\n")
         write_dump(self.dump, base.read_text(), then)
         self._fill_ovn(now)
 
@@ -71,8 +68,17 @@ class LargeCloud(Cloud):
     def disabled_hosts(self):
         return {host for (host,) in self.database.rows("host", "FROM nova.services WHERE disabled")}
 
+    def bring_ports_up(self, hypervisor):
+        """Does for its plugged ports what ovn-controller and ovn-northd would."""
+        ids = self.hypervisors[hypervisor].run("ovs-vsctl", "--bare", "--columns=external_ids", "list", "Interface")
+        for port in (ports := set(re.findall(r"iface-id=(\S+)", ids))) - self._up:
+            update = {"op": "update", "table": "Logical_Switch_Port", "where": [["name", "==", port]]}
+            transaction = json.dumps(["OVN_Northbound", update | {"row": {"up": True}}])
+            self.network.run("ovsdb-client", "transact", NORTHBOUND, transaction)
+        self._up = ports
+
     def ports_swept(self):
-        """At its start neutron sets every port's status anew, one after another."""
+        """Unless it is parked, a starting neutron sets every port's status anew, one after another."""
         return self.controller.log("neutron-api").read_text().count("OVN reports status")
 
     def _command(self, node, program):

@@ -84,6 +84,7 @@ class Scripted:
             **dict.fromkeys(
                 ("members", "change_members"), Members(configuration=0, members=[], removed=[], waiting_for="")
             ),
+            "port_states": views.PortStates(up=[], down=[]),
             **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
             **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.", count=1)),
             **{name: [] for name in ("hosts", "scopes", "queue", "audit", "search", "reservations")},

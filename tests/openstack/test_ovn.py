@@ -4,6 +4,9 @@ import gzip
 
 import pytest
 
+from rollcall.backup.openstack import convert
+from rollcall.backup.openstack.schema import DECOYS_HOST
+from rollcall.database.mysql.sql import literal
 from rollcall.model.errors import Refused
 from tests.openstack.samples import DATA, Export, section
 from tests.openstack.test_routers import with_row
@@ -38,6 +41,14 @@ def test_a_silent_controller_may_run_it(cloud, repair, is_in_the_dump):
     text = TEXT if is_in_the_dump else TEXT.replace("'mechanism_driver','controller'", "'mechanism_driver','hv1'")
     assert refusal(repair, cloud, "@ovn", text=text) == ("neutron-not-held", ["controller has not reported"])
     repair(cloud, text, isolated=["@ovn", "controller"])
+
+
+def test_the_decoys_of_an_interrupted_hand_back_are_no_server(cloud, repair, tmp_path):
+    text = TEXT.replace("'mechanism_driver','controller'", f"'mechanism_driver',{literal(DECOYS_HOST)}")
+    assert text != TEXT and repair(cloud, text, isolated=["@ovn"])
+    (dump := tmp_path / "decoys.sql").write_text(text)
+    convert([dump], tmp_path / "backup")
+    assert "decoys" not in (tmp_path / "backup/hosts.csv").read_text()
 
 
 def test_so_may_one_with_no_agent_but_not_one_that_is_retired(cloud, repair):

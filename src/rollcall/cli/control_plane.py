@@ -1,15 +1,22 @@
 """Which control plane `rollcall handback` speaks for."""
 
 import os
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated, cast
 
 import typer
 
+from rollcall.cli.common import say
+from rollcall.client import Client
 from rollcall.client.control_plane import ControlPlane
 from rollcall.client.scripted_plane import ScriptedPlane, run_script
 from rollcall.model.errors import BadInput, Refused
+
+if TYPE_CHECKING:
+    from rollcall.openstack.live.plane import OpenStack
 
 OPENSTACK = "openstack"
 ControlPlaneOption = Annotated[
@@ -43,3 +50,10 @@ def choose(named: str, kind: str, defaults_file: Path | None, neutron: str, data
         message = "A script has taken hosts from your scheduler, and only it can put them back."
         raise Refused(message, code="handing-back", next_step="Run it again with --control-plane SCRIPT.")
     return ScriptedPlane(partial(run_script, Path(named))) if named else None
+
+
+def attending_its_start(plane: ControlPlane | None, client: Client) -> AbstractContextManager[Callable[[], None]]:
+    """Returns a context for the release. It gives a function that waits for whatever is left to do at the end."""
+    if plane and plane.kind == OPENSTACK:
+        return cast("OpenStack", plane).parking.attending(client.port_states, partial(say, stderr=True))
+    return nullcontext(lambda: None)

@@ -147,7 +147,10 @@ def handback(
             ),
         )
         say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
-    progress = _follow(client, plane, show)
+    with control_plane.attending_its_start(plane, client) as finish:
+        progress = _follow(client, plane, show)
+        if progress.stage == "released" or not progress.in_incident:
+            finish()
     if progress.stop:
         progress = procedure.wait(client, lambda each: bool(each.to_hold) or not each.unheld, HOLDING_S)
     if json:

@@ -79,6 +79,7 @@ class BaseClient(ABC):
     drift = _Method(calls.drift)
     readiness = _Method(calls.readiness)
     history = _Method(calls.history)
+    port_states = _Method(calls.port_states)
     losses = _Method(calls.losses)
     write_off = _Method(calls.write_off)
     draft = _Method(calls.draft)

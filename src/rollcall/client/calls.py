@@ -186,6 +186,10 @@ def history() -> Call[list[views.Sample]]:
     return survey("history", list[views.Sample])
 
 
+def port_states() -> Call[views.PortStates]:
+    return survey("port-states", views.PortStates)
+
+
 def losses() -> Call[views.Losses]:
     return survey("losses", views.Losses)
 

@@ -29,6 +29,8 @@ MACHINE = "machine"  # Likewise: the same for the agents that share their proces
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
 # Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or the second word.
 DEFAULT_DNS, NO_DNS = "default_dns", "none"
+NORTHBOUND = "northbound"  # In the row of a host that reads OVN's northbound database: its digest.
+UP = "up"  # In that host's rows of a port's addresses: whether OVN has the port up.
 # In a stopped VM's row: its guest shut down, with nothing having asked it to. Or it may have been asked.
 STOPPED_BY, BY_ITSELF, ORDERLY = "stopped_by", "guest", "shutdown"
 TRANSIENT = "transient"  # In such a row that a change adds and removes: the machine keeps no VM that does not run.

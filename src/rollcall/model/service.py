@@ -48,6 +48,8 @@ class Service(Protocol):
     def forecast(self) -> AsyncIterator[bytes]:
         """As `export`, of what a standby's rebuild would give. Its manifest counts no rows, so it is no backup."""
 
+    async def port_states(self) -> views.PortStates: ...
+
     async def losses(self) -> views.Losses:
         """What went with the hosts that are retired."""
 

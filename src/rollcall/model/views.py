@@ -348,6 +348,13 @@ class Diff(View, kw_only=True):
     may_be_lost: int = 0  # As in `Losses`, unless a project was named. They count as unknown.
 
 
+class PortStates(View, kw_only=True):
+    """As OVN has them. Both are empty while no agent that reads it is in reach."""
+
+    up: list[str]
+    down: list[str]
+
+
 class Losses(View, kw_only=True):
     """What goes with retired hosts: all that their last reports or, if they gave none, the backup put on them."""
 

@@ -281,6 +281,11 @@ class GeneveEndpoint(Endpoint, frozen=True):
     table = "ml2_geneve_endpoints"
 
 
+DECOYS_HOST = (
+    "(decoys of Rollcall)"  # Of the rows that a hand-back adds to that table for a while. No host has this name.
+)
+
+
 class Server(Record, frozen=True):
     """A process of neutron's server that talks to OVN."""
 

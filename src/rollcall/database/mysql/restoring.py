@@ -60,8 +60,9 @@ def load(parts: Parts, server: Server, connections: int, prefix: str = "") -> Re
     marks = [f"{sql.name(prefix + database)}.{UNFINISHED}" for database in parts.databases]
     marking = (f"CREATE TABLE {mark} (n INT PRIMARY KEY);\n" for mark in marks)
     _run(server, [*parts.databases.values(), *marking], "creating the databases")
+    keying = _keying(server)
     for path, script in parts.definitions.items():
-        _run(server, script, str(path))
+        _run(server, [*keying, *script], str(path))
     with ThreadPoolExecutor(connections) as pool:
         list(pool.map(partial(_load, server, parts), sorted(parts.portions, key=lambda each: -each.size)))
     for path, script in parts.routines.items():
@@ -69,6 +70,14 @@ def load(parts: Parts, server: Server, connections: int, prefix: str = "") -> Re
     if not prefix:
         _run(server, [f"DROP TABLE {', '.join(marks)};"], "ending the restore")
     return Restored(list(parts.databases), sorted(parts.left_out), replaced)
+
+
+def _keying(server: Server) -> list[str]:
+    """Returns what has a server that requires primary keys give an invisible one to each table that has none."""
+    names = "'sql_require_primary_key', 'sql_generate_invisible_primary_key'"
+    said = server.execute([f"SHOW VARIABLES WHERE Variable_name IN ({names});"], "reading the settings")
+    is_needed = "sql_require_primary_key\tON" in said and "sql_generate_invisible_primary_key\tOFF" in said
+    return ["SET SESSION sql_generate_invisible_primary_key = ON;\n"] * is_needed
 
 
 def _replace_collations(parts: Parts, server: Server) -> dict[str, str]:

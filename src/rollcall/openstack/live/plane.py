@@ -15,6 +15,7 @@ from rollcall.openstack.live.databases import COMPUTE, LiveDatabases
 from rollcall.openstack.live.edits import Edits, Family
 from rollcall.openstack.live.first_rounds import FirstRounds
 from rollcall.openstack.live.heartbeats import Heartbeats
+from rollcall.openstack.live.parking import Parking
 
 _STATES = {"running": "active", "stopped": "stopped", "paused": "paused"}
 _OF_RULES = {"firewall", "security_groups"}
@@ -29,6 +30,7 @@ class OpenStack:
         self._databases = LiveDatabases(server)
         self._heartbeats = Heartbeats(self._databases, neutron)
         self._first_rounds = FirstRounds(self._databases)
+        self.parking = Parking(self._databases, lambda: not self._heartbeats.without_neutron())
         self._ended: set[str] = set()  # VMs whose guests shut down while nova had asked for nothing.
         if not self._databases.of("nova"):
             next_step = "--defaults-file says how to reach the server that OpenStack uses."
@@ -45,11 +47,12 @@ class OpenStack:
         scheduling.enable(self._databases, _names(hosts))
 
     def open_all(self, hosts: Collection[str]) -> None:
+        self.parking.unpark()
         scheduling.enable(self._databases, None)
 
     def unstarted(self) -> list[str]:
         """Returns why neutron is not up. An agent's first call would be lost, and it would wait out its watch."""
-        return self._heartbeats.without_neutron()
+        return self._heartbeats.without_neutron() or self.parking.why()
 
     def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
         harms, occupied = threats.find(self._databases, duties, batch, store)

@@ -199,6 +199,8 @@ ROUTES = (
           lambda c: c.relay.history(), list[views.Sample], "survey"),
     Route("GET", "/v1/forecast", "The export that a standby's rebuild would give now. It serves only for a trial.",
           _forecast, bytes, "export"),
+    Route("GET", "/v1/port-states", "Which ports OVN has up, and which down.",
+          lambda c: c.relay.port_states(), views.PortStates, "survey"),
     Route("GET", "/v1/losses", "What went with the hosts that are retired.",
           lambda c: c.relay.losses(), views.Losses, "survey"),
     Route("GET", "/v1/progress", "How far an applied plan has come.",

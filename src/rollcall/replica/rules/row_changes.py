@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from rollcall.model.actions import LINK_DOWN
-from rollcall.model.machine import STOPPED_BY
+from rollcall.model.machine import STOPPED_BY, UP
 from rollcall.model.made_up import attribute
 from rollcall.model.members import listed_members
 from rollcall.model.tables import Row, first_part, gathered, row_fields
@@ -47,7 +47,7 @@ class Comparer:
         before, after = row_fields(table, old), row_fields(table, new)
         rules = _rules_changed(before.pop(FIREWALL, ""), firewall := after.pop(FIREWALL, ""))
         self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
-        ignored = {"memberless", STOPPED_BY}  # Those rules pass nothing.
+        ignored = {"memberless", STOPPED_BY, UP}  # Those rules pass nothing, and `up` follows the guest.
         if any([_drop_overheard(before), _drop_overheard(after)]):
             ignored.add("addresses")  # It says whether anything names one.
         sides = ((name, (before.get(name, ""), after.get(name, ""))) for name in before | after if name not in ignored)

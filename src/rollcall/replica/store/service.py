@@ -28,6 +28,7 @@ from rollcall.replica.queries import (
     handback,
     losses,
     plans,
+    port_states,
     provisions,
     queue,
     readiness,
@@ -247,6 +248,9 @@ class StoreService:
 
     async def keep_sampling(self) -> None:
         await keep_sampling(self._driver, self._surveys, self._key)
+
+    async def port_states(self) -> views.PortStates:
+        return await self._surveys.ask(port_states.port_states)
 
     async def losses(self) -> views.Losses:
         return await self._surveys.ask(losses.of_the_retired)

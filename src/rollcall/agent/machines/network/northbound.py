@@ -19,7 +19,7 @@ from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
-from rollcall.model.machine import Blind
+from rollcall.model.machine import UP, Blind
 from rollcall.model.northbound import VOUCHED, Record, digest, mark, members, plain_row
 from rollcall.model.tables import spread
 
@@ -27,7 +27,7 @@ OURS = "rollcall:port"  # In `external_ids`, on the logical ports that we made.
 _PORTS = "Logical_Switch_Port"
 _COLUMNS: dict[str, tuple[str, ...]] = {
     "Logical_Switch": ("name",),
-    _PORTS: ("name",),
+    _PORTS: ("name", "up"),
     "Logical_Router_Port": ("name",),
 }  # Besides all that may name an address.
 _OWN = {"addresses", "dynamic_addresses"}  # Of a port.
@@ -177,6 +177,8 @@ class Mirror:
                 "project": legible(ids.get("neutron:project_id", "")),
                 "cannot": "unbind",
             }
+            if isinstance(port["up"], bool):  # Until ovn-northd has seen the port, it has no value.
+                about[UP] = "true" if port["up"] else "false"
             if security := set(members(port["port_security"])) - set(members(port["addresses"])):
                 # For the repair. Under an older OVN, the port's hypervisor cannot see these.
                 further = pairs.in_port_security(security) - {(mac, ip) for ip, mac in own.items()}

@@ -15,7 +15,7 @@ from rollcall.agent.machines.network.relay import Relay
 from rollcall.agent.machines.network.southbound import Southbound, network_id
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
-from rollcall.model.machine import ActionFailed, Blind
+from rollcall.model.machine import NORTHBOUND, ActionFailed, Blind
 from rollcall.model.northbound import Record, members
 from rollcall.model.signed import Action
 from rollcall.model.tables import ANY_SUBNET, Tables
@@ -64,7 +64,7 @@ class Northbound(Source):
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         reading.say("aliases", witnesses.OVN)
         if mirror.digest:
-            reading.say("northbound", mirror.digest)
+            reading.say(NORTHBOUND, mirror.digest)
         return reading
 
     def _current(self, deadline: float) -> Mirror:

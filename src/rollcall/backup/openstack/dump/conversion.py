@@ -264,7 +264,7 @@ class _Cloud:
             set(map(storage_host, backends)),
             switches,
             ovn,
-            self.neutron.column(schema.Server, "hostname"),
+            set(self.neutron.column(schema.Server, "hostname")) - {schema.DECOYS_HOST},
         )
         roles = defaultdict(set)
         for role, hosts in zip(ROLES, holders, strict=True):

@@ -65,7 +65,7 @@ def _vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
 def _servers(work: Work) -> set[str]:
     """A server that is stopped in good order removes its row, so a later dump may name none."""
     listed = {host for host, fact in work.evidence.hosts.items() if SERVER_ROLE in fact["roles"].split()}
-    return listed.union(work.databases.one("neutron").column(schema.Server, "hostname"))
+    return listed.union(work.databases.one("neutron").column(schema.Server, "hostname")) - {schema.DECOYS_HOST}
 
 
 def default_dns(work: Work) -> list[str] | None:
