@@ -133,6 +133,32 @@ def dump(
         say(f"Wrote {out}. Use it wherever a dump is asked for.")
 
 
+@app.command()
+def merge(
+    files: DumpsArgument,
+    replayed: Annotated[
+        list[Path],
+        typer.Option(
+            metavar="FILE", exists=True, dir_okay=False, help="A dump of those with the binary logs replayed."
+        ),
+    ],
+    out: Annotated[Path, typer.Option("--out", metavar="FILE", dir_okay=False, help="For the SQL.")],
+    as_json: JsonOption = False,
+) -> None:
+    """Write SQL that gives a recovered OpenStack the names, keys, locks and quotas that its binary logs have."""
+    from rollcall.export.staging import staged_file
+    from rollcall.openstack.repair.replayed import HEADING, merge
+
+    statements = merge(files, replayed)
+    with staged_file(out, HEADING[0].encode()) as staged:
+        staged.touch(0o600)
+        staged.write_text("".join(f"{line}\n" for line in (*HEADING, *statements)), "utf-8")
+    if as_json:
+        print_json({"out": str(out), "statements": len(statements)})
+    else:
+        say(f"Wrote {len(statements):,} statements. Apply them with `mariadb < {out}`, while the cloud is in use.")
+
+
 def _pair(text: str) -> tuple[str, str]:
     host, _, agent = text.partition("=")
     if not host or not agent:
