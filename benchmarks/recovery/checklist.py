@@ -117,7 +117,8 @@ class Checklist:
             with self._phase("close the held hosts"):
                 supervise_until(lambda: command.done() or not cloud.is_enabled("hv1"))
             with self._phase("start the control plane"):
-                cloud.start_control_plane_anew()
+                supervise_until((started := pool.submit(cloud.start_control_plane_anew)).done)
+                started.result()
             with self._phase("the first host passes"):
                 supervise_until(lambda: cloud.is_enabled("hv1") and cloud.is_up("hv1"))
             with self._phase("server create"):

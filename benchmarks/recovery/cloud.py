@@ -49,11 +49,15 @@ class LargeCloud(Cloud):
         self._fill_ovn(now)
 
     def start_control_plane_anew(self):
+        neutron = [(self.controller, program) for program in self.neutron_servers]
+        for node, program in neutron:  # It takes much the longest, and needs nothing else.
+            self.start(node, program)
         self._start_bus()
         self.start(self.controller, "placement-api")
         wait_for("placement", lambda: self.api.answers("placement", "/resource_classes"))
         for node, program in self.control_plane:
-            self.start(node, program)
+            if (node, program) not in neutron:
+                self.start(node, program)
         for service, path in (("compute", "/flavors"), ("volumev3", "/volumes"), ("network", "/networks?limit=1")):
             wait_for(service, lambda service=service, path=path: self.api.answers(service, path), PATIENCE_S)
 

@@ -36,6 +36,9 @@ class Plane:
     def unstarted(self):
         return ["it has not started"] * (not self.has_started)
 
+    def unready(self):
+        return []
+
     def foresee(self, duties, batch, store):
         self._reach()
         hosts = batch.daemons.keys()

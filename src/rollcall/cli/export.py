@@ -224,7 +224,7 @@ def _repair(
         print_json(done | {"repair": counts} | ({"verdict": msgspec.structs.asdict(verdict)} if verdict else {}))
     elif verdict:
         say_verdict(verdict, out)
-        say(f"Read {out / REPORT}, then run `rollcall backup restore DUMP --repair {out}`.")
+        say(f"Read {out / REPORT}, then run `rollcall backup restore` on the dump, with {out} as its --repair.")
     else:
         say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
 

@@ -56,4 +56,4 @@ def verify(
         return
     say_verdict(verdict, repair)
     if dumps:
-        say(f"Next: `rollcall backup restore DUMP --repair {repair}`.")
+        say(f"Next: `rollcall backup restore` of the dump, with {repair} as its --repair.")

@@ -72,6 +72,9 @@ class ControlPlane(Protocol):
     def unstarted(self) -> list[str]:
         """Returns why a daemon that started now would find no control plane."""
 
+    def unready(self) -> list[str]:
+        """Returns, at once, why a build would fail on any host although the control plane has started."""
+
     def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
         """Returns what its records would make these daemons do to the guests that the store knows."""
 
@@ -174,6 +177,9 @@ class Liaison:
             self._plane.begin()
             self._has_begun = True
         to_open = {} if duties.by_evidence and self._unstarted else to_open
+        if to_open and (why := self._plane.unready()):
+            self._tell("", f"No host is put in service yet: {why[0]}")
+            to_open = {}
         if (to_close or to_open) and not (duties.needs_start and self._unstarted):
             if to_open:
                 self._plane.open(to_open)

@@ -41,6 +41,9 @@ class ScriptedPlane:
         """Returns nothing. A script whose daemons cannot wait for their control plane fails `close` until it is up."""
         return []
 
+    def unready(self) -> list[str]:
+        return []
+
     def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
         """Returns no harm. Nothing says what such a daemon does on an empty host, so each is watched."""
         return Forecast(occupied=[*batch.daemons])

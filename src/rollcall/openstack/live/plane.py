@@ -52,7 +52,10 @@ class OpenStack:
 
     def unstarted(self) -> list[str]:
         """Returns why neutron is not up. An agent's first call would be lost, and it would wait out its watch."""
-        return self._heartbeats.without_neutron() or self.parking.why()
+        return self._heartbeats.without_neutron()
+
+    def unready(self) -> list[str]:
+        return self.parking.why()
 
     def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
         harms, occupied = threats.find(self._databases, duties, batch, store)

@@ -20,7 +20,7 @@ def restore_repaired(
 
     If not all of its databases can be aside, it is applied in place, as one transaction."""
     if not (path := repair / VERIFIED).exists():
-        raise BadInput(f"{repair} has no {VERIFIED}", next_step=f"Run `rollcall verify {repair} --dump DUMP` first.")
+        raise BadInput(f"{repair} has no {VERIFIED}", next_step="Run `rollcall verify` on it first.")
     if not (script := read_script(path)).startswith(f"-- {TITLE}, verified."):
         raise BadInput(f"{path} is no verified repair of OpenStack")
     cut = SideBySide(script, str(path), aside.PREFIX)
