@@ -32,6 +32,9 @@ class Daemon:
 
     unhold = restart
 
+    def has_run_for(self, seconds):
+        return self.restarted_at is not None and time.monotonic() >= self.restarted_at + seconds
+
     def takes_turn(self, now):
         """Returns whether a heartbeat is due, and takes it for sent."""
         has_started = self.restarted_at is not None and now >= self.restarted_at + START_S
