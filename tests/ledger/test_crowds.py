@@ -16,7 +16,7 @@ def _port(random, host, number):
     port = {"port": f"p{number}", "host": host, "network": random.choice(["", "n1", "n1", "n2"])}
     ip = random.choice(["10.0.0.", "fd00::"]) + str(number + 1)
     address = {"subnet": random.choice(SUBNETS), "ip": ip, "port": port["port"], "host": host}
-    return [rows(ports=[port]), rows(ips=[address])]
+    return [rows(ports=[port]), rows(ips=[address | ({"port": ""} if random.random() < 0.2 else {})])]
 
 
 def _subnet(random, name):

@@ -13,6 +13,7 @@ from rollcall.replica.facts.entries import Entry
 from rollcall.replica.facts.fleet.described import Described
 from rollcall.replica.facts.fleet.state import Connection, Source
 from rollcall.replica.facts.fleet.topology import Topology
+from rollcall.replica.facts.majority import Tally
 from rollcall.replica.facts.requests.reserved import Reserved
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import Macs
@@ -50,6 +51,7 @@ class Facts:
         self.state = state = state or State()
         self.topology = Topology(state)
         self.claims = Claims(state, self.topology, notes or Notes())
+        self.tally = Tally(state, self.topology)
         self.macs = Macs(self.claims)
         self.marks = Marks(self.claims)
         self.backup = Backup(self.topology)

@@ -5,9 +5,11 @@ that the copy could repeat until half of them have obeyed it, and so remember it
 more than half. Those that are attested or retired still count, since that word can be lost too.
 """
 
+from itertools import filterfalse
 from typing import NamedTuple
 
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.state import State
 
 
@@ -22,14 +24,29 @@ def _listed(state: State) -> list[str]:
     return [row.host for row in rows if row.kind == "hypervisor"] or [row.host for row in rows if not row.kind]
 
 
-def count(state: State) -> Count:
-    if (obeyed := state.gaps.obeyed) is None:
+class Tally:
+    """The listed hypervisors that have yet to obey. It follows the reports, so that a count need not pass over them."""
+
+    def __init__(self, state: State, topology: Topology) -> None:
+        self.state, self._topology = state, topology
+        self._obeyed: set[str] | None = None  # What it was made for,
+        self._relistings = -1  # and when.
+        self.listed, self.lacking = 0, dict[str, None]()
+
+    def follow(self, obeyed: set[str]) -> None:
+        if obeyed is not self._obeyed or self._relistings != self._topology.relistings:
+            self._obeyed, self._relistings, listed = obeyed, self._topology.relistings, _listed(self.state)
+            self.listed, self.lacking = len(listed), dict.fromkeys(filterfalse(obeyed.__contains__, listed))
+
+
+def count(tally: Tally) -> Count:
+    """Returns whether enough hypervisors have obeyed, and if not, which have yet to."""
+    if (obeyed := tally.state.gaps.obeyed) is None:
         return Count()
-    listed = _listed(state)
-    if not (lacking := tuple(host for host in listed if host not in obeyed)):
-        return Count()
-    spare = len(listed) - 2 * len(lacking)
-    return Count(lacking, spare >= 0, spare > 0 or not state.gaps.inquiry)
+    tally.follow(obeyed)
+    spare = tally.listed - 2 * len(tally.lacking)
+    is_told, is_asked = spare >= 0, spare > 0 or not tally.state.gaps.inquiry
+    return Count(tuple(tally.lacking), is_told, is_asked) if tally.lacking and not (is_told and is_asked) else Count()
 
 
 def has_answered(state: State) -> bool:
@@ -45,14 +62,16 @@ def begin(state: State) -> None:
     state.gaps.obeyed = set()
 
 
-def note_report(state: State, source: Source) -> None:
-    if state.gaps.obeyed is not None and source.obeys:
-        state.gaps.obeyed.add(source.host)
+def note_report(tally: Tally, source: Source) -> None:
+    if (obeyed := tally.state.gaps.obeyed) is not None and source.obeys:
+        obeyed.add(source.host)
+        tally.lacking.pop(source.host, None)
 
 
-def tick(state: State) -> None:
+def tick(tally: Tally) -> None:
     """Once they are enough, the count ends. Until the rebuild settles, a list may be yet to come."""
+    state = tally.state
     if state.gaps.obeyed is not None and (state.map.backup_hosts or state.epoch.has_settled):
-        found = count(state)
+        found = count(tally)
         if found.is_told and found.is_asked:
             state.gaps.obeyed = None

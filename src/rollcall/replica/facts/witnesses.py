@@ -70,7 +70,7 @@ def note_write_off(facts: Facts) -> None:
 
 def tick(facts: Facts) -> None:
     gaps, sources = facts.state.gaps, facts.topology.sources
-    majority.tick(facts.state)
+    majority.tick(facts.tally)
     if facts.state.epoch.has_settled:
         appoint(facts)
     if gaps.witnesses and (connected := connected_hosts(facts.state)) != gaps.witnesses:

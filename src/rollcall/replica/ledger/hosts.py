@@ -71,6 +71,7 @@ def forget_words(facts: Facts) -> None:
     hosts = [*known.roster_hosts, *state.operator.attested]
     known.observed_hosts |= known.roster_hosts
     known.roster_hosts, known.pulled_before_roster = {}, {}
+    facts.topology.relistings += 1
     state.operator.roster, state.operator.attested = False, {}
     for host in hosts:
         facts.topology.locate(host)
@@ -101,6 +102,7 @@ def _enrol(facts: Facts, row: HostRow) -> None:
         state.operator.barred.discard(row.host)
         state.fleet.changed_index = state.index
     state.map.roster_hosts[row.host] = row
+    facts.topology.relistings += 1
     state.map.pulled_before_roster[row.host] = facts.topology.pulled_from(row.host)
 
 

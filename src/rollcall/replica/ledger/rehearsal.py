@@ -57,7 +57,7 @@ def rebuild(facts: Facts, declining: Collection[str]) -> None:
         source.session, source.baseline = state.index - 1, state.index
         source.obeys = not source.unfit and source.host not in unproven
         source.legacy = attribute(row, UNHOLDABLE).split() if row else []
-        majority.note_report(state, source)
+        majority.note_report(facts.tally, source)
         facts.changed(source)
     state.index += 1
     sessions.call(facts, None)

@@ -65,7 +65,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin
     source.obeys, source.unfit, source.legacy = standing
-    majority.note_report(state, source)
+    majority.note_report(facts.tally, source)
     if report.sequence == 1:
         source.baseline = state.fleet.round_wanted = state.index
         state.gaps.unvouched.discard(source.id)

@@ -3,6 +3,8 @@
 It counts what was sent and not what is left of that, since a liar's removals may be lies too.
 """
 
+from itertools import chain
+
 from rollcall.model import blocks
 from rollcall.model.protocol.agent import Blinded, Report
 from rollcall.replica.facts.facts import Facts
@@ -16,10 +18,11 @@ _SPENT = "it has reported over 1 GiB. If you trust it, run `rollcall epoch renew
 
 def admits(facts: Facts, source: Source, report: Report) -> bool:
     """Otherwise its host is blind."""
-    lists = report.added, *(each.blocks for each in report.departures), *report.pending.values()
-    size = sum(blocks.stated_size(block) for each in lists for block in each)
-    size += sum(len(each.destination) for each in report.departures) + sum(map(len, report.notes.values()))
-    size += _AUDIT_RECORD_BYTES * len(report.rejections)
+    size = sum(map(blocks.stated_size, report.added)) + _AUDIT_RECORD_BYTES * len(report.rejections)
+    for departure in report.departures:
+        size += sum(map(blocks.stated_size, departure.blocks)) + len(departure.destination)
+    if report.pending or report.notes:
+        size += sum(map(blocks.stated_size, chain(*report.pending.values()))) + sum(map(len, report.notes.values()))
     spent = facts.state.fleet.spent
     if (total := spent.get(source.host, 0) + size) > MAX_BYTES:
         sessions.end_session(facts, source, Blinded(_SPENT))

@@ -48,7 +48,7 @@ def abandon(facts: Facts, name: str) -> None:
 
 def take(facts: Facts, source: Source, report: Report) -> None:
     """Once the report's rows are saved."""
-    for action in report.pending.keys() & CHANGED:
+    for action in report.pending.keys() & CHANGED if report.pending else ():
         tables = blocks.decode(report.pending[action], CHANGED[action])
         note(facts, source, (Pending(action, table, row) for table, rows in tables.items() for row in rows))
     for other in list(sources(facts)) if source.pending or report.removed else ():

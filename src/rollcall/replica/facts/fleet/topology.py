@@ -112,6 +112,7 @@ class Topology:
         self.unwitnessed = Pairs()  # By neutron's network, or `*`: the hosts that have such a port there.
         self._unwitnessed_on: dict[str, set[str]] = {}  # The same, by host.
         self.reach_changes = 0  # Rises whenever `empty_racks` or `needs_witness` may have changed.
+        self.relistings = 0  # Rises whenever the backup's or the roster's list of hosts changes.
         self._names = Names()
         self._spaced_racks: set[str] = set()
         self.plugged = Pairs()  # By switch: the names that it has a cable to now.
@@ -243,6 +244,7 @@ class Topology:
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
         """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
         known, listed, self._listed_servers = self.map, [row.host for row in hosts], None
+        self.relistings += 1
         for host in hosts:
             if (earlier := known.backup_hosts.setdefault(host.host, host)) != host:
                 known.backup_hosts[host.host] = safer_host(earlier, host)
@@ -259,6 +261,7 @@ class Topology:
         known = self.map
         hosts, subnets = [*known.backup_hosts, *known.backup_holders], known.backup_subnets
         known.backup_hosts, known.backup_holders, known.backup_subnets, self._listed_servers = {}, {}, {}, None
+        self.relistings += 1
         for host in hosts:
             self.locate(host)
         for subnet in subnets:

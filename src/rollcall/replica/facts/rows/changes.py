@@ -42,7 +42,8 @@ def change_rows(facts: Facts, saved: SavedReport) -> None:
     if source.tasks or (facts.state.moves.own_exports and report.removed):
         _note_own_exports(facts, source, saved)
     facts.claims.recast_guests(source)
-    ordered.yield_to_the_backup(facts, source.id)
+    if source.id in facts.claims.notes.tell_orders:
+        ordered.yield_to_the_backup(facts, source.id)
     if facts.claims.may_bind(source):
         _end_guests_claims(facts, source, saved)
 

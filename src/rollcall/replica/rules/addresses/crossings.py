@@ -188,14 +188,20 @@ def listed_places(backup: Columns, rows: Numbers) -> tuple[list[str], dict[str, 
 
 
 def _are_ipv6(columns: Columns, rows: Numbers) -> NDArray[np.bool_]:
-    pool, starts = view(columns.pool), view(columns.offsets)[columns.matrix("ips")[rows, 1]].astype(np.int64)
-    return np.asarray(np.any([pool.take(starts + at, mode="clip") == ord(":") for at in range(_COLON_WITHIN)], axis=0))
+    """Returns which of these addresses have a colon early on. Each one's first eight bytes are read as one word."""
+    pool, starts = columns.pool.cells, view(columns.offsets)[columns.matrix("ips")[rows, 1]]
+    near = np.minimum(starts, np.uint64(len(pool) - 8))  # The word must end within the pool's memory.
+    words = np.ndarray(len(pool) - 7, "<u8", pool, strides=(1,))[near.view(np.int64)] >> (starts - near) * np.uint64(8)
+    colons = (words.view(np.uint8) == ord(":")).view("<u8")
+    return np.asarray(colons & np.uint64((1 << 8 * _COLON_WITHIN) - 1) != 0)
 
 
 def versions(columns: Columns, rows: Numbers, subnets: NDArray[np.integer]) -> list[tuple[int, int]]:
     """Returns each pair of a subnet and an IP version among these addresses. `subnets` has a number for each row."""
-    kinds = np.unique(subnets.astype(np.int64) * 2 + _are_ipv6(columns, rows)).tolist() if len(rows) else []
-    return [(kind >> 1, 6 if kind & 1 else 4) for kind in kinds]
+    if not len(rows):
+        return []
+    kinds = np.flatnonzero(np.bincount(subnets.astype(np.int64) * 2 + _are_ipv6(columns, rows)))
+    return [(kind >> 1, 6 if kind & 1 else 4) for kind in kinds.tolist()]
 
 
 def _examples(columns: Columns, rows: Numbers, subnets: Numbers, ports: Numbers) -> dict[tuple[str, Place], Key]:

@@ -12,13 +12,14 @@ import numpy as np
 
 from rollcall.model.made_up import made_up_columns
 from rollcall.replica.columns.column import Numbers, view
+from rollcall.replica.columns.hashing import BLANK
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.backup.rows import Backup
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows.claims import Claims
-from rollcall.replica.facts.rows.reported import WITNESS
+from rollcall.replica.facts.rows.reported import BINDING, WITNESS
 from rollcall.replica.rules.addresses import crossings
 
 Extent = tuple[range, ...]
@@ -76,6 +77,11 @@ class Crowds:
         """Notes that these may have become loose or ceased to be, or that an address or port of theirs has changed."""
         self._stirred.update(names)
 
+    def stir_rows(self, rows: Numbers) -> None:
+        """Does the same for the subnets of these addresses."""
+        self._stir_for_versions(rows)
+        self.stir(self._loose.intersection(crossings.subnets_of(self._claims, rows)))
+
     def of(self, subnet: Subnet) -> Iterator[Crowd]:
         """Yields the groups that may be on this subnet's network."""
         self._follow()
@@ -108,13 +114,17 @@ class Crowds:
         stirred.clear()
 
     def _screen(self) -> None:
-        """Stirs the subnets to which new rows may have brought an IP version."""
-        first, self._screened = self._screened, self._claims.length("ips")
-        if first < self._screened and self._watched:
-            marks = self._claims.subnet.look_up(np.frombuffer(self._watched, np.uint8), slice(first, self._screened))
-            for name, version in self._note_versions(first + np.flatnonzero(marks)):
-                if name not in self._undescribed[version, True] and name not in self._undescribed[version, False]:
-                    self._stirred.add(name)
+        """Stirs the subnets to which new rows may have brought an IP version. A port's claim that does is `telling`."""
+        claims, first, self._screened = self._claims, self._screened, self._claims.length("ips")
+        if first < self._screened and True in self._watched:
+            portless = view(claims.parent["ips"])[first:] == np.uint64(BLANK)
+            self._stir_for_versions(first + np.flatnonzero(portless | (view(claims.role)[first:] == BINDING)))
+
+    def _stir_for_versions(self, rows: Numbers) -> None:
+        watched = np.append(np.frombuffer(self._watched, np.bool_), False)
+        for name, version in self._note_versions(rows[watched.take(view(self._claims.subnet)[rows], mode="clip")]):
+            if name not in self._undescribed[version, True] and name not in self._undescribed[version, False]:
+                self._stirred.add(name)
 
     def _watch(self, undescribed: set[str]) -> None:
         """Marks those of the stirred that nobody describes, and looks at the rows that they already have."""

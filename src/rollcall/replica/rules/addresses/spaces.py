@@ -117,7 +117,7 @@ class Spaces:
         if self._loose:
             self._crowds.stir(self._loose.intersection(key[0] for key in claims.touched["ips"] | claims.calmed["ips"]))
             for rows in claims.calmed_addresses:
-                self._stir(rows)
+                self._crowds.stir_rows(rows)
         first, self._screened = self._screened, claims.length("ips")
         changed |= self._place(self._on_further_networks(piled["ports"]) if "ports" in piled else [])
         if changed:
@@ -131,10 +131,6 @@ class Spaces:
                 claims.calmed["ips"].update(crossings.meetings(claims, rows, self._partners))
             keys = claims.touched["ips"] | claims.calmed["ips"]
             claims.touched["ips"].update(other for key in keys for other in self._twins(key))
-
-    def _stir(self, rows: Numbers) -> None:
-        """Tells the crowds that these addresses, or their ports, have changed."""
-        self._crowds.stir(self._loose.intersection(crossings.subnets_of(self._claims, rows)))
 
     def _stated(self, name: str) -> SubnetRow | None:
         subnet = self._topology.subnet(name)
@@ -180,7 +176,7 @@ class Spaces:
         rows, claims.telling = np.append(np.array(claims.telling, np.int64), moved), []
         found, portless = crossings.places(claims, rows, ended=True)
         if self._loose:
-            self._stir(rows)
+            self._crowds.stir_rows(rows)
         for hashed in portless:
             claims.watched_keys.add("ports", hashed)
         if self._partners and len(moved):

@@ -28,7 +28,7 @@ class Doubt(NamedTuple):
 def _unvouched(world: World, hosts: tuple[str, ...]) -> Doubt | None:
     if (inquiry := world.state.gaps.inquiry) and len(inquiry.unheard) > inquiry.spared:
         hosts += tuple(sorted(inquiry.unheard))
-    if not (found := majority.count(world.state)).is_asked:
+    if not (found := majority.count(world.tally)).is_asked:
         hosts += found.lacking
     return Doubt(tuple(dict.fromkeys(hosts))) if hosts else None
 

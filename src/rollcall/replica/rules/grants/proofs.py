@@ -416,7 +416,7 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
         return Obstacle("vm-id-unproven", forgotten.doubt(host, f"create a VM with id {vm}"), next_step)
     next_step = "Leave its id out, and give this as its name; or see `rollcall queue`."
     is_random = _RANDOM_UUID.fullmatch(vm)
-    if is_random and not (found := majority.count(world.state)).is_told:
+    if is_random and not (found := majority.count(world.tally)).is_told:
         message = f"The rebuild has reached under half of the listed hypervisors, so a restore could hide VM {vm}"
         return Obstacle("vm-id-unproven", message, next_step, found.lacking, passing=not world.state.epoch.has_settled)
     if not (doubt := novelty.of_random_uuids(world) if is_random else novelty.Doubt()):

@@ -11,7 +11,7 @@ def check(world: World, host: str) -> Obstacle | None:
     known = world.state.map
     if host not in known.excused and world.topology.hosts[host].rack not in known.retired_racks:
         return None
-    if (found := majority.count(world.state)).is_told:
+    if (found := majority.count(world.tally)).is_told:
         return None
     message = f"{host} was said to be off or gone, and the rebuild has reached under half of the listed hypervisors"
     next_step = "Choose another host, restore the silent ones, or load a backup without those that are gone for good."
