@@ -44,6 +44,14 @@ class Expected:
     weight: int = 0  # See `control.credit`.
 
 
+@dataclass(frozen=True, slots=True)
+class Renamed:
+    report: Report
+    joins: Joins
+    result: Report
+    subnets: set[str]  # The ids that its addresses came under.
+
+
 class Facts:
     """The stored state and the indexes on it. Code that takes only this can reach no rule."""
 
@@ -57,9 +65,13 @@ class Facts:
         self.backup = Backup(self.topology)
         self.described = Described(state.map)
         self.joins = self.new_joins()
-        self.renamed_reports: dict[int, tuple[Report, Joins, Report]] = {}  # Of expected entries. See `renaming`.
+        self.renamed_reports: dict[int, Renamed] = {}  # Of expected entries. See `renaming`.
         self.expected: deque[Expected | None] = deque()  # The entries after `state.index`. See `prefetch`.
         self.reserved = Reserved(state.requests)
+        # Sources that may have holds or arrivals.
+        self.with_holds = {
+            id for id, each in state.fleet.sources.items() if each.holding.holds or each.holding.arrivals
+        }
         self.stored_seen: tuple[object, int, int] = None, 0, 0  # How far `stored_volumes` has looked.
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.entry_format = 0  # Of the entry that is being applied.

@@ -19,6 +19,7 @@ from rollcall.replica.facts.switches import Switch
 def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
     """Call once the report's rows are in. A new process may hold again what an earlier one told of long ago."""
     before, source.holding, held = source.holding, told, facts.state.moves.holds
+    (facts.with_holds.add if told.holds or told.arrivals else facts.with_holds.discard)(source.id)
     if told.is_unsure != before.is_unsure:
         facts.topology.redoubt(source.host)
     if told.is_unsure > before.is_unsure or (restarted and told.holds):  # No row need show either.

@@ -6,7 +6,7 @@ time, and until the last is done nothing reads as known.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, nullcontext
 from itertools import chain
 from typing import Any, TypeVar
@@ -19,7 +19,7 @@ from rollcall.model.made_up import ID_COLUMNS, MADE_UP, all_as_reported, as_repo
 from rollcall.model.protocol.agent import Hold, Holding, Report
 from rollcall.model.tables import ANY_SUBNET, COLUMNS, Tables
 from rollcall.replica.columns.column import Numbers, view
-from rollcall.replica.facts.facts import Facts
+from rollcall.replica.facts.facts import Facts, Renamed
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.claims import Claims
@@ -28,26 +28,31 @@ from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.facts.switches import Switch
 
 K = TypeVar("K")
+_MARK = MADE_UP.encode()
 
 
 def rows_renamed(facts: Facts, report: Report) -> Report:
-    """The same object if it is asked again under the same joins, so that threads can start on its blocks early."""
+    """Returns the report under the backup's ids. Threads start on its lists of blocks early, so each stays the same
+    object if nothing in it is renamed, or if it is asked again under the same joins."""
     state = facts.state
     has_subnets = state.map.added_subnets or facts.described.subnets
     if not report.made_up or not (facts.backup.columns.layout or state.requests.given or has_subnets):
         return report
-    if (known := facts.renamed_reports.get(id(report))) and known[1] is facts.joins:
-        return known[2]
+    if (known := facts.renamed_reports.get(id(report))) and known.joins is facts.joins:
+        return known.result
+    subnets = set[str]()
 
-    def renamed(packed: Sequence[bytes]) -> list[bytes]:
-        row = facts.joins.row
-        return blocks.encode(
-            {table: [row(table, each) for each in rows] for table, rows in blocks.decode(packed).items()}
-        )
+    def renamed(packed: list[bytes]) -> list[bytes]:
+        if not any(_MARK in blocks.unpack(block).pool for block in packed):
+            return packed
+        told, row = blocks.decode(packed), facts.joins.row
+        subnets.update(each[0] for each in told.get("ips", ()))
+        new = {table: [row(table, each) if MADE_UP in each[-1] else each for each in told[table]] for table in told}
+        return packed if new == told else blocks.encode(new)
 
     departures = [replace(each, blocks=renamed(each.blocks)) for each in report.departures]
     result = replace(report, added=renamed(report.added), removed=renamed(report.removed), departures=departures)
-    facts.renamed_reports[id(report)] = report, facts.joins, result
+    facts.renamed_reports[id(report)] = Renamed(report, facts.joins, result, subnets)
     return result
 
 
@@ -111,7 +116,8 @@ def rejoin_described(facts: Facts) -> None:
     """Call after each entry, since it may have changed what agents say of a subnet."""
     names, facts.topology.unjoined = facts.topology.unjoined, set()
     if changed := facts.described.follow(facts.state.map, sorted(names)):
-        facts.renamed_reports.clear()
+        known = facts.renamed_reports.items()
+        facts.renamed_reports = {key: each for key, each in known if changed.isdisjoint(each.subnets)}
         with nullcontext() if facts.since(Switch.REJOINING_IS_NEWS) else _as_no_news(facts):
             _rename_addresses(facts, changed)
 
@@ -156,7 +162,8 @@ def rename_some(facts: Facts, items: list[str]) -> None:
     vms: dict[str, str] = {}
     for table in ID_COLUMNS:
         own = np.concatenate([claims.numbers_of(table, state.fleet.sources[source], ended=True) for source in due])
-        keys = view(claims.columns.keys[table])[marked(claims, table, own)]
+        if not len(own) or not len(keys := view(claims.columns.keys[table])[marked(claims, table, own)]):
+            continue
         numbers = marked(claims, table, np.unique(claims.columns.index[table].find_all(keys)))
         reports, endings, stale = view(claims.report[table])[numbers].tolist(), claims.notes.endings[table], []
         for number, report, row in zip(numbers.tolist(), reports, claims.columns.rows(table, numbers), strict=True):
@@ -198,7 +205,7 @@ def _rename_vms(facts: Facts, ids: dict[str, str]) -> None:
     state, holds = facts.state, facts.state.moves.holds
     for vm, own in [(vm, holds.pop(("vms", vm))) for vm in ids if ("vms", vm) in holds]:
         holds.setdefault(("vms", ids[vm]), []).extend(replace(each, hold=_with_id(each.hold, ids)) for each in own)
-    for source in state.fleet.sources.values() if ids else ():
+    for source in filter(None, map(state.fleet.sources.get, facts.with_holds if ids else ())):
         if source.holding.holds or source.holding.arrivals:
             source.holding = _with_ids(source.holding, ids)
     for name in (*ids, *ids.values()):
