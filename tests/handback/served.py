@@ -29,6 +29,9 @@ class Plane:
         self._reach()
         self.closed |= set(hosts)
 
+    def keep_closed(self):
+        self._reach()
+
     def open(self, hosts):
         self._reach()
         self.closed -= set(hosts)

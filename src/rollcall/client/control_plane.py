@@ -18,10 +18,11 @@ from rollcall.model.handback import Attempt, Duties, Proposal
 
 PULSE_S = 1.0
 SETTLE_S = 60.0
-LOOKS_AT_ONCE = 6  # One for each lane, and one at the control plane's start.
+LOOKS_AT_ONCE = 8  # One for each lane, and for each of the other repeated calls.
 _LONGEST_GAP_S = 60.0  # Between two looks at the daemons. In a longer one, anything may have happened.
-_FORESEE_EVERY_S = 5.0
+_FORESEE_EVERY_S, _KEEP_EVERY_S = 5.0, 10.0
 _START = "the start"  # No lane's name.
+_CLOSED = "the closed hosts"  # Likewise.
 Hosts = Mapping[str, list[str]]  # Each with its other names.
 _Word = Literal["", "at-work", "done", "lapsed", "steady", "harmful"]
 T = TypeVar("T")
@@ -62,6 +63,9 @@ class ControlPlane(Protocol):
 
     def close(self, hosts: Hosts) -> None:
         """Keeps its scheduler and its failover from these hosts, with a mark that says who did."""
+
+    def keep_closed(self) -> None:
+        """Does whatever must be repeated, lest it take those hosts for dead."""
 
     def open(self, hosts: Hosts) -> None:
         """Puts back those that have the mark."""
@@ -126,7 +130,7 @@ class Liaison:
 
     def serve(self, duties: Duties) -> None:
         """Does what it can of these. Whatever fails is due again at the next call."""
-        steps: list[Callable[[Duties], None]] = [self._await_start, self._schedule, self._answer]
+        steps: list[Callable[[Duties], None]] = [self._keep_closed, self._await_start, self._schedule, self._answer]
         steps += [partial(self._clear, each) for each in duties.proposals if self._has_begun]
         for step in steps + [partial(self._vouch, each) for each in duties.attempts]:
             try:
@@ -134,8 +138,8 @@ class Liaison:
             except RollcallError as error:
                 self._tell("", f"Waiting for the control plane: {error.message}")
 
-    def _poll(self, lane: str, number: int, call: Callable[[], T]) -> T | None:
-        """Returns the answer of the last such call once it has come, and makes one in the pool each pulse."""
+    def _poll(self, lane: str, number: int, call: Callable[[], T], every_s: float = PULSE_S) -> T | None:
+        """Returns the answer of the last such call once it has come, and makes one in the pool so often."""
         last, now = self._calls.get(lane), time.monotonic()
         if last and last.answer and not last.answer.done():
             return None
@@ -143,7 +147,7 @@ class Liaison:
             self._calls[lane] = last._replace(answer=None)
             found: T = last.answer.result()
             return found
-        if not last or last.number != number or now >= last.made + PULSE_S:
+        if not last or last.number != number or now >= last.made + every_s:
             self._calls[lane] = _Call(number, now, self._pool.submit(call))
         return None
 
@@ -155,6 +159,9 @@ class Liaison:
     def _send(self, word: requests.ControlPlaneSays) -> None:
         with contextlib.suppress(Refused):  # That release is over.
             self._client.decide(word)
+
+    def _keep_closed(self, duties: Duties) -> None:
+        self._poll(_CLOSED, 0, self._plane.keep_closed, _KEEP_EVERY_S)
 
     def _await_start(self, duties: Duties) -> None:
         if duties.by_evidence or duties.needs_start:

@@ -31,6 +31,9 @@ class ScriptedPlane:
     def close(self, hosts: Hosts) -> None:
         self._speak("close", _items(hosts))
 
+    def keep_closed(self) -> None:
+        """Does nothing, since its mark must do that by itself."""
+
     def open(self, hosts: Hosts) -> None:
         self._speak("open", _items(hosts))
 

@@ -1,6 +1,6 @@
 """Each harm that a daemon can do from a wrong record, planted after the repair, meets the default hand-back.
 
-nova has its default intervals here, and its optional tasks are on. `make test-harms` runs this, in about 20 minutes.
+nova has its default intervals here, and its optional tasks are on. `make test-harms` runs this, in about 12 minutes a cloud.
 The tests run in order, on one cloud.
 """
 
@@ -14,9 +14,11 @@ import pytest
 from rollcall.model.handback import EMPTY
 from tests.real.cloud.recovery import Operator
 from tests.real.cloud.scene import Scene, processes
+from tests.real.lab.api import ApiError
 from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.lab.openstack import Cloud, together
 
+HOSTS = {"victim": "hv1", "other": "hv2", "doomed": "hv2", "shrunk": "hv4"}
 DEFAULTS = """[DEFAULT]
 sync_power_state_interval = 600
 running_deleted_instance_poll_interval = 1800
@@ -77,21 +79,25 @@ def cloud():
         cloud.daemons.append((cloud.network, "neutron-l3-agent"))
         for node in (cloud.controller, cloud.network):
             configure(cloud, node, "neutron", WITH_ROUTERS)
+    configure(cloud, cloud.controller, "nova", "[DEFAULT]\nservice_down_time = 60\n")
     cloud.install()
     return cloud
 
 
 @pytest.fixture(scope="module")
 def scene(cloud):
-    cloud.add_hypervisor("hv3", 13)
+    cloud.add_hypervisor("hv3", 13)  # It stays empty.
+    cloud.add_hypervisor("hv4", 14)
     scene = Scene(cloud)
     scene.image, scene.flavor = scene.create_image(), scene.create_flavor("tiny", 64)
     scene.blue = scene.create_network("blue", "198.51.100.0/27")
-    together(lambda: scene.boot("victim", "hv1"), lambda: scene.boot("other", "hv2"))
+    together(*(lambda each=each: scene.boot(*each) for each in HOSTS.items()))
     router = cloud.api.post("network", "/routers", {"router": {"name": "edge"}})["id"]
     (subnet,) = cloud.api.get("network", f"/subnets?network_id={scene.blue}")
     cloud.api.call("PUT", "network", f"/routers/{router}/add_router_interface", {"subnet_id": subnet["id"]})
     scene.create_volume("data")
+    scene.create_volume("kept")
+    scene.attach("kept", "doomed")
     for node in cloud.hypervisors.values():
         configure(cloud, node, "nova", DEFAULTS)
     cloud.database.dump(scene.dump, *cloud.lost_databases)
@@ -147,7 +153,10 @@ def test_a_harm_that_the_records_foretell_keeps_its_host_held(cloud, scene, oper
 
 @pytest.mark.parametrize("harm", ["powering off", "destroying"])
 def test_one_that_is_planted_after_the_release_stops_that_batch(cloud, scene, operator, repair, harm):
+    """nova's first round is put off, or it might come first and leave the next tests no victim."""
+    configure(cloud, hv1 := cloud.hypervisors["hv1"], "nova", "[DEFAULT]\nperiodic_fuzzy_delay = 100000000\n")
     with contextlib.ExitStack() as stack:
+        stack.callback(configure, cloud, hv1, "nova", DEFAULTS)
 
         def plant():
             wait_for("the release", lambda: (now := operator.progress()).batch == ["hv1"] and not now.stop)
@@ -157,6 +166,20 @@ def test_one_that_is_planted_after_the_release_stops_that_batch(cloud, scene, op
             hand_back(cloud, operator, repair, ["hv1", "hv2"], "--again", meanwhile=plant)
         assert operator.progress().batch == ["hv1"]
         assert cloud.hypervisors["hv2"].run("pgrep", "--runstates", "T", "--full", "nova-compute")
+
+
+def test_a_customers_reboot_from_a_wrong_record_stops_that_batch(cloud, scene, operator, repair):
+    wrong = """REPLACE(flavor, '"memory_mb": 64', '"memory_mb": 48')"""
+    cloud.database.execute(
+        f"UPDATE nova.instance_extra SET flavor = {wrong} WHERE instance_uuid = '{scene.vms['shrunk']}'"
+    )
+
+    def reboot():
+        wait_for("the watch", lambda: (now := operator.progress()).batch == ["hv4"] and now.watch_left_s)
+        scene.act("shrunk", "reboot", {"type": "HARD"})
+
+    with pytest.raises(CommandFailed, match=f"hv4: vm {scene.vms['shrunk']}: .*ram_mb 64 -> 48"):
+        hand_back(cloud, operator, repair, ["hv4"], "--again", meanwhile=reboot)
 
 
 def test_neutrons_agents_start_is_stopped_in_its_first_batch(cloud, scene, operator, repair):
@@ -169,8 +192,8 @@ def test_neutrons_agents_start_is_stopped_in_its_first_batch(cloud, scene, opera
 
 def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, scene, operator, repair):
     """neutron's server has the long watch, and is left out."""
-    before, passed, lanes, began = processes(cloud.hypervisors["hv2"]), {}, set(), time.monotonic()
-    hosts = {node.name for node, _ in cloud.daemons}
+    passed, lanes, began = {}, set(), time.monotonic()
+    hosts = {node.name for node, _ in cloud.daemons} - {"hv4"}
 
     def follow():
         def has_ended():
@@ -184,14 +207,20 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
 
     def use():
         wait_for("a hypervisor to pass", lambda: passed, 900)
+        with pytest.raises(ApiError, match=r"409.*locked"):
+            cloud.api.as_member().call("DELETE", "compute", f"/servers/{scene.vms['doomed']}")
+        cloud.api.call("DELETE", "compute", f"/servers/{scene.vms['doomed']}")
+        assert scene.volume("kept")["status"] == "in-use" and scene.vms["doomed"] in scene.listed()
         wait_for("the network's daemons to run", lambda: "switch" not in operator.progress().lanes, 900)
         scene.boot("new")
         scene.act("new", "os-stop", None, "SHUTOFF")
         wait_for("the second batch", lambda: "hv2" in operator.progress().batch or "hv2" in passed, 900)
         scene.act("other", "reboot", {"type": "HARD"})
+        scene.wait_for_volume("kept", "available")
 
     left = hand_back(cloud, operator, repair, hosts, "--again", meanwhile=lambda: together(follow, use))["left"]
     print(f"Seconds until each was in service: {passed}")
-    assert hosts.isdisjoint(left) and processes(cloud.hypervisors["hv2"]).keys() == before.keys()
+    assert hosts.isdisjoint(left) and scene.vms["victim"] in processes(cloud.hypervisors["hv1"])
     assert any(each >= {EMPTY, "hypervisor", "storage"} for each in lanes)
+    assert cloud.database.rows("host", "FROM nova.instances WHERE locked") == [["hv4"]]
     assert passed["hv3"] < passed["hv1"] < passed["hv2"] < 660

@@ -58,7 +58,10 @@ def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vm
 @pytest.mark.parametrize("cancels", [False, True])
 def test_a_host_is_put_back_exactly_by_any_later_command(server, plane, before, cancels):
     def services():
-        return run(server, "SELECT * FROM nova.services", "SELECT * FROM cinder.services")
+        run(server, "UPDATE nova.services SET last_seen_up = NULL")
+        return run(
+            server, *(f"SELECT * FROM {each}" for each in ("nova.services", "nova.instances", "cinder.services"))
+        )
 
     run(server, "UPDATE nova.services SET disabled = {}, disabled_reason = {} WHERE host = 'hv1'".format(*before))
     hosts, was = {"renamed": ["hv1"], "ceph1": []}, services()
@@ -69,6 +72,24 @@ def test_a_host_is_put_back_exactly_by_any_later_command(server, plane, before, 
     later = OpenStack(server)
     later.open_all([]) if cancels else later.open(hosts)
     assert services() == was
+
+
+def test_a_held_hosts_vms_are_locked_and_it_seems_up_until_it_passes(server, plane):
+    def hosts(source):
+        return {host for (host,) in server.select(["host"], f"nova.{source} AND deleted = 0")}
+
+    run(server, "UPDATE nova.services SET disabled = 0, last_seen_up = NULL")
+    (own,), (moved,) = server.select(["uuid"], "nova.instances WHERE host = 'hv2' AND deleted = 0 LIMIT 2")
+    run(server, f"UPDATE nova.instances SET locked = 1, locked_by = 'owner' WHERE uuid = '{own}'")
+    plane.close({"hv1": [], "hv2": []})
+    assert not hosts("instances WHERE NOT locked")
+    plane.open({"hv1": []})
+    run(server, "UPDATE nova.services SET last_seen_up = NULL")
+    plane.keep_closed()
+    assert hosts("instances WHERE locked") == hosts("services WHERE last_seen_up IS NOT NULL") == {"hv2"}
+    run(server, f"UPDATE nova.instances SET host = 'hv1' WHERE uuid = '{moved}'")
+    plane.open({"hv2": []})
+    assert server.select(["uuid"], "nova.instances WHERE locked") == [(own,)]
 
 
 def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):

@@ -10,7 +10,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.handback import Attempt, Duties, Proposal, Question
 from rollcall.model.machine import ORDERLY, STOPPED_BY
 from rollcall.model.tables import first_part
-from rollcall.openstack.live import requests, scheduling, threats
+from rollcall.openstack.live import deletions, requests, scheduling, threats
 from rollcall.openstack.live.databases import COMPUTE, LiveDatabases
 from rollcall.openstack.live.edits import Edits, Family
 from rollcall.openstack.live.first_rounds import FirstRounds
@@ -42,12 +42,19 @@ class OpenStack:
 
     def close(self, hosts: Hosts) -> None:
         scheduling.disable(self._databases, _names(hosts))
+        deletions.lock(self._databases, _names(hosts))
+        deletions.vouch(self._databases)
+
+    def keep_closed(self) -> None:
+        deletions.vouch(self._databases)
 
     def open(self, hosts: Hosts) -> None:
+        deletions.unlock(self._databases, _names(hosts))
         scheduling.enable(self._databases, _names(hosts))
 
     def open_all(self, hosts: Collection[str]) -> None:
         self.parking.unpark()
+        deletions.unlock(self._databases, None)
         scheduling.enable(self._databases, None)
 
     def unstarted(self) -> list[str]:

@@ -7,7 +7,7 @@ from rollcall.openstack.live.databases import CINDERS_HOST, LiveDatabases, among
 from rollcall.openstack.repair.nova.hosts import UNTIL_IT_PASSES
 
 _WAS = ". Before: "
-_HAS_MARK = f"disabled AND disabled_reason LIKE {sql.literal(f'{UNTIL_IT_PASSES}%')}"
+HAS_MARK = f"disabled AND disabled_reason LIKE {sql.literal(f'{UNTIL_IT_PASSES}%')}"
 _IS_AUTOMATIC = "disabled_reason LIKE 'AUTO:%'"  # nova-compute would lift this as it starts.
 _DAEMONS = {"nova": ("nova-compute", "host"), "cinder": ("cinder-volume", CINDERS_HOST)}
 
@@ -22,7 +22,7 @@ def disable(databases: LiveDatabases, hosts: Collection[str]) -> None:
 
 def enable(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
     """Enables those that have the mark, or all that do. nova-compute would leave its trait for up to a minute more."""
-    marked = f"SELECT host FROM services WHERE {_of('nova', hosts)} AND {_HAS_MARK}"
+    marked = f"SELECT host FROM services WHERE {_of('nova', hosts)} AND {HAS_MARK}"
     rows = databases.select("nova", ["uuid"], f"compute_nodes WHERE deleted = 0 AND host IN ({marked})")
     nodes = among("uuid", [uuid for (uuid,) in rows])
     traits = (
@@ -33,7 +33,7 @@ def enable(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
     )
     before = f"SUBSTRING(disabled_reason, {len(UNTIL_IT_PASSES + _WAS) + 1})"
     change = f"disabled = 0, disabled_reason = IF(disabled_reason = {sql.literal(UNTIL_IT_PASSES)}, NULL, {before})"
-    script = [*sql.SESSION, "BEGIN;", *traits, *_updates(databases, hosts, change, _HAS_MARK), "COMMIT;"]
+    script = [*sql.SESSION, "BEGIN;", *traits, *_updates(databases, hosts, change, HAS_MARK), "COMMIT;"]
     databases.server.execute(script, "enabling the hosts that have passed")
 
 

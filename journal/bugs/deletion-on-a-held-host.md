@@ -1,0 +1,24 @@
+# Deleting a server on a held host gave its volume to two guests
+
+**Found by** an independent tester (a model), on real OpenStack 2025.1. Fixed.
+
+**How it showed.** During a hand-back a customer deleted a server whose host was still held, and attached its volume to another. Two running guests then had one image, and the watch knew a cause for each change.
+
+**Cause.** A held nova-compute sends no heartbeats, so after a minute the API takes its host for down. It then deletes "locally": it removes the ports and attachments itself, and leaves the guest for later.
+That is nova's way with any dead host. But the hand-back makes thousands of live ones look dead while customers are let in.
+
+| Option | Outcome |
+| --- | --- |
+| Date the heartbeat ahead | Impossible. nova takes the absolute age |
+| `disable_terminate` | Dropped. It stops administrators too, but the API answers 204 and does nothing |
+| A lock in the administrator's name | Dropped. A second repair would take it for the site's own, and keep it |
+| **`locked = 2`, with no `locked_by`** | Built. nova refuses a customer with 409. It lasts if the command dies, and marks itself |
+| **Write `last_seen_up` every ten seconds** | Built too. An administrator passes any lock, and an owner may lift this one. Their deletion now waits for the host |
+
+The watch's heartbeat is `report_count`, which only the daemon writes.
+
+**Cost.** A customer's other requests for such a VM fail instead of waiting, and so does a lock of the customer's own, silently.
+
+**What remains.** An administrator, or an owner who has unlocked the VM, can still delete it while no command runs.
+
+**Tests.** tests/real/machines/test_openstacks_word.py, and both users on real nova in tests/real/cloud/planted_harms.py.
