@@ -1,7 +1,7 @@
 """Each harm that a daemon can do from a wrong record, planted after the repair, meets the default hand-back.
 
-nova has its default intervals here, and its optional tasks are on. `make test-harms` runs this, in about 12 minutes a cloud.
-The tests run in order, on one cloud.
+nova has its default intervals here, and its optional tasks are on. `make test-harms` runs this. It takes
+12 minutes a cloud. The tests run in order, on one cloud.
 """
 
 # Clouds: zed-ovs 2026.2-ovn
