@@ -43,6 +43,11 @@ def hash_keys(keys: Sequence[Key]) -> Hashes:
     return hashes
 
 
+def followed_by(firsts: Hashes, seconds: Hashes) -> Hashes:
+    """Returns the hashes of keys of two texts, from those of the texts."""
+    return firsts * np.uint64(_ODD) + seconds
+
+
 def mix(hashes: Hashes, *traits: NDArray[Any]) -> Hashes:
     """Stirs each of these numbers into its hash, in place."""
     for trait in traits:

@@ -18,7 +18,7 @@ from rollcall.replica.columns.index import Index
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.rows.chains import Flags, Layer, layers, within
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT, ENDED, FORGOTTEN
-from rollcall.replica.queries import pairs
+from rollcall.replica.queries import pairs, two_ids
 from rollcall.replica.queries.likeness import Grounds, Likeness
 from rollcall.replica.queries.pairs import Bytes
 from rollcall.replica.rules.addresses import unseen
@@ -108,9 +108,8 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
     if table == "volumes":  # One that another node has had since shows that node's row, and yet has no trouble.
         ways[marks == _HISTORY] = _SPECIAL
     scratch = np.empty(len(ways), np.bool_)
-    renamed = sorted({claims.names.own(table, key) for key in identity.renamed_keys(world, table)})
-    odd = np.array([*map(hash_texts, identity.renamed_keys(world, table))], np.uint64)
     troubled, troubles = _troubles(world, table)
+    odd = (renamed := two_ids.find(world, table, troubled)).hashes
 
     unusual = view(ours.keys)[np.flatnonzero(np.equal(ways, _SPECIAL, out=scratch))]
     unusual = unusual[
@@ -122,9 +121,11 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
     reported, crowded = layers(ours, keys, view(claims.status[table]))
     for layer in reported:
         ways[layer.rows] = _SPECIAL
-    ways[[row for key in (*keys[crowded].tolist(), *odd.tolist()) for row in ours.find(key) if marks[row]]] = _SPECIAL
+    ways[[row for key in keys[crowded].tolist() for row in ours.find(key) if marks[row]]] = _SPECIAL
+    ways[renamed.other_rows] = _SPECIAL
 
     backup, met = listed.match(view(ours.keys), ways, skip=_PASSED_OVER)
+    backup[renamed.plain] = listed.newest(renamed.plain_keys)
     old = np.flatnonzero(np.logical_not(met, out=met))
     unmet = view(listed.keys)[old]
     unmet = unmet[listed.newest(unmet) == old]  # The newest of twins stands for them all.
@@ -136,7 +137,7 @@ def survey(world: World, table: str, grounds: Grounds) -> Survey:
     ways = pairs.update(lambda way, of_source: np.where(way, way, of_source), ways, standing)
     label = _judge_claims(world, table, ways, set(grounds.standing.tobytes()), scratch)
     rest = _judge_examples(world, table, examples, reported, twins, crowded, lambda at: ours.find(int(keys[at])))
-    return Survey(label, backup, joined([rest, _judge_each(world, table, renamed, listed)]))
+    return Survey(label, backup, joined([rest, _judge_each(world, table, renamed.others, listed)]))
 
 
 def to_show(world: World, table: str, grounds: Grounds) -> Survey:

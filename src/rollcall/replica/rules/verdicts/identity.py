@@ -2,7 +2,7 @@
 
 from itertools import chain
 
-from rollcall.model.tables import Key, row_key
+from rollcall.model.tables import Key
 from rollcall.replica.facts.backup.lookalikes import Pair
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.rules.addresses.spaces import Sample
@@ -71,12 +71,3 @@ def open_pairs(world: World) -> list[Pair]:
         return not is_seen and bool(absences.unheard_holders(world, pair.table, rows))
 
     return sorted((pair for pair in world.lookalikes.pairs() if not may_be_elsewhere(pair)), key=lambda pair: pair[:3])
-
-
-def renamed_keys(world: World, table: str) -> list[Key]:
-    """What may have rows under another id, so that a census must take each alone."""
-    volumes = [(volume,) for volume in world.claims.names.groups]
-    if table == "attachments":
-        rows = [claim.row for key in volumes for claim in world.claims.find(table, key)]
-        return [row_key(table, row) for row in rows + [row for key in volumes for row in world.backup.find(table, key)]]
-    return list(volumes) if table == "volumes" else []
