@@ -32,6 +32,8 @@ BUDGETS = {
 }
 # These look at each host once, so each further host may add so much. No request may look at each row.
 FOR_EACH_HOST = {"provision": Work(4, 0, 0.1), "plan": Work(5, 0, 0), "status": Work(1, 0, 0)}
+# A subnet whose ports show no network may overlap any, so a grant needs the proof of each.
+FOR_EACH_HOST["undescribed", "provision"] = Work(7, 0, 0.1)
 
 
 def cases():
@@ -51,7 +53,7 @@ def work_of(request, shape, racks):
 
 @pytest.mark.parametrize(("shape", "asked"), list(cases()))
 def test_a_request_keeps_to_its_budget_in_a_cloud_of_any_size(shape, asked):
-    budget, each = BUDGETS[asked], FOR_EACH_HOST.get(asked, Work(0, 0, 0))
+    budget, each = BUDGETS[asked], FOR_EACH_HOST.get((shape, asked)) or FOR_EACH_HOST.get(asked, Work(0, 0, 0))
     small, large = work_of(asked, shape, SMALL), work_of(asked, shape, LARGE)
     growth = Work(*(slack + more * (LARGE - SMALL) * (HOSTS + 1) for slack, more in zip(SLACK, each, strict=True)))
     for count in Work._fields:
