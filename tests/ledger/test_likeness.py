@@ -12,6 +12,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.tables import row_fields, row_key
 from rollcall.replica.facts.rows.reported import JUDGED
+from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 from rollcall.replica.queries import census
 from rollcall.replica.rules.moves import traces, tracker
 from rollcall.replica.rules.verdicts import verdicts
@@ -36,8 +37,8 @@ VMS = 60
 class Night:
     """What each host holds is a dictionary of bundles. It reports the difference when it is asked to."""
 
-    def __init__(self, seed, gaps=False):
-        self.dice, self.told = Random(seed), {}
+    def __init__(self, seed, gaps=False, two_ids=False):
+        self.dice, self.told, self._two_ids = Random(seed), {}, two_ids
         self.held = {host: {"self": self._own(host)} for host in RACKS}
         listed = [self._place(number) for number in range(VMS) if self.dice.random() < 0.8]
         hosts = rows(hosts=[host_row(*each) for each in RACKS.items()], subnets=SUBNETS)
@@ -63,16 +64,21 @@ class Night:
         dice, subnet, name = self.dice, SUBNETS[number % len(SUBNETS)], f"v{number}"
         host, ip, node = dice.choice(list(HYPERVISORS)), f"10.0.0.{2 + number % 53 // 6}", f"st{1 + number % 2}"
         power = dice.choice(["running"] * 4 + ["stopped", "migrating-in", "migrating-out"])
-        self.held[host][name] = guest = vm(name, host, power, ip, subnet["subnet"], f"d{number % 57}")
-        self.held[node][f"{name} volume"] = volume = rows(volumes=[{"volume": f"d{number % 57}", "host": node}])
-        export = {"volume": f"d{number % 57}", "host": node, "client": host}
+        disk = attached = stored = f"d{number % 57}"
+        listed = {"volume": disk, "host": node}
+        if self._two_ids and number % 3:
+            listed["backend_id"] = f"image-{disk}"
+            attached, stored = dice.choices([disk, listed["backend_id"]], k=2)
+        self.held[host][name] = guest = vm(name, host, power, ip, subnet["subnet"], attached)
+        self.held[node][f"{name} volume"] = rows(volumes=[{"volume": stored, "host": node}])
+        export = {"volume": stored, "host": node, "client": host}
         self.held[node][f"{name} export {host}"] = rows(exports=[export])
         if by := subnet["registrar"]:
             port = f"{name}-port" if dice.random() < 0.9 else ""
             self.held[by][f"{name} binding"] = rows(
                 ips=[{"subnet": subnet["subnet"], "ip": ip, "port": port, "host": by}]
             )
-        return merged(guest, volume)
+        return merged(guest, rows(volumes=[listed]))
 
     def change(self):
         dice, number = self.dice, self.dice.randrange(VMS)
@@ -133,17 +139,20 @@ def check(world):
         found = {(taken.key(world, n), int(taken.claim[n]), int(taken.label[n])) for n in range(len(taken.label))}
         keys = {row_key(table, row) for row in (*(c.row for c in held), *world.backup.columns.rows(table, slice(None)))}
         expected = set()
-        for key in keys:
+        for key in {world.claims.names.own(table, key) for key in keys}:
             verdict = verdicts.judge(world, table, key)
             label = census.ONCE_PROVEN if verdict.proven else census.LABELS.index(verdict[:2])
-            expected.update((key, number, label) for number in [claim.number for claim in verdict.shown] or [-1])
+            shown = [claim.number for claim in verdict.shown] or [-1] * bool(verdict.backup)
+            expected.update((key, number, label) for number in shown)
+        for n in range(len(taken.label)) if table in BY_VOLUME else ():
+            assert (taken.backup[n] >= 0) == bool(world.backup.find(table, taken.key(world, n)))
         assert found == expected and len(found) == len(taken.label), table
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("ROLLCALL_SEEDS", "6"))))
-@pytest.mark.parametrize("gaps", [False, True])
-def test_every_entry_has_the_verdict_and_the_row_that_judging_it_alone_gives(seed, gaps):
-    night = Night(seed, gaps)
+@pytest.mark.parametrize(("gaps", "two_ids"), [(False, False), (True, False), (False, True)])
+def test_every_entry_has_the_verdict_and_the_row_that_judging_it_alone_gives(seed, gaps, two_ids):
+    night = Night(seed, gaps, two_ids)
     for _ in range(25):
         night.step()
         night.desk.read("vm", "any")

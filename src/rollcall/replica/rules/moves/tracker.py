@@ -68,7 +68,14 @@ class Tracker:
         world, state, everyone = self._world, self._world.state, self._world.cover.everyone()
         rows = world.claims.numbering, world.claims.notes.sweeps, state.backup.index, state.reports_count
         decided = state.audit.decisions[-1].index if state.audit.decisions else 0
-        return rows, decided, len(world.topology.hosts), everyone.unheard, everyone.attested
+        return (
+            rows,
+            decided,
+            len(world.topology.hosts),
+            len(world.claims.names.groups),
+            everyone.unheard,
+            everyone.attested,
+        )
 
     def step(self) -> bool:
         """A few milliseconds of work. Entries may be applied between steps. Returns False once it is up to date."""
@@ -135,10 +142,10 @@ class Tracker:
             return [row.vm] if table == "vms" else [*traces.owners(world, row.port)]
         if table not in ("ips", "volumes", "attachments", "exports"):
             return []
-        table, key = ("ips", row[:2]) if table == "ips" else ("attachments", world.claims.names.own(table, row[:1]))
-        rows = [each.row for each in world.claims.find(table, key)] + world.backup.find(table, key)
-        if table == "attachments":
-            return [each.vm for each in rows]
+        if table != "ips":  # The backup may have an attachment under any of its volume's ids.
+            listed = (each for id in world.claims.names.all(row[0]) for each in world.backup.find("attachments", (id,)))
+            return [each.vm for each in (*(claim.row for claim in world.claims.find("attachments", row[:1])), *listed)]
+        rows = [each.row for each in world.claims.find("ips", row[:2])] + world.backup.find("ips", row[:2])
         return [vm for port in {each.port for each in rows} for vm in traces.owners(world, port)]
 
     def _judge(self, vm: str) -> None:
