@@ -19,6 +19,7 @@ from rollcall.agent.bundle import install
 from rollcall.agent.bundle.manifest import Manifest
 from rollcall.agent.driver import Agent, Savers
 from rollcall.agent.machines import deltas, settings
+from rollcall.agent.machines.network import default_dns, extensions
 from rollcall.common import config, logs
 
 AGENTS_PER_PROCESS = 350
@@ -63,6 +64,8 @@ def _live(estate, share, folder, database_socket, pipe):
         for host, vms in share.items()
     }
     deltas.LARGE_ROWS = 0  # Comparing an unchanged scan row by row would take four cores at Larkspur's size.
+    # Each scan would read the settings of the lab's one neutron, which took ten cores at that size.
+    default_dns.servers = extensions.loaded = lambda running: ""
     gc.freeze()
     gc.set_threshold(20_000, 10, 100)
     pipe.send("made")

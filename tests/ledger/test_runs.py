@@ -167,3 +167,13 @@ def test_a_plan_is_used_also_once_its_run_is_no_longer_kept(done, monkeypatch):
     with pytest.raises(Refused) as refused:
         apply_plan(desk.world, requests.Apply(approvals=first), Ruling())
     assert refused.value.code == "plan-lapsed"
+
+
+def test_holds_have_a_wider_window_than_other_steps(monkeypatch):
+    monkeypatch.setattr(runs, "MAX_UNDER_WAY", 1)
+    monkeypatch.setattr(runs, "MAX_HOLDS_UNDER_WAY", 3)
+    desk = applied(*(f"hold {host} {n}" for n, host in enumerate(HOSTS)), "unbind a 5", "unbind b 6")
+    assert sent(desk) == {0: "a", 1: "b", 2: "c"}
+    for step in range(4):
+        finish(desk, step)
+    assert sent(desk) == {4: "a"}

@@ -29,6 +29,7 @@ from rollcall.replica.rules.verdicts.whereabouts import HOST_COLUMN
 from rollcall.replica.rules.world import World
 
 MAX_UNDER_WAY = 64  # So fewer than this can still take effect once a failure is known.
+MAX_HOLDS_UNDER_WAY = 1024  # A hold touches no guest, and the whole recovery waits for the last.
 MAX_ON_A_HOST = 8  # An agent acts on one at a time. More in hand spare it the wait for a commit between them.
 _OVERLAPPING = ("unbind", "unexport", "hold", "unhold")  # These take nothing from a guest's own host.
 
@@ -124,9 +125,11 @@ def _keepers(run: Run) -> Iterator[str]:
 def _turns(run: Run) -> Iterator[int]:
     """The steps that there is room for."""
     sent = Counter(run.under_way.values())
-    lanes = islice(run.waiting.items(), MAX_UNDER_WAY)
+    are_holds = any(run.step(lane[0]).action == "hold" for lane in islice(run.waiting.values(), 1))
+    most = MAX_HOLDS_UNDER_WAY if are_holds else MAX_UNDER_WAY
+    lanes = islice(run.waiting.items(), most)
     places = (place for host, lane in lanes for place in islice(reversed(lane), max(MAX_ON_A_HOST - sent[host], 0)))
-    return islice(places, max(MAX_UNDER_WAY - len(run.under_way), 0))
+    return islice(places, max(most - len(run.under_way), 0))
 
 
 def _next_stretch(run: Run) -> dict[str, list[int]]:
