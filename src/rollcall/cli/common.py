@@ -133,7 +133,7 @@ def color_of(state: str) -> str | None:
     return _COLORS.get(state)
 
 
-def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]], *, stderr: bool = False) -> None:
     """Columns, with no wrapping: ids stay whole for copying. rich's tables take seconds for thousands of rows."""
     from rich.cells import cell_len
 
@@ -148,7 +148,7 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
         shown = typer.style(cell, fg=_COLORS[cell]) if colored and cell in _COLORS else cell
         return shown + " " * (width - cell_len(cell))
 
-    typer.echo("\n".join("  ".join(map(pad, line, widths)).rstrip() for line in lines))
+    typer.echo("\n".join("  ".join(map(pad, line, widths)).rstrip() for line in lines), err=stderr)
 
 
 def print_problem(code: str, message: str, evidence: Sequence[str] = (), next_step: str = "") -> None:

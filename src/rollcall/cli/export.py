@@ -238,7 +238,7 @@ def _repair_through_a_map(
     from rollcall.maps.leaps import LEAPS
     from rollcall.maps.mapfile import read_map
     from rollcall.maps.reading import only_dump
-    from rollcall.maps.verified import REPORT, VERIFIED, write_verified
+    from rollcall.maps.verified import write_verified
 
     parsed, dump, client = read_map(map), only_dump(dumps), connect(config)
     key = operator_key(client.config)
@@ -252,9 +252,17 @@ def _repair_through_a_map(
     for heading, count in counts.items():
         say(f"  {heading}: {count:,}")
     say("Provisioning is closed, since the repair would lack any further VM.")
+    say(how_to_apply(map, verdict, out))
+
+
+def how_to_apply(map: Path, verdict: "Verdict", repair: Path) -> str:
+    """Returns what the operator has to do with a repair that was written through a map."""
+    from rollcall.maps.mapfile import read_map
+    from rollcall.maps.verified import REPORT, VERIFIED
+
     database = shlex.quote((verdict.stamp and verdict.stamp.database) or "DATABASE")
-    applying = parsed.engine.applying.format(script=shlex.quote(str(out / VERIFIED)), database=database)
-    say(f"Read {out / REPORT}. Keep your application stopped, restore the dump, and run: {applying}")
+    applying = read_map(map).engine.applying.format(script=shlex.quote(str(repair / VERIFIED)), database=database)
+    return f"Read {repair / REPORT}. Keep your application stopped, restore the dump, and run: {applying}"
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

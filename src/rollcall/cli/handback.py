@@ -97,7 +97,7 @@ def handback(
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
         return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
-    verdict = _verdict(client, repair) if repair and (has_work or progress.stage == "releasing") else None
+    verdict = verdict_of(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and verdict.stamp and has_work:
         from rollcall.database.applied import require_applied
 
@@ -116,7 +116,7 @@ def handback(
         progress = _close_and_export(client, out, why, show, repair)
         matched_at = progress.index
         if repair:  # Again, now that nothing more can be granted.
-            matched_at = _verdict(client, repair).matched_at
+            matched_at = verdict_of(client, repair).matched_at
         if reloaded and not stands_by:
             matched_at = _gate(client, progress, reloaded, accepted, findings, json, has_closed=was_open)
         if releases:
@@ -240,13 +240,17 @@ class _Manifest(msgspec.Struct):
     generation: int
 
 
+def generation_of(out: Path) -> int | None:
+    """Returns the generation of the export in a hand-back's folder, if it has one."""
+    try:
+        return msgspec.json.decode((out / "export" / "manifest.json").read_bytes(), type=_Manifest).generation
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
 def _put_earlier_records_aside(out: Path, generation: int) -> None:
     """The store no longer has what another incident's say. The export moves last, since it dates the rest."""
-    try:
-        earlier = msgspec.json.decode((out / "export" / "manifest.json").read_bytes(), type=_Manifest).generation
-    except (OSError, msgspec.DecodeError):
-        return
-    if earlier == generation:
+    if (earlier := generation_of(out)) in (None, generation):
         return
     aside = out / f"generation-{earlier}"
     try:
@@ -259,7 +263,8 @@ def _put_earlier_records_aside(out: Path, generation: int) -> None:
     say(f"Moved the records of an earlier hand-back to {aside}.", stderr=True)
 
 
-def _verdict(client: Client, repair: Path) -> "Verdict":
+def verdict_of(client: Client, repair: Path) -> "Verdict":
+    """Returns the repair's verdict, and refuses one that is of another incident or that the store has outdated."""
     from rollcall.backup.verdict import read_verdict, require_current
     from rollcall.client.rebuild import operator_key
 

@@ -29,6 +29,7 @@ COMMANDS = {
     },
     "Stand by": {"standby": "standby.standby", "readiness": "readiness.readiness", "drift": "drift.app"},
     "Rebuild": {
+        "recover": "recover.command.recover",
         "doctor": "doctor.doctor",
         "backup": "backup.app",
         "map": "maps.app",
@@ -91,6 +92,7 @@ _WITH_SCRATCH_FILES = (
     "map",
     "readiness",
     "rebuild",
+    "recover",
     "report",
     "snapshot",
     "standby",
@@ -136,7 +138,7 @@ def build(names: Iterable[str] = _PLACES) -> typer.Typer:
     app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, callback=_root, rich_markup_mode="markdown")
     for name in names:
         section, place = _PLACES[name]
-        module, attribute = place.split(".")
+        module, attribute = place.rsplit(".", 1)
         command = getattr(import_module(f"rollcall.cli.{module}"), attribute)
         if isinstance(command, typer.Typer):
             app.add_typer(command, name=name, rich_help_panel=section, no_args_is_help=True)

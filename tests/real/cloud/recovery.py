@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import json
+import re
 import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -41,7 +42,7 @@ class Operator:
     def run(self, *arguments):
         env = {"ROLLCALL_SITE": str(self.site), "ROLLCALL_CONFIG": str(self.site / "clients/operate/client.toml")}
         env["MARIADB_HOME"] = str(self.folder)
-        return self.cloud.controller.run(ROLLCALL, *arguments, env=env)
+        return self.cloud.controller.run("env", "--chdir", self.folder, ROLLCALL, *arguments, env=env)
 
     def ask(self, *arguments):
         return json.loads(self.run(*arguments, "--json"))
@@ -126,6 +127,32 @@ class Operator:
         assert marks.keys() == {(node, program) for node, program in self.cloud.daemons if node.name not in without}
         self.cloud.wait_until_at_work(marks)
         return answer
+
+    def recover(self, dump, *options):
+        """Runs `recover` with each answer that it asks for, and returns those. It starts the control plane when due."""
+        answers, given = {}, ("recover", "--dump", dump, *self.northbound(), *options)
+
+        def answer_all():
+            while True:
+                try:
+                    return self.run(*given, *(f"--answer={name}={value}" for name, value in answers.items()))
+                except CommandFailed as error:
+                    if not (asked := re.search(r"again with --answer (\w+)=(\S+)", str(error))) or asked[1] in answers:
+                        raise
+                    answers[asked[1]] = asked[2]
+
+        with ThreadPoolExecutor(2) as pool:
+            command, started = pool.submit(answer_all), None
+            while wait([command], 0.2).not_done:
+                self.cloud.start_killed_daemons()
+                if not started and self.progress().stage == "releasing":
+                    started = pool.submit(self.cloud.start_anew)
+                if started and started.done() and started.exception():
+                    self.run("handback", "--cancel")
+                    started.result()
+            command.result()
+        started.result()
+        return answers
 
     def progress(self):
         """Of the hand-back. No command only shows it."""

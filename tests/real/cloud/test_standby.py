@@ -4,7 +4,7 @@
 
 import pytest
 
-from tests.real.cloud.scene import Scene
+from tests.real.cloud.scene import Scene, processes
 from tests.real.lab.nodes import wait_for
 
 
@@ -31,3 +31,13 @@ def test_what_happened_since_the_dump_is_no_drift_and_a_fresh_dump_differs_in_no
     assert causes[scene.vms["newborn"]] == "rogue" and not any(drift["lasting"].values())
     operator.run("standby", "--backup", cloud.database.dump(operator.folder / "fresh.sql", *cloud.lost_databases))
     wait_for("no drift", lambda: operator.run("drift", "list").startswith("Lasting: none. Recent: 0."))
+
+
+def test_one_command_goes_from_the_loss_back_to_standby(cloud, scene, operator):
+    before = {name: processes(node) for name, node in cloud.hypervisors.items()}
+    cloud.lose_databases()
+    answers = operator.recover(operator.folder / "fresh.sql", "--watch=0")
+    assert {"lost", "hosts", "hold", "repair"} <= answers.keys() and len(answers) <= 8
+    assert operator.ask("status")["phase"] == "standby"
+    assert {name: processes(node) for name, node in cloud.hypervisors.items()} == before
+    assert scene.server("newborn")["status"] == "ACTIVE"

@@ -105,6 +105,11 @@ class Cloud:
         for service, path in (("network", "/networks"), ("compute", "/flavors"), ("volumev3", "/volumes")):
             wait_for(f"the {service} API", lambda service=service, path=path: self.api.answers(service, path))
 
+    def start_anew(self):
+        """Starts the control plane on an empty message bus."""
+        self._start_bus()
+        self.start_control_plane()
+
     def stop_control_plane(self, but=()):
         for node, program in (*self.control_plane, (self.controller, "placement-api")):
             if program not in but and program in node.services:

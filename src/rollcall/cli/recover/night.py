@@ -1,0 +1,234 @@
+"""The steps from the loss to standby. Whether one is due is read from the store, so any machine can go on."""
+
+from collections import Counter
+from collections.abc import Callable
+from contextlib import nullcontext
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from rollcall.cli.common import Exit, print_table, say
+from rollcall.cli.export import wait_out_ovns_pause
+from rollcall.cli.recover.databases import Database, option
+from rollcall.cli.recover.operator import Answers, Commands, Word
+from rollcall.client import Client
+from rollcall.client.calls import SURVEY_S
+from rollcall.client.plans import PlanFile
+from rollcall.client.standby import written_at
+from rollcall.model.errors import Refused, RollcallError
+from rollcall.model.requests import Goal
+from rollcall.model.views import QueueItem, Status
+
+HOLD_PLAN = Path("hold.json")
+_RELEASE_STAGES = ("releasing", "stopped", "released")
+
+
+@dataclass(frozen=True)
+class Step:
+    name: str
+    title: str
+    waits_for: Callable[[], str]  # Empty once it is done, or if it is not needed.
+    take: Callable[[], None]
+
+
+@dataclass
+class Night:
+    client: Client
+    commands: Commands
+    answers: Answers
+    database: Database
+    backups: list[Path]
+    map: Path | None
+    roster: Path | None
+    to_hand_back: list[Word]  # Further options of that command.
+    offers_seal: bool
+    _queue: list[QueueItem] | None = None  # As of the last step.
+    _held: set[str] = field(default_factory=set)  # The hosts of this run's plans.
+    _answered: set[str] = field(default_factory=set)  # The steps that leave no trace in the store.
+
+    def steps(self) -> list[Step]:
+        database, early = self.database, self._unless_written
+        return [
+            Step("fence", "Fence the old controllers, and find what runs", early(self._unfenced), self._fence),
+            Step("hosts", "Confirm the list of hosts", early(self._unlisted), self._confirm_hosts),
+            Step("hold", "Hold the old daemons", early(self._unheld), self._hold),
+            Step("seal", "Seal the subnets", early(self._unsealed), self._seal),
+            Step("queue", "Decide what is in doubt", early(self._undecided), self._work_the_queue),
+            Step("write", database.writing, early(lambda: "It has yet to be written."), database.write),
+            Step("place", database.placing, self._unplaced, database.put_in_place),
+            Step("release", "Release the daemons, in watched batches", self._unreleased, self._release),
+        ]
+
+    def has_ended(self) -> bool:
+        """Returns whether the last incident was handed back, and no backup has come since."""
+        return self.client.status(allow_stale=False).handback == "done"
+
+    def due(self) -> tuple[Step, str]:
+        """Returns the first step that is not done, and what it waits for. The release is due until the end."""
+        return next((step, why) for step in self.steps() if (why := step.waits_for()))
+
+    def go_through(self, announce: Callable[[Step, str], None]) -> None:
+        """Takes every step that is due. An earlier one can be due again, as when a host joins late."""
+
+        def take_until(name: str) -> None:
+            order = [step.name for step in self.steps()]
+            while order.index((found := self.due())[0].name) < order.index(name):
+                announce(*found)
+                found[0].take()
+                self._queue = None
+
+        if not (self.client.handback().in_incident or self._is_released()):
+            self._require_the_loss()
+        with nullcontext() if self._is_written() else self.database.preparing():
+            take_until("place")
+        take_until("release")
+        announce(*self.due())
+        self._release()
+
+    def _is_released(self) -> bool:
+        return self.client.handback().stage in _RELEASE_STAGES
+
+    def _is_written(self) -> bool:
+        return self._is_released() or (self.client.handback().in_incident and self.database.is_written())
+
+    def _unless_written(self, waits_for: Callable[[], str]) -> Callable[[], str]:
+        return lambda: "" if self._is_written() else waits_for()
+
+    def _items(self, *causes: str) -> list[QueueItem]:
+        if self._queue is None:
+            self.client.timeout_s = SURVEY_S
+            self._queue = self.client.queue()
+        return [item for item in self._queue if item.cause in causes or not causes]
+
+    def _require_the_loss(self) -> None:
+        question = (
+            "This fences every controller, so that none can change the cloud until the end. "
+            f"It leads to {self.database.name}. Is the database lost?"
+        )
+        if not self.answers.agrees("lost", question):
+            raise Refused("Nothing was changed.", code="not-confirmed")
+
+    def _unfenced(self) -> str:
+        status = self.client.status(allow_stale=False)
+        if status.phase in ("empty", "observing", "standby"):
+            return "No rebuild has been ordered."
+        if "fence" not in self._answered and (not status.settled or status.backup_foreign):
+            return "The rebuild has not settled."
+        return "Some hosts obey only a freshly signed generation." * self._needs_renewal(status)
+
+    def _needs_renewal(self, status: Status) -> bool:
+        return bool(status.awaiting_renewal) and "renew" not in self._answered
+
+    def _fence(self) -> None:
+        status = self.client.status(allow_stale=False)
+        if self._needs_renewal(status) and status.phase != "standby":
+            self._answered.add("renew")
+            return self.commands.run("epoch", "renew")
+        options = option("--roster", self.roster)
+        if self.backups and self._lacks_the_backup(status):
+            options += [*option("--backup", *self.backups), *option("--map", self.map)]
+        self.commands.run("rebuild", *options)
+        wait_out_ovns_pause(self.client)
+        self._answered.add("fence")
+        return None
+
+    def _lacks_the_backup(self, status: Status) -> bool:
+        """Returns whether it must be read. A standby has last night's, and reading a large one takes a minute."""
+        if status.phase != "standby":
+            return True
+        return written_at(self.backups, takes_any_dump=bool(self.map)) > status.backup_taken_at
+
+    def _unlisted(self) -> str:
+        return "".join(f"{item.title}." for item in self._items("no-roster"))
+
+    def _confirm_hosts(self) -> None:
+        self._once("hosts")
+        if self.roster:
+            return self.commands.run("roster", "confirm", self.roster.absolute())
+        racks = Counter((host.rack, host.status == "silent") for host in self.client.hosts())
+        rows = ([rack, racks[rack, False], racks[rack, True]] for rack in sorted({rack for rack, _ in racks}))
+        print_table(["rack", "answering", "silent"], rows, stderr=True)
+        question = f"`rollcall hosts` lists {racks.total():,} in all. Is that every host that stands in the racks?"
+        if not self.answers.agrees("hosts", question, str(racks.total())):
+            next_step = "Start the agent of each that is missing, or add --roster with a hosts.csv that has them all."
+            raise Refused("The list of hosts is not confirmed.", code="not-confirmed", next_step=next_step)
+        return self.commands.run("roster", "confirm")
+
+    def _once(self, name: str) -> None:
+        """Ends the recovery if a step that has been taken is still due."""
+        if name in self._answered:
+            raise RollcallError("That step was taken, but is due again.", next_step="See `rollcall queue`.")
+        self._answered.add(name)
+
+    def _unheld(self) -> str:
+        try:
+            hosts = {step.host for step in self.client.draft(Goal(goal="hold")).steps}
+        except Refused as error:
+            if error.code != "nothing-to-do":
+                raise
+            return ""
+        return f"Hosts on which one could still act: {len(hosts):,}." * bool(hosts - self._held)
+
+    def _hold(self) -> None:
+        self.commands.run("plan", "hold", f"--out={HOLD_PLAN}")
+        steps = PlanFile.load(HOLD_PLAN).plan.steps
+        count = self.answers.given("hold", f"Sign the plan in {HOLD_PLAN}, as shown above?", str(len(steps)))
+        self.commands.run("approve", HOLD_PLAN, *option("--count", count))
+        self.commands.run("apply", HOLD_PLAN, "--why=the database is being recovered")
+        self._held |= {step.host for step in steps}
+
+    def _unsealed(self) -> str:
+        if "seal" in self._answered or self.client.handback().stage != "open":
+            return ""
+        is_due = self.offers_seal or self._items("unfiltered", "retired-registrar")
+        return "A silent host blocks each subnet that has neither a registrar nor a seal." * bool(is_due)
+
+    def _seal(self) -> None:
+        question = (
+            "A seal makes Rollcall a subnet's only allocator. Is it true that nothing else gives out addresses now, "
+            "and that no guest uses one that no report or record names?"
+        )
+        if self.answers.agrees("seal", question):
+            self.commands.run("seal", "--all", tolerated=Exit.FAILED)
+        self._answered.add("seal")
+
+    def _undecided(self) -> str:
+        if "queue" in self._answered or self.client.handback().stage != "open":
+            return ""
+        is_due = self._items() or self.database.asks_before_closing
+        return f"Items in the queue: {len(self._items()):,}." * bool(is_due)
+
+    def _work_the_queue(self) -> None:
+        self.commands.run("queue")
+        question = "What is still in doubt stays `unknown`. Close provisioning now, and go on with the queue as it is?"
+        if not self.answers.agrees("queue", question, str(len(self._items()))):
+            next_step = "Provision and work through `rollcall queue` for as long as you like. Then run this again."
+            raise Refused("Provisioning stays open.", code="not-confirmed", next_step=next_step)
+        self._answered.add("queue")
+
+    def _unplaced(self) -> str:
+        return "" if self._is_released() or self.database.is_in_place() else "The database does not show it yet."
+
+    def _unreleased(self) -> str:
+        if stop := (progress := self.client.handback()).stop:
+            return f"The hand-back has stopped: {stop.why}."
+        if progress.stage == "releasing":
+            return (
+                f"Hosts that have passed: {progress.released:,}. To come: {len(progress.batch) + progress.waiting:,}."
+            )
+        return "Some hosts stay held." if progress.stage == "released" else "No daemon has been released."
+
+    def _release(self) -> None:
+        progress, options = self.client.handback(), list(self.to_hand_back)
+        if progress.stop:
+            for line in progress.stop.evidence:
+                say(f"  {line}", stderr=True)
+            if not self.answers.agrees("again", "Has the cause been mended?"):
+                raise Refused("The hand-back stays stopped.", code="not-confirmed")
+            options.append("--again")
+        if progress.stage != "releasing":  # One that is under way needs no repair, which may be on another machine.
+            options += self.database.evidence()
+        self.commands.run("handback", *options)
+        if not self.has_ended():
+            next_step = "Mend or accept what holds the hosts above, and run this again."
+            raise RollcallError("The incident is still open.", code="not-handed-back", next_step=next_step)
+        self.database.stand_by()

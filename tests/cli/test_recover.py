@@ -1,0 +1,108 @@
+"""`rollcall recover` from tables, on a real store. tests/maps and tests/real have the other kinds of database."""
+
+import json
+import os
+import pty
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+from tests.cli.recovering import answering, due, question
+from tests.outsider import machine
+from tests.outsider.cloud import Cloud, until
+from tests.outsider.estate import write_tables
+from tests.outsider.small_cloud import SUBNET, guest, in_backup
+
+ROWS = guest("web", "a", "10.1.0.5") | {"subnets": [SUBNET]}
+HOLDER = f"""import json, runpy, sys
+with runpy.run_path({machine.__file__!r})["editing"](sys.argv[1]) as tables:
+    tables["legacy"] = ["site-daemon"] * (json.load(sys.stdin)["action"] != "hold")
+"""
+GIVEN = "--backup", "backup", "--watch", 0
+
+
+@pytest.fixture
+def cloud(tmp_path):
+    """Its one host has an old daemon, which a script can hold."""
+    with Cloud(tmp_path) as cloud:
+        cloud.start(*cloud.replicas)
+        cloud.add_agents({"a": ("hypervisor", ROWS | {"legacy": ["site-daemon"]})})
+        cloud.kill("a")
+        (script := tmp_path / "holder.py").write_text(HOLDER)
+        text = (config := tmp_path / "agents/a/agent.toml").read_text().replace(machine.__file__, str(script))
+        config.write_text(text.replace("act = ", 'actions = ["hold", "unhold"], act = '))
+        cloud.start_agent("a")
+        write_tables(tmp_path / "backup", {"hosts": cloud.hosts} | in_backup(ROWS))
+        cloud.ready()
+        until(lambda: cloud.hosts_are("connected"))
+        yield cloud
+
+
+def test_it_gives_no_word_by_itself_and_goes_on_from_wherever_it_stopped(cloud):
+    def status():
+        return cloud.read(0, "status")
+
+    assert question(cloud, *GIVEN) == "lost=yes" and due(cloud, *GIVEN) == ["fence"]
+    cloud.cli("recover", *GIVEN, *answering("lost=no"), codes=(3,))
+    assert status()["phase"] == "empty"
+
+    assert question(cloud, *GIVEN, *answering("lost=yes")) == "hosts=1"
+    for wrong in ("hosts=yes", "hosts=2", "hosts=no"):
+        assert (
+            json.loads(cloud.cli("recover", *GIVEN, *answering(wrong), "--json", codes=(3,)))["code"] == "not-confirmed"
+        )
+    assert not status()["hosts_whole"] and due(cloud, *GIVEN) == ["hosts"]
+
+    assert question(cloud, *GIVEN, *answering("hosts=1")) == "hold=1"
+    assert "hold site-daemon" in cloud.log("cli") and cloud.tables("a")["legacy"]
+    assert question(cloud, *GIVEN, *answering("hold=1")) == "seal=yes"
+    assert not cloud.tables("a")["legacy"]
+    assert question(cloud, *GIVEN, *answering("seal=no")) == "queue=0"
+    assert not [each for each in cloud.read(0, "audit") if "Sealed" in each["what"]] and not status()["handback"]
+    assert question(cloud, *GIVEN, *answering("seal=yes", "queue=0")) == "reloaded=PATH"
+    assert [each for each in cloud.read(0, "audit") if "Sealed" in each["what"]] and status()["handback"] == "closed"
+
+    shutil.rmtree(cloud.folder / "handback")  # As on another machine.
+    assert due(cloud, *GIVEN) == ["write"]
+    write_tables(cloud.folder / "wrong", {"hosts": cloud.hosts, "subnets": [SUBNET]})
+    cloud.cli("recover", *GIVEN, *answering("reloaded=wrong"), codes=(3,))
+    assert "database-differs" in cloud.log("cli") and not cloud.tables("a")["legacy"]
+    lines = json.loads(cloud.cli("recover", *GIVEN, *answering("reloaded=handback/export"), "--json"))
+    assert {line["state"] for line in lines} == {"done"}
+    assert cloud.tables("a")["legacy"] and (status()["phase"], status()["handback"]) == ("standby", "")
+    assert question(cloud, *GIVEN) == "lost=yes"
+
+
+def test_a_person_needs_one_command(cloud):
+    keyboard, terminal = pty.openpty()
+    os.write(keyboard, b"y\ny\ny\ny\ny\nhandback/export\n")
+    command = [sys.executable, "-m", "rollcall", "recover", *map(str, GIVEN)]
+    done = subprocess.run(command, cwd=cloud.folder, stdin=terminal, capture_output=True, text=True, timeout=300)
+    os.close(keyboard)
+    os.close(terminal)
+    assert done.returncode == 0, done.stderr
+    assert "1. hold a on a" in done.stdout and "[x] Release the daemons" in done.stdout
+    assert cloud.tables("a")["legacy"] and cloud.read(0, "status")["phase"] == "standby"
+
+
+def test_a_release_that_is_under_way_is_followed_with_no_file_at_hand(cloud):
+    answers = answering("lost=yes", "hosts=1", "hold=1", "seal=no", "queue=0", "reloaded=handback/export")
+    cloud.spawn("first", "recover", "--backup", "backup", "--watch", 3600, *answers)
+    until(lambda: cloud.read(0, "handback")["watch_left_s"] or cloud.running["first"].poll(), 200)
+    cloud.kill("first")
+    shutil.rmtree(cloud.folder / "handback")
+    assert due(cloud) == ["release"]
+    cloud.spawn("second", "recover")
+    until(lambda: "under way already" in cloud.log("second"))
+    with cloud.editing("a") as tables:
+        tables["vms"][0]["power"] = "stopped"
+    cloud.finish("second", codes=(1,))
+    assert question(cloud) == "again=yes" and not cloud.tables("a")["legacy"]
+
+
+@pytest.mark.parametrize("options", [["--answer", "sure=yes"], ["--answer", "lost"], ["--database", "panel"]])
+def test_options_that_mean_nothing_are_refused_before_the_store_is_asked(tmp_path, options):
+    with Cloud(tmp_path) as cloud:
+        cloud.cli("recover", *options, codes=(2,))

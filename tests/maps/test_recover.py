@@ -1,0 +1,50 @@
+"""`rollcall recover` through a map, from a standby and beside a dark host."""
+
+import pytest
+
+from examples.panel import story
+from examples.panel.panel import Panel
+from tests.cli.recovering import answering, due, question
+from tests.maps import hosting, servers
+from tests.outsider.cloud import Cloud, until
+
+
+@pytest.mark.parametrize("engine", ["sqlite", "postgresql"])
+def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_path):
+    with (
+        servers.installed(engine),
+        servers.server(engine, tmp_path / "lost") as lost,
+        servers.server(engine, tmp_path / "new") as new,
+        Cloud(tmp_path) as cloud,
+    ):
+        story.first_day(app := Panel(lost.url))
+        story.second_day(app)
+        given = "--map", hosting.map_for(engine, tmp_path), "--dump", lost.dump(dump := tmp_path / "nightly.sql")
+        cloud.start(*cloud.replicas)
+        cloud.add_agents(story.machines(app), racks=story.HOSTS)
+        cloud.ready()
+        until(lambda: cloud.hosts_are("connected"))
+        cloud.cli("standby", *given, "--roster", "roster/hosts.csv")
+        until(lambda: cloud.hosts_are("covered"))
+        cloud.silence("hv3")
+        story.days_that_are_lost(app)
+        for host, (_, tables) in story.machines(app).items():
+            with cloud.editing(host) as old:
+                old.update(tables)
+
+        given = *given, "--watch", 0, *new.options
+        assert (hosts := question(cloud, *given, *answering("lost=yes"))) == f"hosts={len(cloud.hosts)}"
+        assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
+        queue = question(cloud, *given, *answering(hosts, "seal=no"))
+        assert ": no answer" in cloud.log("cli")
+        assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes" and due(cloud, *given) == ["place"]
+        new.must(dump)
+        cloud.cli("recover", *given, *answering("repair=yes"), codes=(3,))
+        assert "database-differs" in cloud.log("cli") and cloud.read(0, "handback")["stage"] == "closed"
+
+        new.must(tmp_path / "repair/verified.sql")
+        assert "The recovery has ended" in cloud.cli("recover", *given)
+        assert story.uuid_of(28) in {uuid for (uuid,) in Panel(new.url).run("SELECT uuid FROM servers")}
+        generation = cloud.read(0, "status")["generation"]
+        assert "has ended" in cloud.cli("recover", *given, *answering("lost=yes"))
+        assert (now := cloud.read(0, "status"))["phase"] == "standby" and now["generation"] == generation
