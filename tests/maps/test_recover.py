@@ -33,7 +33,8 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
                 old.update(tables)
 
         given = *given, "--watch", 0, *new.options
-        assert (hosts := question(cloud, *given, *answering("lost=yes"))) == f"hosts={len(cloud.hosts)}"
+        hosts = question(cloud, *given, *answering("lost=yes"))
+        assert hosts == f"hosts={len(cloud.hosts)}"
         assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
         queue = question(cloud, *given, *answering(hosts, "seal=no"))
         assert ": no answer" in cloud.log("cli")

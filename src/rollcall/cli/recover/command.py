@@ -75,7 +75,7 @@ def recover(
     elif dumps:
         of_neutron = [*option("--northbound", northbound), *option("--isolated", *isolated or ())]
         kind = OpenStack(*shared, ["--format=openstack", *of_neutron])
-    to_hand_back = [*option("--control-plane", script), *option("--neutron", neutron)]
+    to_hand_back = [*option("--control-plane", script), *option("--neutron", neutron), *option("--database", database)]
     to_hand_back += [
         *option("--defaults-file", defaults_file),
         *option("--watch", None if watch is None else str(watch)),

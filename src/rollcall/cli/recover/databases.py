@@ -125,7 +125,7 @@ class _Repaired:
         return True
 
     def evidence(self) -> list[Word]:
-        return [*option("--repair", self.repair), *option("--database", self.database)]
+        return option("--repair", self.repair)
 
     def stand_by(self) -> None:
         """Does nothing, since only the operator can take a new dump."""
