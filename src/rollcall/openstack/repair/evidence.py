@@ -2,15 +2,16 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from functools import lru_cache
 from itertools import compress
-from operator import itemgetter
 from pathlib import Path
 from sys import intern
 
 import msgspec
+import numpy as np
+import pyarrow as pa
 
-from rollcall.export.rows import csv_rows
+from rollcall.backup.text import EMPTY, join, text_bytes
+from rollcall.export.columns import read_table, values_of
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
 from rollcall.model.machine import RESIZING
@@ -108,7 +109,10 @@ class Evidence:
             if fact["state"] == "reserved" and fact["source"].startswith(("backup", "agent:")):  # nova keeps domains.
                 fact["state"] = "absent"
         self.volumes = {fact["volume"]: fact for fact in _read(folder, "volumes")}
-        self.addresses = _addresses(folder, unshown.ips)
+        self.addresses = list(read_table(folder, "ips", _addresses))
+        if unshown.ips:
+            further = {name: [each.get(name, "") for each in unshown.ips] for name in (*_OWN, *_STANDING)}
+            self.addresses += _addresses(pa.record_batch(further))
         # The dump may be older than a renumbering, so DHCP's entry decides between both ports, as in a conflict.
         if passed_on := {(each["subnet"], each["ip"]) for each in unshown.ips if "outdated" in each}:
             self.addresses = [
@@ -193,33 +197,30 @@ class Evidence:
 
 
 def _read(folder: Path, table: str) -> Iterator[Fact]:
-    header = next(rows := csv_rows(folder, table))
-    return (Fact(compress(zip(header, row, strict=True), row)) for row in rows)
+    return read_table(folder, table, _facts)
 
 
-def _addresses(folder: Path, unshown: list[dict[str, str]]) -> list[Address]:
-    header = next(rows := csv_rows(folder, "ips"))
-    own, standing = (
-        itemgetter(*(header.index(column) if column in header else -1 for column in columns))
-        for columns in (_OWN, _STANDING)
-    )
-    found = []
-    for row in rows:
-        row.append("")  # For the columns that the export lacks.
-        found.append(_address(own(row), standing(row)))
-    return found + [_address(itemgetter(*_OWN)(fact), itemgetter(*_STANDING)(fact)) for fact in map(Fact, unshown)]
+def _facts(batch: pa.RecordBatch) -> list[Fact]:
+    filled = [each for each in zip(batch.column_names, batch.columns, strict=True) if len(text_bytes(each[1]))]
+    header = [intern(name) for name, _ in filled]
+    rows = zip(*(values_of(column).tolist() for _, column in filled), strict=True)
+    return [Fact(compress(zip(header, row, strict=True), row)) for row in rows]
 
 
-def _address(own: tuple[str, ...], standing: tuple[str, ...]) -> Address:
-    subnet, ip, port, mac = own
-    state, claimed, is_leased, shared, disputed = _judge(standing)
-    return Address(intern(subnet), ip, intern(port), state, claimed, mac if is_leased else "", shared, disputed)
+def _addresses(batch: pa.RecordBatch) -> list[Address]:
+    def column(name: str) -> pa.StringArray:
+        return batch[name] if name in batch.column_names else pa.repeat(EMPTY, len(batch))
+
+    standing = values_of(join(*map(column, _STANDING), separator="\0"), _judge)
+    state, claimed, is_leased, shared, disputed = standing.T
+    subnet, ip, port, mac = (values_of(column(name)) for name in _OWN)
+    fields = subnet, ip, port, state, claimed, np.where(is_leased, mac, ""), shared, disputed
+    return list(map(Address, *(field.tolist() for field in fields)))
 
 
-@lru_cache(maxsize=1 << 16)
-def _judge(standing: tuple[str, ...]) -> tuple[str, bool, bool, bool, bool]:
+def _judge(standing: str) -> tuple[str, bool, bool, bool, bool]:
     """Most of a host's addresses stand alike."""
-    fact = Fact(zip(_STANDING, standing, strict=True))
+    fact = Fact(zip(_STANDING, standing.split("\0"), strict=True))
     is_hold = fact["witness"] == "true" or (fact["state"] == "reserved" and fact["unseen"] == "port")
     claimed = fact.reported and not is_hold
     return fact["state"], claimed, not fact["seen"], fact["shared"] == "true", fact["reason"] == "conflict"
