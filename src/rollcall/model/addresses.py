@@ -27,9 +27,11 @@ def pool_ends(word: str) -> tuple[IPv4Address | IPv6Address, IPv4Address | IPv6A
 
 def canonical_ip(text: str) -> str:
     """Dual-stack libraries print 10.0.0.1 as ::ffff:10.0.0.1. It is the same address."""
-    family = AF_INET6 if ":" in text else AF_INET
     try:
-        spelled = inet_ntop(family, inet_pton(family, text))
+        if ":" not in text:
+            inet_pton(AF_INET, text)  # It takes no spelling but the one.
+            return text
+        spelled = inet_ntop(AF_INET6, inet_pton(AF_INET6, text))
     except (OSError, ValueError):
         raise BadInput(f"{text!r} is not an IP address") from None
     return spelled.removeprefix(_MAPPED) if "." in spelled else spelled

@@ -41,12 +41,10 @@ def plain_row(row: Record) -> Record:
     return {column: _plain(value) if type(value) is list else value for column, value in row.items()}
 
 
-def _plain(value: Any) -> Any:
-    match value:
-        case ["set", listed]:
-            return [_plain(member) for member in listed] if listed else []
-        case ["map", pairs]:
-            return dict(pairs)  # The maps that we read hold only text and numbers.
-        case ["uuid", text]:
-            return text
-    return value
+def _plain(value: list[Any]) -> Any:
+    kind, content = value
+    if kind == "map":
+        return dict(content)  # The maps that we read hold only text and numbers.
+    if kind == "set":
+        return [_plain(member) if type(member) is list else member for member in content] if content else []
+    return content

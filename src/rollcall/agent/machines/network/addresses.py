@@ -4,6 +4,7 @@ import ipaddress
 import re
 from collections.abc import Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from socket import AF_INET, AF_INET6, inet_pton
 
 from rollcall.agent.machines import settings
@@ -61,7 +62,11 @@ class Range:
     options: dhcp.Options | None = field(default=None, compare=False)  # If its server's are read.
 
     def __contains__(self, ip: str) -> bool:
-        return ipaddress.ip_address(ip) in ipaddress.ip_network(self.cidr, strict=False)
+        return ipaddress.ip_address(ip) in self._network
+
+    @cached_property
+    def _network(self) -> ipaddress.IPv4Network | ipaddress.IPv6Network:
+        return ipaddress.ip_network(self.cidr, strict=False)
 
 
 def canonical_cidr(text: str) -> str:

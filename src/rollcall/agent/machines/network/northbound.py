@@ -1,8 +1,10 @@
 """A copy of the parts of OVN's northbound database that hold addresses, kept current by a monitor."""
 
 import ipaddress
+import re
 import time
 from collections.abc import Collection, Hashable, Iterator
+from itertools import groupby
 from typing import Any
 
 from rollcall.agent.machines.network import mentions, pairs
@@ -35,6 +37,8 @@ _COLUMNS |= {table: tuple({*_COLUMNS.get(table, ()), *maps, "external_ids"}) for
 _PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
 # The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
 _PORTS_PER_QUERY = 500
+# Where it is no part of the prefix. Without it, most of a switch's masks are the same.
+_LAST_BYTE = re.compile(r"\.(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]\d?)(?=/(?:2[0-4]|1?\d)(?!\S))")
 
 
 class Mirror:
@@ -129,7 +133,7 @@ class Mirror:
             gateway = next(addresses_in([dhcp["options"].get("router", "")]), "")
             yield Range(cidr, dhcp["external_ids"].get("subnet_id", ""), gateway)
         masks = [switch["other_config"].get("subnet", ""), *(p["external_ids"].get("neutron:cidrs", "") for p in ports)]
-        yield from map(Range, networks_of(" ".join(masks).split()) - served)
+        yield from map(Range, networks_of(set(_LAST_BYTE.sub(".0", " ".join(masks)).split())) - served)
 
     def kept_back(self, switch: Record, ranges: Collection[Range]) -> Iterator[str]:
         """Whatever is named by it, its ports, its routers and all that they refer to.
@@ -162,13 +166,14 @@ class Mirror:
             fresh = set[str]().union(*found) - texts
         return texts
 
-    def addresses(self, switch: Record) -> Iterator[tuple[str, Fields]]:
+    def addresses(self, switch: Record) -> Iterator[tuple[list[str], Fields]]:
+        """Yields addresses that stand alike, with their attributes."""
         for port in self.ports(switch):
             ids = port["external_ids"]
-            own = dict(self.own_addresses(port))
+            own = self.own_addresses(port)
             if OURS in ids:  # With no attributes: the agent recognises a repeated order by finding exactly its row.
                 fixed = {"cannot": "unbind"} if len(own) > 1 else {}  # Someone has added one, which would go too.
-                yield from ((ip, {"port": ids[OURS]} | fixed) for ip in own)
+                yield list(own), {"port": ids[OURS]} | fixed
                 continue
             about = {
                 "port": legible(port["name"]),
@@ -183,8 +188,10 @@ class Mirror:
                 # For the repair. Under an older OVN, the port's hypervisor cannot see these.
                 further = pairs.in_port_security(security) - {(mac, ip) for ip, mac in own.items()}
                 about |= spread("pairs", pairs.listed(further))
-            yield from ((ip, about | {"mac": mac}) for ip, mac in own.items())
-            yield from ((ip, {"role": "floating"}) for ip in self._floating(port) - own.keys())
+            for mac, ips in groupby(own, own.__getitem__):
+                yield list(ips), about | {"mac": mac}
+            if floating := self._floating(port):
+                yield list(floating - own.keys()), {"role": "floating"}
 
     def translated(self) -> dict[str, set[str]]:
         """By rule, the addresses that OVN answers for with no port. Neutron makes port forwarding a load balancer."""
@@ -192,14 +199,16 @@ class Mirror:
         outside |= {uuid: [*map(_without_port, each["vips"])] for uuid, each in self.tables["Load_Balancer"].items()}
         return {uuid: set(addresses_in(words)) for uuid, words in outside.items()}
 
-    def own_addresses(self, port: Record) -> Iterator[tuple[str, str]]:
+    def own_addresses(self, port: Record) -> dict[str, str]:
         """Each with its MAC. A port that OVN routes for says only `router`, and one without security `unknown`."""
-        yield from ((ip, "") for ip in own_addresses_in(port["external_ids"].get("neutron:cidrs", "").split()))
+        own = dict.fromkeys(own_addresses_in(port["external_ids"].get("neutron:cidrs", "").split()), "")
         entries = [entry.split() for entry in members(port["addresses"]) + members(port["dynamic_addresses"])]
         if peer := self._peer(port):
             entries.append([peer["mac"], *members(peer["networks"])])
         for mac, *words in filter(None, entries):
-            yield from ((ip, mac.lower() if mac != "dynamic" else "") for ip in own_addresses_in(words))
+            ips = words if own.keys() >= set(words) else own_addresses_in(words)  # Most are parsed by now.
+            own |= dict.fromkeys(ips, mac.lower() if mac != "dynamic" else "")
+        return own
 
     def _floating(self, port: Record) -> set[str]:
         """A floating address has no logical port. It is a NAT rule of a router with a port in its range."""

@@ -4,7 +4,7 @@ import os
 import time
 from collections.abc import Hashable
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import chain
 
 from rollcall.agent.machines import containers, settings
 from rollcall.agent.machines.network import witnesses
@@ -99,19 +99,20 @@ class Northbound(Source):
         reading, mirror.consulted = Reading(self._host), {switch["_uuid"]}
         network = network_id(switch["name"] or switch["_uuid"])
         ranges = set(mirror.ranges(switch))
-        held = list(mirror.addresses(switch))
-        kept = set(mirror.kept_back(switch, ranges)).difference(ip for ip, _ in held)
+        alike = list(mirror.addresses(switch))
+        held = set(chain.from_iterable(ips for ips, _ in alike))
+        kept = set(mirror.kept_back(switch, ranges)) - held
         add_subnets(reading, self._described, network, ranges, switch["external_ids"].get("neutron:mtu", ""), kept)
-        bare_gateways = {each.gateway for each in ranges if each.gateway} - {ip for ip, _ in held}
-        held += [(ip, {"role": "gateway"}) for ip in bare_gateways]
-        for (subnet, about), alike in groupby(held, lambda each: (subnet_id(network, each[0]), each[1])):
-            first, *others = (ip for ip, _ in alike)  # A port's rows differ only in the address, which is canonical.
-            add_witnessed(reading, self._described, subnet, first, **about)
-            rest = reading.tables["ips"][-1][2:]
-            reading.tables["ips"] += [(subnet, ip, *rest) for ip in others]
+        bare_gateways = {each.gateway for each in ranges if each.gateway} - held
+        for ips, about in (*alike, (list(bare_gateways), {"role": "gateway"})):
+            for own in filter(None, ([ip for ip in ips if ":" not in ip], [ip for ip in ips if ":" in ip])):
+                add_witnessed(reading, self._described, subnet_id(network, own[0]), own[0], **about)
+                subnet, _, port, host, shared, rest = reading.tables["ips"][-1]
+                # A port's rows differ only in the address, which is canonical.
+                reading.tables["ips"] += [(subnet, ip, port, host, shared, rest) for ip in own[1:]]
         wanted = (port["options"].get("requested-chassis", "").split(",") for port in mirror.ports(switch))
         chassis = {name for names in wanted for name in names}
-        described = _Described(reading, mirror.consulted, chassis, {ip for ip, _ in held})
+        described = _Described(reading, mirror.consulted, chassis, held | bare_gateways)
         mirror.consulted = set()
         return described
 
@@ -161,7 +162,7 @@ def _change_ports(switch: Record, how: str, port: list[str]) -> Operation:
 
 def _bind(mirror: Mirror, switch: Record, wanted: Fields) -> list[Operation]:
     ip, port = wanted["ip"], wanted["port"]
-    holders = {about.get("port") for held, about in mirror.addresses(switch) if held == ip}
+    holders = {about.get("port") for held, about in mirror.addresses(switch) if ip in held}
     if holders == {port}:
         return []
     if holders or any(each.gateway == ip for each in mirror.ranges(switch)):
@@ -180,7 +181,7 @@ def _unbind(mirror: Mirror, switch: Record, wanted: Fields) -> list[Operation]:
     for port in mirror.ports(switch):
         is_ours = port["external_ids"].get(OURS) == wanted["port"]
         if is_ours and wanted["ip"] in " ".join(members(port["addresses"])).split():
-            if others := sorted(dict(mirror.own_addresses(port)).keys() - {wanted["ip"]}):
+            if others := sorted(mirror.own_addresses(port).keys() - {wanted["ip"]}):
                 raise ActionFailed(f"its logical port also has {others[0]}; take {wanted['ip']} off that port in OVN")
             return [_change_ports(switch, "delete", ["uuid", port["_uuid"]])]
     raise ActionFailed(f"{wanted['ip']} is not Rollcall's binding; delete its port in the system that made it")
