@@ -43,15 +43,15 @@ def hosts(numbers):
 
 def main(count):
     server, where = fill_southbound(Node("controller", 1), count * LOCAL_PORTS)
-    agent, started = psutil.Process(), time.monotonic()
-    before = cpu_s(server), time.process_time()
-    Relay(RELAY, Database(**where))
+    started, before, relay = time.monotonic(), cpu_s(server), Relay(RELAY, Database(**where))
+    relay.keep_running()
+    own = psutil.Process(relay._process.pid)
     with ProcessPoolExecutor(8, get_context("spawn")) as pool:
         results = [each for part in pool.map(hosts, [range(n, count, 8) for n in range(8)]) for each in part]
     print(f"All are sure after {max(at for at, _ in results) - started:.0f} s.")
     print(f"Later scans that were unsure: {sum(n for _, n in results):,} of {count * LATER_SCANS:,}.")
-    print(f"CPU: the server {cpu_s(server) - before[0]:.0f} s, the agent {time.process_time() - before[1]:.0f} s.")
-    print(f"The agent's memory: {agent.memory_info().rss >> 20:,} MiB.")
+    print(f"CPU: the server {cpu_s(server) - before:.0f} s, the relay {sum(own.cpu_times()[:2]):.0f} s.")
+    print(f"The relay's memory: {own.memory_info().rss >> 20:,} MiB.")
 
 
 if __name__ == "__main__":

@@ -3,6 +3,8 @@
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import psutil
+
 from rollcall.agent.machines.network.relay import Relayed
 from rollcall.agent.machines.network.southbound import Southbound
 from rollcall.agent.machines.settings import Database
@@ -52,6 +54,12 @@ def test_each_answer_has_every_earlier_change_as_the_database_itself_gives_it(ov
             with socket.create_connection((ovn.address, 6648)) as connection:
                 connection.sendall(rubbish)
                 assert connection.recv(100) == b""
+        assert sure(readers[1], "open").keys() == {"open", B.port}
+        (relay,) = machine.runs("relay import")
+        relay.kill()
+        wait_for("its end", lambda: relay.status() == psutil.STATUS_ZOMBIE and relay.num_threads() == 1)
+        assert readers[1].bindings({"open"}, 1) and readers[1].trouble
+        machine.whole()
         assert sure(readers[1], "open").keys() == {"open", B.port}
 
 

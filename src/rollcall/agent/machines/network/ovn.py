@@ -51,6 +51,8 @@ class Northbound(Source):
     def read(self) -> Reading:
         if self._described.relay and not self._relay:
             self._relay = Relay(self._described.relay, self._described.southbound or _LOCAL)
+        if self._relay:
+            self._relay.keep_running()
         deadline = time.monotonic() + self._described.timeout_s * _SHARE_OF_TIME
         mirror = self._current(deadline)
         if mirror.changed or self._whole is None:

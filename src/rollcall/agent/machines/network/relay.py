@@ -6,9 +6,13 @@ with the southbound server. That costs the server one small query, however many 
 
 import asyncio
 import contextlib
+import gc
+import os
 import resource
 import socket
 import ssl
+import subprocess
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -31,6 +35,8 @@ _TABLE = "Port_Binding"
 _ROWS_PER_QUERY = 500  # The server has one thread, and every ovn-controller waits while it writes a reply.
 _ROUND_S = 1  # At most. While the table is being read, hypervisors are told so this often.
 _MAX_REQUEST = 1 << 20
+_BACKLOG = 4096
+_PROGRAM = f"import sys; sys.path[:] = sys.argv[2:]; from {__name__} import serve; serve(int(sys.argv[1]))"
 _STILL_READING = "the relay is still reading it"
 _STARTS_WITHIN_S = 300  # Of a hypervisor's agent. They are started in no order.
 
@@ -175,26 +181,51 @@ class _Mirror:
 
 
 class Relay:
-    """It serves on a thread of its own for as long as the agent runs, and can change nothing."""
+    """It serves for as long as the agent runs, and can change nothing.
+
+    It has a process of its own. On a thread, it and the reading of the northbound database each waited for the other.
+    """
 
     def __init__(self, listen: Database, southbound: Database) -> None:
+        self._settings = msgspec.json.encode([listen, southbound]) + b"\n"
+        self._process: subprocess.Popen[bytes] | None = None
+        try:
+            _tls(listen)
+            address = split_address(listen.database.partition(":")[2])
+            family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
+            self._listener = socket.create_server(address, family=family, backlog=_BACKLOG)
+        except (OSError, BadInput) as error:
+            raise Blind(f"cannot relay OVN's bindings at {listen.database}: {error}") from error
+
+    def keep_running(self) -> None:
+        """Starts the process, unless it runs."""
+        if self._process and self._process.poll() is None:
+            return
+        command = [sys.executable, "-Ic", _PROGRAM, str(number := self._listener.fileno()), *sys.path]
+        self._process = subprocess.Popen(command, 0, stdin=subprocess.PIPE, pass_fds=[number], process_group=0)
+        assert self._process.stdin
+        self._process.stdin.write(self._settings)
+
+
+def serve(listener: int) -> None:
+    """Runs the relay's process, which ends with its input."""
+    gc.set_threshold(100_000, 10, 100)  # Rows make no cycles.
+    listen, southbound = msgspec.json.decode(sys.stdin.buffer.readline(), type=tuple[Database, Database])
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    threading.Thread(target=lambda: os._exit(len(os.read(0, 1))), daemon=True).start()
+    asyncio.run(_Server(southbound).serve(socket.socket(fileno=listener), _tls(listen)))
+
+
+class _Server:
+    def __init__(self, southbound: Database) -> None:
         self._southbound = southbound
         self._mirror: _Mirror | None = None
         self._waiting: list[tuple[_Hypervisor, asyncio.Future[_Answer]]] = []
         self._is_asked = asyncio.Event()
-        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-        transport, _, place = listen.database.partition(":")
-        try:
-            context = _tls(listen) if transport == "ssl" else None
-            address = split_address(place)
-            listener = socket.create_server(address, family=socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
-        except (OSError, BadInput) as error:
-            raise Blind(f"cannot relay OVN's bindings at {listen.database}: {error}") from error
-        threading.Thread(target=asyncio.run, args=(self._serve(listener, context),), name="relay", daemon=True).start()
 
-    async def _serve(self, listener: socket.socket, context: ssl.SSLContext | None) -> None:
-        await asyncio.start_server(self._talk, sock=listener, ssl=context, limit=_MAX_REQUEST, backlog=4096)
+    async def serve(self, listener: socket.socket, context: ssl.SSLContext | None) -> None:
+        await asyncio.start_server(self._talk, sock=listener, ssl=context, limit=_MAX_REQUEST, backlog=_BACKLOG)
         while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._is_asked.wait(), _ROUND_S)
@@ -230,8 +261,10 @@ class Relay:
                 await writer.drain()
 
 
-def _tls(listen: Database) -> ssl.SSLContext:
+def _tls(listen: Database) -> ssl.SSLContext | None:
     """It admits whom OVN's own servers would."""
+    if not listen.database.startswith("ssl:"):
+        return None
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
     context.load_verify_locations(listen.ca_cert)
