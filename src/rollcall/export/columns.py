@@ -30,4 +30,4 @@ def values_of(column: pa.StringArray, meaning: Callable[[str], object] = str) ->
     """Returns what each value means. Equal values give the same object, and a tuple gives a row of the array."""
     coded = column.dictionary_encode()
     distinct = coded.dictionary.to_numpy(zero_copy_only=False).tolist()
-    return np.array(list(map(meaning, distinct)), object)[coded.indices.to_numpy()]
+    return np.array(list(map(meaning, distinct)), object).take(np.asarray(coded.indices), axis=0)
