@@ -11,6 +11,7 @@ from pathlib import Path
 
 import psutil
 
+from rollcall.common.forks import cores
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import TRANSFER, Server, program
 from rollcall.database.mysql.restoring import restore
@@ -18,7 +19,7 @@ from rollcall.database.processes import serving
 from rollcall.model.errors import BadInput, RollcallError
 
 READY = "ready for connections"
-_MAX_CONNECTIONS = 8
+_MAX_CONNECTIONS = 16
 _PLACE = ("table_schema", "table_name")
 _SETTINGS = (
     *("--skip-networking", "--max-allowed-packet=1G"),
@@ -71,7 +72,7 @@ class Scratch(Server):
 
 
 def connections() -> int:
-    return min(len(os.sched_getaffinity(0)), _MAX_CONNECTIONS)
+    return min(cores(), _MAX_CONNECTIONS)
 
 
 def _has_system_tables(folder: Path) -> bool:

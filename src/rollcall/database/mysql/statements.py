@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from operator import itemgetter
 from pathlib import Path
 
+import numpy as np
+
 from rollcall.database.files import NEEDS_A_MAP
 from rollcall.database.unpacking import DAMAGE, FORMS, OPENING, NeedsRows, cut_off, texts
 from rollcall.model.errors import BadInput
@@ -212,11 +214,11 @@ class _Reader:
             more = text.read(max(CHUNK, len(rest)))
             *pieces, rest = _split(rest + (more or "\n"))
             for piece in pieces:
-                start, was_in_routine = self._after_comments(piece), self.in_routine
-                yield from self._statement(piece, start)
+                start, was_in_routine, breaks = self._after_comments(piece), self.in_routine, _line_breaks(piece)
+                yield from self._statement(piece, start, breaks)
                 start = 0 if was_in_routine else start
                 yield Piece(self.path, self.database, piece, start, was_in_routine or self.in_routine)
-                self.line += piece.count("\n") + 1
+                self.line += breaks + 1
             if not more:
                 break
             if len(rest) > MAX_STATEMENT:
@@ -244,13 +246,13 @@ class _Reader:
             self._announce(table)
         return len(comments)
 
-    def _statement(self, piece: str, start: int) -> Iterator[Statement]:
+    def _statement(self, piece: str, start: int, breaks: int) -> Iterator[Statement]:
         if piece.endswith(("DELIMITER ;", "DELIMITER ")):
             self.in_routine = piece.endswith(";")
         elif self.in_routine:
             return
         elif insert := _INSERT.match(piece, start):
-            yield from self._insert(insert)
+            yield from self._insert(insert, breaks - piece.count("\n", 0, insert.end()))
         elif create := _CREATE.match(piece, start):
             self._fill("")
             self.columns[self.database, create[1]] = columns = _COLUMN.findall(piece, create.end())
@@ -325,9 +327,10 @@ class _Reader:
     def _is_wanted(self, table: str, columns: Sequence[str]) -> bool:
         return table in self.wanted and self.wanted[table].required.issubset(columns)
 
-    def _insert(self, insert: re.Match[str]) -> Iterator[Statement]:
+    def _insert(self, insert: re.Match[str], breaks: int) -> Iterator[Statement]:
+        """`breaks` are the line breaks among its values."""
         table, piece = insert[1], insert.string
-        self.counts[self.database, table] += 1 + (piece.count("\n", insert.end()) or piece.count("),("))
+        self.counts[self.database, table] += 1 + (breaks or piece.count("),("))
         self.unfilled.discard((self.database, table))
         if table not in self.wanted:
             return
@@ -355,6 +358,11 @@ def _row_pattern(is_wanted: list[bool], text: str) -> re.Pattern[str]:
     wanted = rf"(?:NULL|'?+((?<='){text}|[^,')]++)'?+)"
     values = ",".join(wanted if each else skipped for each in is_wanted)
     return re.compile(rf"\({values}\)(?:,\s*+(?=\()|\Z)|(.).*", re.DOTALL)
+
+
+def _line_breaks(text: str) -> int:
+    """`text.count("\\n")`, several times faster."""
+    return int(np.count_nonzero(np.frombuffer(text.encode(errors="surrogateescape"), np.uint8) == ord("\n")))
 
 
 def _split(text: str) -> list[str]:
