@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from rollcall.backup.openstack import convert
-from rollcall.backup.openstack.dump import workers
+from rollcall.backup.openstack.dump import aside, workers
 from rollcall.model.errors import BadInput, RollcallError
 from tests.openstack.samples import dump_text
 
@@ -29,6 +29,7 @@ def test_processes_change_nothing(tmp_path, monkeypatch, damage):
     monkeypatch.setattr(workers, "ALONE", 10**9)
     alone = converted(tmp_path / "alone", text)
     monkeypatch.setattr(workers, "ALONE", 0)
+    monkeypatch.setattr(aside, "LARGE_BYTES", 1)
     assert converted(tmp_path / "shared", text) == alone
     assert isinstance(alone, tuple) == bool(damage)
     assert set(psutil.Process().children()) <= set(before)  # An earlier test's may have been reaped meanwhile.

@@ -5,7 +5,8 @@ import io
 import ipaddress
 import os
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain, islice
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 from rollcall.backup.folder import UNFINISHED_MARK
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.aside import aside
 from rollcall.backup.openstack.dump.contradictions import check_agreement
 from rollcall.backup.openstack.dump.databases import Database, Databases, unpack
 from rollcall.backup.openstack.dump.releases import release_of
@@ -92,17 +94,27 @@ def convert(
         raise BadInput(f"no nova, neutron or cinder database is in {', '.join(map(str, files))}")
     _refuse_missing_cells(databases)
     notes = [f"The dumps hold no {service} database." for service in missing] + databases.notes
-    notes += check_agreement(databases, unchecked=unchecked)
-    cloud = _Cloud(databases, rename or {}, skip)
-    tables = {
-        "hosts": _pieces(cloud.hosts()),
-        "subnets": _pieces(cloud.subnets()),
-        "vms": _pieces(cloud.vms()),
-        "ports": _pieces(cloud.ports()),
-        "ips": cloud.ips(),
-        "volumes": _pieces(cloud.volumes()),
-        "attachments": _pieces(cloud.attachments()),
-    }
+    with ExitStack() as stack:
+        agreement = stack.enter_context(aside(partial(check_agreement, databases, unchecked=unchecked), databases.size))
+        cloud = _Cloud(databases, rename or {}, skip)
+        lazily = {
+            "hosts": _pieces(cloud.hosts()),
+            "subnets": _pieces(cloud.subnets()),
+            "vms": _pieces(cloud.vms()),
+            "ports": _pieces(cloud.ports()),
+            "ips": cloud.ips(),
+            "volumes": _pieces(cloud.volumes()),
+            "attachments": _pieces(cloud.attachments()),
+        }
+        listing = {name: aside(partial(list[_Piece], pieces), databases.size) for name, pieces in lazily.items()}
+        tables = {name: stack.enter_context(each) for name, each in listing.items()}
+        notes += agreement()
+        rows = _write_all(out, tables, files)
+    return Converted(rows, [*notes, *cloud.notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])
+
+
+def _write_all(out: Path, tables: Mapping[str, Callable[[], list[_Piece]]], files: list[Path]) -> dict[str, int]:
+    """Return how many rows each table has. They take the date of the oldest of the dumps' `files`."""
     out.mkdir(parents=True, exist_ok=True)
     (out / UNFINISHED_MARK).touch()  # After a kill or a power cut, some of the tables would pass for a whole backup.
     sync(out)
@@ -117,7 +129,7 @@ def convert(
         os.utime(out / f"{table}.csv", (dumped_at, dumped_at))
     sync(out)
     (out / UNFINISHED_MARK).unlink()
-    return Converted(rows, [*notes, *cloud.notes, *NOT_IN_A_DUMP, *_why_no_repair(databases)])
+    return rows
 
 
 def _why_no_repair(databases: Databases) -> list[str]:
@@ -138,12 +150,12 @@ def storage_host(backend: str) -> str:
     return backend.partition("#")[0].partition("@")[0]
 
 
-def _write(path: Path, table: str, pieces: Iterable[_Piece]) -> int:
+def _write(path: Path, table: str, pieces: Callable[[], list[_Piece]]) -> int:
     count = 0
     with path.open("w", encoding="utf-8", newline="") as file:
         file.write(_piece([COLUMNS[table] + ATTRIBUTES.get(table, ())]).text)
         try:
-            for piece in pieces:
+            for piece in pieces():
                 file.write(piece.text)
                 count += piece.rows
         except (BadInput, ValueError) as error:

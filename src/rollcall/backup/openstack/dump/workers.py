@@ -15,6 +15,7 @@ from contextlib import ExitStack, closing, suppress
 from itertools import chain, islice
 from typing import IO, Any, TypeVar, cast
 
+from rollcall.common.forks import cores
 from rollcall.model.errors import RollcallError
 
 ALONE = 24  # So many items are done here first: a small job ends sooner than a process starts.
@@ -32,7 +33,7 @@ def map_in_processes(function: Callable[[A], T], items: Iterable[A]) -> Iterator
     if not (following := list(islice(items, 1))):
         return
     with ExitStack() as stack:
-        idle = [stack.enter_context(closing(Worker())) for _ in range(min(MAX_PROCESSES, os.cpu_count() or 1))]
+        idle = [stack.enter_context(closing(Worker())) for _ in range(min(MAX_PROCESSES, cores()))]
         busy: deque[Worker] = deque()
         for item in chain(following, items):
             if not idle:
