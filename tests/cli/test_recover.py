@@ -6,9 +6,11 @@ import pty
 import shutil
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
+from rollcall.client import first_readings
 from tests.cli.recovering import answering, due, question
 from tests.outsider import machine
 from tests.outsider.cloud import Cloud, until
@@ -106,3 +108,18 @@ def test_a_release_that_is_under_way_is_followed_with_no_file_at_hand(cloud):
 def test_options_that_mean_nothing_are_refused_before_the_store_is_asked(tmp_path, options):
     with Cloud(tmp_path) as cloud:
         cloud.cli("recover", *options, codes=(2,))
+
+
+@pytest.mark.parametrize(("progress", "looks"), [(100, 101), (0, 47), (10**6, 602)])
+def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progress, looks):
+    now, asked = [0], []
+
+    def hosts():
+        asked.append(now[0])
+        status = "covered" if now[0] >= progress > 0 else "blind"
+        return [SimpleNamespace(host="ovn", status=status, detail=f"at {min(now[0], progress)}")]
+
+    clock = SimpleNamespace(monotonic=lambda: now[0], sleep=lambda seconds: now.append(now.pop() + seconds))
+    monkeypatch.setattr(first_readings, "time", clock)
+    first_readings.wait(SimpleNamespace(hosts=hosts), print)
+    assert len(asked) == looks

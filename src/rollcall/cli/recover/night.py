@@ -7,10 +7,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rollcall.cli.common import Exit, print_table, say
-from rollcall.cli.export import wait_out_ovns_pause
 from rollcall.cli.recover.databases import Database, option
 from rollcall.cli.recover.operator import Answers, Commands, Word
-from rollcall.client import Client
+from rollcall.client import Client, first_readings
 from rollcall.client.calls import SURVEY_S
 from rollcall.client.plans import PlanFile
 from rollcall.client.standby import written_at
@@ -127,7 +126,7 @@ class Night:
         if self.backups and self._lacks_the_backup(status):
             options += [*option("--backup", *self.backups), *option("--map", self.map)]
         self.commands.run("rebuild", *options)
-        wait_out_ovns_pause(self.client)
+        first_readings.wait(self.client, lambda line: say(line, stderr=True))
         self._answered.add("fence")
         return None
 
