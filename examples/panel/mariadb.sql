@@ -2,8 +2,8 @@
 -- The hosting panel of schema.sql. With `mysql` in the first line, this is its map on MySQL too.
 -- rollcall: writes customers, nodes, subnets, servers, server_specs, volumes, counters, events
 -- rollcall: deletes nics, addresses
--- No machine knows a plan, and a node's sum includes the servers that the repair keeps and the panel has deleted.
--- rollcall: differs servers.plan_id, nodes.used_memory_kb
+-- No machine knows a plan.
+-- rollcall: differs servers.plan_id
 
 -- rollcall: read projects
 SELECT name AS project FROM customers;
@@ -55,6 +55,9 @@ INSERT INTO nodes (hostname, rack) SELECT host, rack FROM rc_hosts;
 INSERT INTO subnets (id, bridge, cidr, pooled) SELECT subnet, network, cidr, false FROM rc_subnets;
 
 -- rollcall: repair new servers
+-- A deleted server's domain may still run. Its old row then makes way.
+UPDATE servers SET uuid = concat('deleted-', id), label = concat('deleted-', id)
+WHERE deleted_at IS NOT NULL AND uuid IN (SELECT uuid FROM rc_vms WHERE action = 'add');
 INSERT INTO servers (id, uuid, label, customer_id, plan_id, state)
 SELECT r.vm, r.uuid, r.uuid, c.id, p.id, 'held'
 FROM rc_vms r JOIN customers c ON c.name = coalesce(r.project, 'unclaimed') JOIN plans p ON p.name = 'recovered'

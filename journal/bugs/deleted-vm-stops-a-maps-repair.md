@@ -10,6 +10,7 @@ Or the plan can leave out a VM that neither the dump nor any machine's last repo
 
 **Cost.** A VM that was made after the dump and then moved to the dark host waits for the second repair, like one that was made there.
 
-**Left.** A deleted row whose domain still exists is staged as `add`. The nightly rehearsal meets that only once such a domain is there. The manual says what a map must do.
+**A deleted row whose domain still exists** is rightly staged as `add`, and a map that only inserts failed on it in the night. A rehearsal now ends with a third repair, in which a VM that its second one deleted, or that the earlier dump had, runs again.
+The example panel's own maps failed that, and now move the old row's UUID aside. It costs each rehearsal one more repair, which was not timed at full size.
 
 **Test.** `tests/maps/test_doubt.py`.

@@ -1,11 +1,13 @@
-# A verified script may not apply to a PostgreSQL database that is not in UTF-8
+# A verified script did not apply to a PostgreSQL database that is not in UTF-8
 
-**Open. Found by** an independent tester (a model). In a LATIN1 database, one new VM with a euro sign in its name stopped the script at `COPY`. It rolled back.
+**Found by** an independent tester (a model). Fixed. In a LATIN1 database, one new VM with a euro sign in its name stopped the script at `COPY`. It rolled back.
 
-**Cause.** The scratch database is always in UTF-8, whatever the dump's encoding. The guard's fingerprints hash the server's bytes, so by the code, any text that is not ASCII should stop it too.
+**Cause.** The scratch database is always in UTF-8, whatever the dump's encoding. And the guard's fingerprints hashed the server's bytes, so one `é` in the dump stopped the script too.
 
-**A fix** would create the scratch database in the dump's encoding, and replace the characters that it lacks in staged names. Until then, restore into a UTF-8 database.
+**Fix.** Fingerprints hash the text as UTF-8. Before the plan is made, names lose the characters that the dump's `client_encoding` lacks, so that `name_taken` and every check see what will be stored.
+Projects get an escape and not `?`, or two customers could become one. Replacing characters as the script runs would need no word from the dump, but two names could then collide after the verification.
+A dump that was made with `--encoding=UTF8` hides its database's encoding. Such a name then still stops the script, which rolls back.
 
 **Fixed beside it.** The stamp's table was always in `public`, where the owner of the tables may have no right to create one. It is now in a schema that the map writes to.
 
-**Test.** `tests/maps/test_applying.py`, as an expected failure.
+**Test.** `tests/maps/test_applying.py`.

@@ -47,15 +47,14 @@ def script_for(server, folder):
     return "".join(script.text()), script.stamp
 
 
-def test_it_stops_where_row_security_would_hide_rows_from_a_step(server, tmp_path):
+def test_forced_row_security_hides_no_row_from_a_step_and_stays_forced(server, tmp_path):
+    server.must("ALTER TABLE app.guest ADD UNIQUE (name) DEFERRABLE INITIALLY DEFERRED")
     text, stamp = script_for(server, tmp_path)
     server.must(ROW_SECURITY)  # Only a superuser could dump the table now.
-    done = server.apply(text)
-    assert done.returncode and b"row-level security" in done.stderr
-    server.must("ALTER TABLE app.guest NO FORCE ROW LEVEL SECURITY")
     server.must(text)
     require_applied(stamp, server.url, None)
     assert server.must(HELD) == "a\n"
+    assert server.must("SELECT relname FROM pg_class WHERE relforcerowsecurity") == "guest\n"
 
 
 def test_it_needs_no_right_to_the_public_schema(server, tmp_path):
@@ -67,7 +66,6 @@ def test_it_needs_no_right_to_the_public_schema(server, tmp_path):
     assert server.must(HELD) == "a\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/script-needs-utf8.md")
 def test_a_name_that_the_databases_encoding_lacks_does_not_stop_it(server, tmp_path):
     administer = [*server.client[:-1], server.url.replace("rollcall@", "postgres@"), "-c"]
     subprocess.run(
@@ -75,5 +73,6 @@ def test_a_name_that_the_databases_encoding_lacks_does_not_stop_it(server, tmp_p
     )
     for command in (server.client, server.dumper):
         command[-1] = server.url.replace("/scratch?", "/old?")
-    server.must(SCHEMA)
+    server.must(SCHEMA + "INSERT INTO app.guest VALUES ('c', chr(233), false);")  # The guard must know this too.
     server.must(script_for(server, tmp_path)[0])
+    assert server.must("SELECT name FROM app.guest WHERE id = 'b' OR held ORDER BY id") == "a\n5 ?\n"

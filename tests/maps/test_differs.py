@@ -9,18 +9,35 @@ from rollcall.maps.rehearsal import rehearse
 from rollcall.model.errors import Refused
 from tests.maps import hosting
 
-EDITS = {
-    "a column that is overwritten": ("SET node_id = n.id,", "SET plan_id = 2, node_id = n.id,"),
-    "a sum that is never recomputed": ("nodes.id AND s.deleted_at IS NULL)", "nodes.id) WHERE false"),
-}
+DIFFERS = "differs servers.plan_id"
+OVERWRITES = "SET node_id = n.id,", "SET plan_id = 2, node_id = n.id,"
+NO_SUM = "nodes.id AND s.deleted_at IS NULL)", "nodes.id) WHERE false"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/differs-excuses-too-much.md")
-@pytest.mark.parametrize("edit", EDITS.values(), ids=EDITS)
-def test_a_wrong_step_is_found_in_a_column_that_differs(edit, tmp_path):
+@pytest.fixture
+def tried(tmp_path):
     story.first_day(Panel(f"sqlite:///{(earlier := tmp_path / 'earlier')}"))
     (dump := tmp_path / "dump").write_bytes(earlier.read_bytes())
     story.second_day(Panel(f"sqlite:///{dump}"))
-    map = read_map(hosting.map_for("sqlite", tmp_path, *edit))
-    with pytest.raises(Refused):
-        rehearse(map, dump, None, earlier, None)
+    return lambda *edits: rehearse(read_map(hosting.map_for("sqlite", tmp_path, *edits)), dump, None, earlier, None)
+
+
+@pytest.mark.parametrize(
+    ("edits", "column"),
+    [
+        (OVERWRITES, "servers.plan_id"),
+        ((*OVERWRITES, DIFFERS, "differs servers"), "servers.plan_id"),
+        (NO_SUM, "nodes.used_memory_kb"),
+        ((*NO_SUM, DIFFERS, f"{DIFFERS}, nodes.used_memory_kb"), "nodes.used_memory_kb"),
+    ],
+    ids=["overwritten", "in a table that differs", "no sum", "no sum in a column that differs"],
+)
+def test_a_wrong_step_is_found_in_a_column_that_differs(tried, edits, column):
+    with pytest.raises(Refused) as raised:
+        tried(*edits)
+    assert column in raised.value.evidence[0]
+
+
+def test_what_a_map_ignores_is_called_unproven(tried):
+    assert not any("plan_id" in line for line in tried().unproven)
+    assert any("plan_id" in line for line in tried(*OVERWRITES, DIFFERS, "ignores servers.plan_id").unproven)

@@ -107,3 +107,11 @@ def test_a_step_must_not_free_what_the_application_withholds(site, tmp_path):
     careless = Site.of(read_map(hosting.map_for("sqlite", tmp_path, *edit)), None, site.scratch)
     with pytest.raises(Refused, match="read withheld"):
         repair(careless, as_it_reads(careless.dump))
+
+
+def test_a_rehearsal_finds_a_map_that_cannot_add_a_deleted_rows_domain(site, tmp_path):
+    map = read_map(
+        hosting.map_for("sqlite", tmp_path, "WHERE deleted_at IS NOT NULL AND uuid IN", "WHERE false AND uuid IN")
+    )
+    with pytest.raises(Refused, match=r"new servers.*UNIQUE"):
+        rehearse(map, tmp_path / "db", None, None, None)

@@ -239,12 +239,17 @@ def _repair_through_a_map(
     from rollcall.maps.mapfile import read_map
     from rollcall.maps.reading import only_dump
     from rollcall.maps.verified import write_verified
+    from rollcall.model.requests import NoteLeaps
 
     parsed, dump, client = read_map(map), only_dump(dumps), connect(config)
     key = operator_key(client.config)
     record = client.config.operator_key and client.config.operator_key.with_name(LEAPS)
+
+    def note(leaps: dict[str, int]) -> None:
+        client.decide(NoteLeaps(reached=leaps))
+
     with closed_for_a_repair(client), exporting(client, None) as take_export:
-        verdict, counts = write_verified(parsed, dump, take_export, out, key, after, delete, record)
+        verdict, counts = write_verified(parsed, dump, take_export, out, key, after, delete, record, note)
     if as_json:
         done = {"format": "map", "out": str(out), "index": verdict.index, "generation": verdict.generation}
         return print_json(done | {"repair": counts, "verdict": verdict})

@@ -69,6 +69,9 @@ class Session(ABC):
     # What a script begins with, so that the usual client stops at an error, and the server acts as in this session.
     client_opening: ClassVar[str] = ""
     opening: ClassVar[tuple[str, ...]] = ()
+    # Just inside the ends of a repair's transaction, so that its steps see every row.
+    unhiding: ClassVar[tuple[str, ...]] = ()
+    hiding: ClassVar[tuple[str, ...]] = ()
     rolls_back_definitions: ClassVar[bool] = True
 
     @abstractmethod
@@ -156,6 +159,7 @@ class Scratch(NamedTuple):
     database: str
     connect: Callable[[], AbstractContextManager[Session]]
     environment: dict[str, str]  # How another program reaches it.
+    encoding: str = "utf-8"  # Python's name for that of the dumped database. The scratch server's holds all text.
 
 
 class Engine(NamedTuple):

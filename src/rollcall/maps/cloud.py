@@ -74,19 +74,21 @@ class Evidence(Cloud):
     rivals: dict[Pair, set[str]] = field(default_factory=dict)  # Further ports that claim an address.
     exported: set[str] = field(default_factory=set)  # Volumes that are served to a host where no VM has them.
     may_hide_volumes: bool = False
+    leaps: dict[str, int] = field(default_factory=dict)  # Of earlier repairs, as the store has them.
 
 
 class _Manifest(msgspec.Struct):
     index: int
     generation: int
     hosts_whole: bool = False
+    leaps: dict[str, int] = {}
     unshown: dict[str, list[dict[str, str]]] = {}
 
 
 def read_export(folder: Path) -> Evidence:
     """Returns the evidence in a folder of CSV files that the store has exported."""
     manifest = msgspec.json.decode((folder / "manifest.json").read_bytes(), type=_Manifest)
-    evidence = Evidence(index=manifest.index, generation=manifest.generation)
+    evidence = Evidence(index=manifest.index, generation=manifest.generation, leaps=manifest.leaps)
     for table in NAMED.keys() - {"projects"}:
         evidence.rows[table] = {row[NAMED[table]]: row for row in _rows(folder, table)}
     # An agent reports a migrated volume a second time, under its image's id.

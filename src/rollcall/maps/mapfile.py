@@ -91,7 +91,8 @@ class Map:
     database: str = ""
     writes: list[str] = field(default_factory=list)
     deletes: list[str] = field(default_factory=list)
-    differs: list[str] = field(default_factory=list)  # Tables and columns that two dumps need not bear out.
+    differs: list[str] = field(default_factory=list)  # Tables and columns whose new values a repair cannot know.
+    ignores: list[str] = field(default_factory=list)  # Those that two dumps need not bear out at all.
     never: list[str] = field(default_factory=list)
     sections: list[Section] = field(default_factory=list)
 
@@ -187,12 +188,12 @@ class _Parser:
             map.sections.append(self._read(rest) if word == "read" else Section(word, rest, self.line))
         elif word == "database":
             map.database = rest
-        elif word in ("writes", "deletes", "differs", "never"):
+        elif word in ("writes", "deletes", "differs", "ignores", "never"):
             getattr(map, word).extend(filter(None, (each.strip() for each in rest.split(","))))
             if strange := set(map.never) - set(OPTIONAL_KINDS):
                 raise BadInput(f"{min(strange)} is none of {', '.join(OPTIONAL_KINDS)}")
         else:
-            known = ", ".join((*_ALLOWED, "database", "writes", "deletes", "differs", "never"))
+            known = ", ".join((*_ALLOWED, "database", "writes", "deletes", "differs", "ignores", "never"))
             raise BadInput(f"`{word[:40]}` is none of {known}")
 
     def _read(self, rest: str) -> Section:

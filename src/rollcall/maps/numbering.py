@@ -11,6 +11,8 @@ from rollcall.maps.plan import Plan
 from rollcall.maps.reading import blaming
 from rollcall.model.ids import LEAP, as_uuid
 
+_OF_THE_MAP = "rc_leap.leap"
+
 
 @dataclass(slots=True)
 class Numbering:
@@ -23,7 +25,7 @@ class Numbering:
     def reached(self) -> dict[str, int]:
         """Returns all leaps, by the name of a counter or a read."""
         reads = {f"read {table}": last for table, last in self.last.items()}
-        return reads | {counter.name: last for counter, last in self.leaps.items()}
+        return reads | {_OF_THE_MAP: self.leap} | {counter.name: last for counter, last in self.leaps.items()}
 
 
 def _is_number(id: str) -> bool:
@@ -34,12 +36,16 @@ def number(map: Map, plan: Plan, dump: Reading, session: Session, reached: Mappi
     """Returns an id for each new row, in the form of the dump's, and how far each counter leaps.
 
     None leaps from below what earlier repairs have `reached`."""
-    numbering, counters = Numbering(), [_with_its_rows(each, session) for each in session.counters()]
+    numbering, counters = (
+        Numbering(leap=reached.get(_OF_THE_MAP, 0) + LEAP),
+        [_with_its_rows(each, session) for each in session.counters()],
+    )
 
     def leapt(name: str, last: int, limit: int) -> int:
         start = max(last, min(reached.get(name, last), limit))
         numbering.leap = max(numbering.leap, start - last + LEAP)
-        return _leapt(start, limit)
+        # A narrow column keeps most of its room, even if the export is run many times.
+        return start + min(LEAP, max(limit - start, 0) // (4 if start == last else 16))
 
     for counter in counters:
         numbering.leaps[counter] = leapt(counter.name, counter.last, counter.limit)
@@ -75,11 +81,6 @@ def _with_its_rows(counter: Counter, session: Session) -> Counter:
     table = ".".join(map(session.name, counter.table.split(".")))
     highest = session.value(f"SELECT max({session.name(counter.column)}) FROM {table}")
     return counter._replace(last=max(counter.last, int(highest))) if _is_number(highest) else counter
-
-
-def _leapt(last: int, limit: int) -> int:
-    """A narrow column keeps most of its room."""
-    return last + min(LEAP, max(limit - last, 0) // 4)
 
 
 def highest_id(map: Map, section: Section, session: Session) -> int:

@@ -48,6 +48,22 @@ def planted(evidence: Evidence, dump: Reading, never: Collection[str]) -> tuple[
     return garden.evidence, lacking
 
 
+def with_a_returned_vm(evidence: Evidence, former: Reading, id: str) -> Evidence:
+    """Returns the evidence with a VM of an earlier reading, as its machine reports it. It has its cards, if no other
+    VM has got their MACs."""
+    old, rows = former.rows["vms"][id], evidence.rows
+    own = (uuid_of(old) or as_uuid(f"rehearsal {id}")) if id.isdigit() else id
+    for column in ("host", "project"):  # Its own may have gone since, and the map may `never` add one.
+        if old[column] not in (used := {vm[column] for vm in rows["vms"].values()}):
+            old = old.but(**{column: max(used, default="")})
+    rows["vms"][own] = old.but(vm=own, power="running", locked="", made_up="vm" * (own != id), **_SEEN)
+    macs = {port["mac"] for port in rows["ports"].values()}
+    for port in (each for each in former.rows["ports"].values() if each["vm"] == id and each["mac"] not in macs):
+        name = as_uuid(f"rehearsal port {port['port']}") if port["port"].isdigit() else port["port"]
+        rows["ports"][name] = port.but(port=name, vm=own, made_up="port" * (name != port["port"]), **_SEEN)
+    return evidence
+
+
 class _Garden:
     def __init__(self, evidence: Evidence, dump: Reading, never: Collection[str]) -> None:
         rows = {table: dict(each) for table, each in evidence.rows.items()}

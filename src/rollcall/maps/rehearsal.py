@@ -11,7 +11,7 @@ from rollcall.maps.cloud import Evidence, Holder, Reading, Row, read_export
 from rollcall.maps.identity import under_the_dumps_ids
 from rollcall.maps.imagined import as_it_reads
 from rollcall.maps.mapfile import ID, Map
-from rollcall.maps.planting import planted
+from rollcall.maps.planting import planted, with_a_returned_vm
 from rollcall.maps.reading import restored
 from rollcall.maps.repair import Repair, Site, check_idle, repair, require_steps
 from rollcall.maps.sequel import gone
@@ -44,16 +44,21 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             evidence = _imagined(site.dump)
             passed.unproven.append("Only `rollcall readiness` compares the reading with the machines.")
         check_idle(site)
-        borne_out = two_dumps.check(site, earlier) if earlier else 0
+        borne_out, before = two_dumps.check(site, earlier) if earlier else (0, Reading())
+        lost = [(before, id) for id in sorted(before.rows["vms"].keys() - site.dump.rows["vms"].keys())[:1]]
         evidence, lacking = planted(evidence, site.dump, map.never)
         done = repair(site, evidence)
         intents = judge.check(map, program, scratch, evidence, done) if program else 0
-        _repair_again(Site.of(map, None, scratch), evidence, done)
+        last = _repair_again(Site.of(map, None, scratch), evidence, done)
+        _bring_back(
+            Site(map, None, scratch, last.repaired), deleted=[(site.dump, vm["vm"]) for vm in last.plan.deleted] + lost
+        )
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
     passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
     passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]
     for table, what in (("rc_released", "release what this one withholds"), ("rc_deleted", "delete VMs")):
         passed.unproven += [f"No step names {table}, so no later repair can {what}."] * (not map.mentions(table))
+    passed.unproven += [f"No row is compared in {', '.join(map.ignores)}, which the map ignores."] * bool(map.ignores)
     if borne_out:
         passed.shown.append(f"The application's own writing bears out {borne_out:,} repaired rows.")
     else:
@@ -65,7 +70,7 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
     return passed
 
 
-def _repair_again(site: Site, first: Evidence, done: Repair) -> None:
+def _repair_again(site: Site, first: Evidence, done: Repair) -> Repair:
     """Tries the repair that follows once every host has answered, and the operator has approved each deletion."""
     evidence, holds = as_it_reads(site.dump), done.holds
     absent = {id for id in holds.vms if first.rows["vms"].get(id, Row())["state"] == "absent"}
@@ -79,7 +84,13 @@ def _repair_again(site: Site, first: Evidence, done: Repair) -> None:
         evidence.ips[key] = tuple(Holder(h.port, h.shared, "reserved") if h.port in ports else h for h in holders)
     map = site.map
     earlier = holds if map.mentions("rc_released") else msgspec.structs.replace(holds, withheld={})
-    repair(site, evidence, earlier, gone(evidence, site.dump, holds) if map.mentions("rc_deleted") else ())
+    return repair(site, evidence, earlier, gone(evidence, site.dump, holds) if map.mentions("rc_deleted") else ())
+
+
+def _bring_back(site: Site, deleted: list[tuple[Reading, str]]) -> None:
+    """Tries the repair of a VM whose domain has outlived its deletion. Its row may only be marked as deleted."""
+    if deleted:
+        repair(site, with_a_returned_vm(as_it_reads(site.dump), *deleted[0]))
 
 
 def _sizes(reading: Reading) -> dict[str, int]:

@@ -1,7 +1,7 @@
 """Plans a repair, applies it to a scratch server, and checks what comes of it."""
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -9,7 +9,7 @@ from rollcall.database.session import Scratch, Session
 from rollcall.maps import sequel, staging
 from rollcall.maps.checks import read_back, side_effects
 from rollcall.maps.checks.side_effects import RestoreAgain, Snapshot
-from rollcall.maps.cloud import Evidence, Reading
+from rollcall.maps.cloud import Evidence, Reading, Row
 from rollcall.maps.identity import Ids
 from rollcall.maps.mapfile import ID, MARK, Map
 from rollcall.maps.numbering import Numbering, number
@@ -68,6 +68,7 @@ def repair(
 ) -> Repair:
     """Returns a repair that has passed the checks, and leaves it applied. The evidence is under the dump's ids."""
     map, earlier = site.map, earlier or sequel.Holds()
+    evidence = _encodable(evidence, site.scratch.encoding)
     evidence, dump = sequel.without(deleted, sequel.knowing_the_stopped(evidence, site.dump, earlier), site.dump)
     changes = plan(evidence, dump)
     changes.deleted = [site.dump.rows["vms"][id] for id in sorted(deleted)]
@@ -91,6 +92,20 @@ def repair(
         sequel.holds_after(changes, ids, earlier, evidence, dump),
     )
     return Repair(changes, script, ids, repaired, own, holds, numbering.reached())
+
+
+def _encodable(evidence: Evidence, encoding: str) -> Evidence:
+    """Returns the evidence with only such names as the database can hold. Two projects' must stay apart."""
+    if encoding == "utf-8":
+        return evidence
+    ways = {"name": "replace", "project": "backslashreplace"}
+
+    def held(row: Row) -> Row:
+        odd = (column for column in ways if not row[column].isascii())
+        return row.but(**{column: row[column].encode(encoding, ways[column]).decode(encoding) for column in odd})
+
+    rows = {table: {id: held(row) for id, row in evidence.rows[table].items()} for table in ("vms", "volumes")}
+    return replace(evidence, rows=evidence.rows | rows)
 
 
 def check_idle(site: Site) -> None:

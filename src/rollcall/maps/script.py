@@ -59,6 +59,7 @@ def write_script(
     parts = [
         _part("The session", session.opening),
         *begin * is_early,
+        *[_part("Let the steps see every row", session.unhiding)] * bool(session.unhiding),
         *(_part(section, section.statements) for section in map.all("prelude")),
         _part("Stop unless this is the database in the dump", _guard(map, dump, session)),
         *(Part(f"Stage {table}", statements) for table, statements in staged.items()),
@@ -72,6 +73,7 @@ def write_script(
         digest.update("".join(str(statement) for statement in part.statements).encode())
     stamp = Stamp(database, f"rollcall-repair-{digest.hexdigest()}", map.engine_name, stamps, "stamp")
     stamping = f"INSERT INTO {stamps} VALUES ('{stamp.name}')"
+    parts += [_part("Hide rows as before", session.hiding)] * bool(session.hiding)
     parts += [_part("By this the hand-back knows of the repair", [stamping]), _part("The end", ["COMMIT"])]
     return Script(map, parts, stamp, session.client_opening)
 

@@ -35,11 +35,12 @@ def write_verified(
     after: Path | None = None,
     delete: Path | None = None,
     record: Path | None = None,
+    tell_the_store: Callable[[dict[str, int]], object] = lambda leaps: None,
 ) -> tuple[Verdict, dict[str, int]]:
     """Returns the verdict, and how much was changed. Nothing is written unless every check has passed.
 
     `after` is the folder of an earlier repair, and `delete` a file of the deletions that are approved.
-    `record` is the file of all repairs' leaps."""
+    `record` is the file of all repairs' leaps, and the store is told of this one's too."""
     require_steps(map)
     if delete and (out / sequel.GONE).exists() and delete.samefile(out / sequel.GONE):
         raise BadInput(f"{delete} is written anew at each run", next_step="Give a copy of the lines that you approve.")
@@ -56,12 +57,15 @@ def write_verified(
         agreement.check(map, evidence, site.dump, is_fresh=False)
         evidence = sequel.knowing_the_stopped(evidence, site.dump, earlier)
         deleted = approved & sequel.gone(evidence, site.dump, earlier)
-        done = repair(site, evidence, earlier, deleted, leaps.before(record, evidence.generation) if record else {})
+        done = repair(
+            site, evidence, earlier, deleted, leaps.highest(evidence.leaps, leaps.read(record) if record else {})
+        )
+    tell_the_store(done.reached)
     try:
         if record:
-            leaps.record(record, evidence.generation, done.reached)
+            leaps.record(record, done.reached)
     except BadInput as error:  # The key may be on a read-only disk, and this repair is right without the record.
-        done.plan.left_out.append(f"The record of this leap, so dump the database at once: {error.message}")
+        done.plan.left_out.append(f"The copy of this leap beside the key, so only the store has it: {error.message}")
     spared = sorted(approved - deleted & site.dump.rows["vms"].keys())
     done.plan.left_out += [
         f"VM {id} is not deleted: it is not proven gone with all of its parts, or needs --after" for id in spared

@@ -276,6 +276,12 @@ class NoteTrial(Act, frozen=True, kw_only=True):
     has_gaps: bool = False  # It verifies, but the evidence lists what it could not try.
 
 
+class NoteLeaps(Act, frozen=True, kw_only=True):
+    """The last number that each counter counts as given out, once a map's repair is applied."""
+
+    reached: Annotated[dict[Text, int], Meta(max_length=100_000)]
+
+
 class RollCall(Act, frozen=True, kw_only=True):
     """Every agent rescans now. It is over when `Status.answered` reaches `Decided.index`."""
 
@@ -354,6 +360,7 @@ class Decision(Request, frozen=True, kw_only=True):
         | SetAside
         | TakeBack
         | NoteTrial
+        | NoteLeaps
         | RollCall
         | Apply
     )

@@ -40,8 +40,8 @@ def is_archive(dump: Path) -> bool:
         return stream.peek().startswith((b"PGDMP", b"toc.dat\0"))
 
 
-def load(dump: Path, database: str, needs_rows: NeedsRows, session: Postgres, programs: Path) -> str:
-    """Loads the dump's only database, or the one that is named, and returns its name if the dump gives that."""
+def load(dump: Path, database: str, needs_rows: NeedsRows, session: Postgres, programs: Path) -> tuple[str, str]:
+    """Loads the dump's only database, or the one that is named, and returns its name, if given, and its encoding."""
     with _as_sql(dump, programs) if is_archive(dump) else opened(dump) as stream:
         loader = _Loader(dump, database, session, stream)
         loader.load()
@@ -54,7 +54,7 @@ def load(dump: Path, database: str, needs_rows: NeedsRows, session: Postgres, pr
     for table in filter(needs_rows, loader.uncopied if loader.copies else ()):
         next_step = "Give a dump that was made without --exclude-table-data."
         raise BadInput(one_line(f"{dump} defines the table {table}, but leaves out its rows"), next_step=next_step)
-    return loader.loaded
+    return loader.loaded, loader.encoding
 
 
 @contextmanager
@@ -87,7 +87,7 @@ class _Loader:
     def __init__(self, dump: Path, wanted: str, session: Postgres, lines: Iterable[bytes]) -> None:
         self.is_complete = self.has_rows = self.copies = False
         self.uncopied: dict[str, None] = {}  # pg_dump writes a COPY even for an empty table.
-        self.loaded = ""
+        self.loaded, self.encoding = "", "utf-8"
         self.with_tables: dict[str, None] = {}
         self._dump, self._wanted, self._session, self._lines = dump, wanted, session, enumerate(lines, 1)
         self._current = ""  # The database, once the dump has named one.
@@ -124,7 +124,8 @@ class _Loader:
         if table and text.startswith("CREATE"):
             self.uncopied |= {table: None} if is_wanted and "\nPARTITION BY " not in text else {}
             self.with_tables[self._current] = None
-            self.loaded = self._current if is_wanted else self.loaded
+            if is_wanted:
+                self.loaded, self.encoding = self._current, self._session.encoding
             if not self._wanted and len(self.with_tables) > 1:
                 raise several_databases(self._dump, self.with_tables)
         if text.startswith("COPY ") and text.endswith(" FROM stdin"):

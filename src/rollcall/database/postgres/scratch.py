@@ -56,6 +56,6 @@ def restored(dump: Path, database: str, needs_rows: NeedsRows) -> Iterator[Scrat
     """Yields the dump's database."""
     with empty_database() as scratch:
         with connected(scratch.environment["ROLLCALL_DATABASE_URL"]) as session:
-            name = dumps.load(dump, database, needs_rows, session, programs())
+            name, encoding = dumps.load(dump, database, needs_rows, session, programs())
             session.execute("ANALYZE")
-        yield scratch._replace(database=name or database)
+        yield scratch._replace(database=name or database, encoding=encoding)

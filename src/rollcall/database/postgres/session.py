@@ -19,6 +19,10 @@ _TABLES = """(
         format('%I.%I', n.nspname, c.relname) AS sql
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition AND n.nspname !~ '^(pg_|information_schema$)')"""
+_FOR_EACH_FORCED = (
+    "DO $$DECLARE t regclass; BEGIN FOR t IN SELECT name FROM rc_forced LOOP"
+    " EXECUTE format('ALTER TABLE %s {} ROW LEVEL SECURITY', t); END LOOP; END$$"
+)
 
 
 class Postgres(Session):
@@ -29,9 +33,21 @@ class Postgres(Session):
         "SET statement_timeout = 0",
         "SET row_security = off",  # A statement then fails where a policy would hide rows from it.
     )
+    # Row security spares a table's owner unless it is forced. No other session ever sees it unforced.
+    unhiding = (
+        "CREATE TEMPORARY TABLE rc_forced AS SELECT oid::regclass AS name FROM pg_class"
+        " WHERE relforcerowsecurity AND pg_has_role(relowner, 'USAGE')",
+        _FOR_EACH_FORCED.format("NO FORCE"),
+    )
+    hiding = ("SET CONSTRAINTS ALL IMMEDIATE", _FOR_EACH_FORCED.format("FORCE"))  # No check may wait on such a table.
 
     def __init__(self, connection: "psycopg.Connection[Any]") -> None:
         self._cursor = connection.cursor()
+
+    @property
+    def encoding(self) -> str:
+        """Python's name for the client's encoding. SQL_ASCII holds any text."""
+        return {"ascii": "utf-8"}.get(name := self._cursor.connection.info.encoding, name)
 
     def execute(self, statement: str, data: str | Iterable[bytes] | None = None) -> None:
         with _refusals():
@@ -96,7 +112,8 @@ class Postgres(Session):
         return [f"DO '{f'BEGIN {leap} END'.replace(chr(39), chr(39) * 2)}'"]
 
     def fingerprint(self, source: str, columns: Iterable[str]) -> str:
-        row = f'ROW({", ".join(map(self.name, columns))})::text COLLATE "C"'
+        text = f"ROW({', '.join(map(self.name, columns))})::text"
+        row = f"encode(convert_to({text}, 'UTF8'), 'escape') COLLATE \"C\""  # The same in every encoding.
         return f"SELECT concat(count(*), ':', sum(hashtextextended({row}, 0))) FROM {source} r"
 
     def type_of(self, query: str, column: str) -> str:

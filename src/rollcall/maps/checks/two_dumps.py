@@ -7,21 +7,36 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from rollcall.database.session import Cells, Session, Table
+from rollcall.maps.checks import sums
 from rollcall.maps.checks.side_effects import key_of, selected
+from rollcall.maps.cloud import Reading
 from rollcall.maps.imagined import as_it_reads
 from rollcall.maps.mapfile import MARK, Map
 from rollcall.maps.reading import restored
 from rollcall.maps.repair import Site, repair
+from rollcall.model.errors import RollcallError
+from rollcall.model.ids import LEAP
 
 _TIME = re.compile(r"time|date")
 _HARMLESS = re.compile(r"[-0-9.]{1,12}|t|f")  # To show. Other values may be secret.
 _RARE = 20  # A value that more new rows have says little of which is which.
 _PASSES = 3  # So that a row may be told by its parent, which is told by its own.
 
-Finding = tuple[str, str, str]  # The table, the column if any, and a row that shows it.
 Twins = dict[str, dict[str | None, str | None]]  # By table, the application's id for each that the repair gave.
+
+
+class Finding(NamedTuple):
+    table: str
+    column: str  # If it is about one.
+    row: str  # What shows it.
+    spoils: bool = False  # The repair has destroyed or outdated what the dump had, which `differs` does not excuse.
+
+    @property
+    def name(self) -> str:
+        return ".".join(filter(None, self[:2]))
 
 
 @dataclass(slots=True)
@@ -33,16 +48,19 @@ class _Changes:
     deleted: set[Cells] = field(default_factory=set)
 
 
-def check(later: Site, earlier: Path) -> int:
-    """Returns how many of the repair's rows the application bears out. The later dump must be as it was restored."""
+def check(later: Site, earlier: Path) -> tuple[int, Reading]:
+    """Returns how many of the repair's rows the application bears out, and what the earlier dump reads.
+
+    The later dump must be as it was restored."""
     map = later.map
     with restored(map, earlier) as scratch:
         site = Site.of(map, earlier, scratch)
         with scratch.connect() as session:
             tables = session.tables()
             before = {name: dict(_keyed(session, tables[name])) for name in map.changed_tables if name in tables}
-        if not repair(site, as_it_reads(later.dump, site.dump)).plan.rows["vms"]:
-            return 0  # Only the counters would differ.
+            numbers = sums.numbers(session, tables, site.dump)
+        if not (done := repair(site, as_it_reads(later.dump, site.dump))).plan.rows["vms"]:
+            return 0, site.dump  # Only the counters would differ.
         with scratch.connect() as repaired, later.scratch.connect() as written:
             now = written.tables()
             for name in (name for name in before if name not in now or now[name].columns != tables[name].columns):
@@ -53,19 +71,36 @@ def check(later: Site, earlier: Path) -> int:
             )
             comparison = _Comparison(map, tables, before, ours, theirs)
             findings = [*comparison.findings(), *comparison.lacking_children(repaired, written, now)]
-    first = {(table, column): row for table, column, row in reversed(findings)}
-    if wrong := [(*key, row) for key, row in reversed(first.items()) if not _is_accepted(map, *key)]:
-        table, column, _ = wrong[0]
-        steps = [str(step) for step in map.all("repair") if step.mentions(table) and step.mentions(column or table)]
-        names = ", ".join(".".join(filter(None, each[:2])) for each in wrong)
-        problem = f"it does not write what the application wrote. If that is meant, add `{MARK} differs {names}`"
-        raise map.wrong(" or ".join(steps) or map.steps_with(table), problem, [row for *_, row in wrong])
-    return sum(len(each.changed) + len(each.added) for each in ours.values())
+            totals = sums.infer(numbers, sums.numbers(written, now, later.dump), site.dump, later.dump)
+            findings = [each for each in findings if each[:2] not in totals]
+            findings += (Finding(*each, True) for each in sums.stale(totals, repaired, site.dump, done.repaired))
+    if wrong := [each for each in findings if not _is_accepted(map, each)]:
+        raise _refusal(map, [each for each in wrong if each.spoils] or wrong)
+    return sum(len(each.changed) + len(each.added) for each in ours.values()), site.dump
 
 
-def _is_accepted(map: Map, table: str, column: str) -> bool:
-    is_a_counter = any(section.ids_from == (table, column) for section in map.reads.values())
-    return is_a_counter or table in map.differs or f"{table}.{column}" in map.differs
+def _is_accepted(map: Map, finding: Finding) -> bool:
+    is_a_counter = any(section.ids_from == finding[:2] for section in map.reads.values())
+    return is_a_counter or not {finding.table, finding.name}.isdisjoint(
+        map.ignores + map.differs * (not finding.spoils)
+    )
+
+
+def _refusal(map: Map, wrong: list[Finding]) -> RollcallError:
+    first: dict[str, str] = {}
+    for each in wrong:
+        first.setdefault(each.name, each.row)
+    table, column, _, spoils = wrong[0]
+    steps = [str(step) for step in map.all("repair") if step.mentions(table) and step.mentions(column or table)]
+    excuse = f"{MARK} {'ignores' if spoils else 'differs'} {', '.join(first)}"
+    what = (
+        "changes what the application left alone, or leaves a sum stale"
+        if spoils
+        else "does not write what the application wrote"
+    )
+    return map.wrong(
+        " or ".join(steps) or map.steps_with(table), f"it {what}. If that is meant, add `{excuse}`", [*first.values()]
+    )
 
 
 def _keyed(session: Session, table: Table) -> Iterator[tuple[Cells, Cells]]:
@@ -82,6 +117,11 @@ def _changes(session: Session, table: Table, before: dict[Cells, Cells]) -> _Cha
         elif row != before[key]:
             changes.changed[key] = row
     return changes
+
+
+def _has_leapt(old: str | None, new: str | None) -> bool:
+    """Returns whether it is a counter that a step has raised by `rc_leap.leap`."""
+    return bool(old and old.isdecimal() and new == str(int(old) + LEAP))
 
 
 def _said(ours: str | None, theirs: str | None) -> str:
@@ -112,7 +152,8 @@ class _Comparison:
                 yield from self._of_added(name, table, partners[name])
                 for key in self.ours[name].deleted - self.theirs[name].deleted:
                     if key not in self.theirs[name].changed:  # The application may change what the repair replaces.
-                        yield name, "", f"{name}, {key_of(table, self.before[name][key])}: only the repair deletes it"
+                        row = f"{name}, {key_of(table, self.before[name][key])}: only the repair deletes it"
+                        yield Finding(name, "", row, spoils=True)
 
     def _pair(self, name: str) -> dict[Cells, Cells]:
         """Returns, for each row that the repair has added, the application's row that is most like it."""
@@ -149,11 +190,11 @@ class _Comparison:
     def _of_added(self, name: str, table: Table, partners: dict[Cells, Cells]) -> Iterator[Finding]:
         for row in self.ours[name].added:
             if row not in partners:
-                yield name, "", f"{name}, {key_of(table, row)}: only the repair adds such a row"
+                yield Finding(name, "", f"{name}, {key_of(table, row)}: only the repair adds such a row")
                 continue
             other = partners[row]
             for at, column in self._unlike(table, row, other):
-                yield name, column, f"{name}.{column}, {key_of(table, other)}: {_said(row[at], other[at])}"
+                yield Finding(name, column, f"{name}.{column}, {key_of(table, other)}: {_said(row[at], other[at])}")
 
     def _of_changed(self, name: str, table: Table) -> Iterator[Finding]:
         """A column that only the application changes counts if it does so wherever the repair makes one same change."""
@@ -166,11 +207,14 @@ class _Comparison:
             sizes[written := tuple(at for at, value in enumerate(row) if value != old[at])] += 1
             for at, column in self._unlike(table, row, other):
                 line = f"{name}.{column}, {key_of(table, old)}: {_said(row[at], other[at])}"
+                if at in written and _has_leapt(old[at], row[at]):
+                    continue
                 if at in written:
-                    yield name, column, line
+                    yield Finding(name, column, line, spoils=other[at] == old[at])
                 else:
                     missed[written, column].append(line)
-        yield from ((name, column, lines[0]) for (kind, column), lines in missed.items() if len(lines) == sizes[kind])
+        for (kind, column), lines in missed.items():
+            yield from [Finding(name, column, lines[0])] * (len(lines) == sizes[kind])
 
     def lacking_children(self, repaired: Session, written: Session, now: dict[str, Table]) -> Iterator[Finding]:
         """Yields each table in which only the application gives every new row of another table a row."""
@@ -179,4 +223,5 @@ class _Comparison:
                 if (twins := self.twins.get(parent)) and name in now and column in now[name].columns:
                     ours, theirs = ({id for (id,) in selected(each, table, [column])} for each in (repaired, written))
                     if ours.isdisjoint(twins) and theirs.issuperset(twins.values()):
-                        yield name, "", f"{name}, {column} {next(iter(twins.values()))}: only the application adds it"
+                        row = f"{name}, {column} {next(iter(twins.values()))}: only the application adds it"
+                        yield Finding(name, "", row)

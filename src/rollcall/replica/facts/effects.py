@@ -67,6 +67,10 @@ class Assigned(Message, frozen=True):
     items: list[tuple[str, str, str]]  # The key of an item of the queue, who works on it, and a note.
 
 
+class Leapt(Message, frozen=True):
+    reached: dict[str, int]
+
+
 class Concluded(Message, frozen=True):
     id: str
     summary: str = ""
@@ -555,7 +559,7 @@ class SweepEnded(Message, frozen=True):
 
 
 OfSweeps = SweepBegan | SweepEnded
-OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Concluded
+OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Leapt | Concluded
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
 OfHosts = Attested | Readmitted | Retired | RacksRetired | RetirementsLapsed | Listed | RosterEnded | MachinesAbandoned

@@ -88,6 +88,7 @@ class Operator(msgspec.Struct):
     spoken_floor: int = 0  # Subjects before this index may have been dropped.
     chores: list[Chore] = []
     pending: dict[str, Pending] = {}  # By id, oldest first.
+    leaps: dict[str, int] = {}  # How far repairs have made each counter of the database leap. It outlasts incidents.
 
     def has_in_hand(self, id: str) -> bool:
         return id in self.pending or any(chore.id == id for chore in self.chores)

@@ -56,6 +56,8 @@ def record(facts: Facts, effect: effects.OfDecisions) -> None:
             for item, assignee, note in items:
                 operator.assigned.pop(item, None)
                 remember(operator.assigned, item, (assignee, note), MAX_ASSIGNMENTS)
+        case effects.Leapt(reached):
+            operator.leaps |= {name: max(last, operator.leaps.get(name, 0)) for name, last in reached.items()}
         case effects.Concluded(id, summary, count, problem):
             _take_off(facts, id)
             decided = None if problem else Decided(index=index, summary=summary, count=count)

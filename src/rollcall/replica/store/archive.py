@@ -468,6 +468,7 @@ def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]
     manifest["hosts_whole"] = world.cover.hosts_whole()
     if forecast or state.stands_by:
         manifest |= {"forecast": True, "rows": {}} if forecast else {"standby": True}
+    manifest |= {"leaps": state.operator.leaps} if state.operator.leaps else {}
     manifest["unshown"] = unshown(world)
     for name, text in (
         ("epoch.txt", b"%d\n" % state.epoch.generation),

@@ -95,6 +95,9 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
             return standby.on_drift(world, what, pending.who, pending.decision.why, ruling)
         case requests.NoteTrial():
             return standby.note_trial(world, what, ruling)
+        case requests.NoteLeaps():
+            ruling.effects.append(effects.Leapt(what.reached))
+            return "Noted how far a repair makes the ids leap", len(what.reached)
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:
