@@ -33,5 +33,8 @@ If both fall silent before that, others are chosen. See `facts/requests/notes.py
 
 **Cost.** Two more agents sync and report, when a reservation is made and when it ends. That was not timed. A keeper that lies can take room on another host.
 
-**Bound.** No rule can recall it once the store and all three hosts have lost it. A keeper that is retired later is not replaced.
+**A keeper that is retired** was not replaced, so three copies could become one with no fault at all, as an independent tester (a model) pointed out. A retirement now has other hosts take over the copies that the retired ones had.
+A keeper that is only silent or attested still has its copy, and stays.
+
+**Bound.** No rule can recall it once the store and all three hosts have lost it.
 The store then has the evidence of a power cut with no reservation. tests/ledger/test_forgotten_reservations.py has that as an expected failure.

@@ -38,6 +38,18 @@ def test_its_parts_stay_held_while_any_keeper_has_its_copy(fate, keeper):
     assert [each.host for each in reservations.listing(desk.world)] == ["a"]
 
 
+@pytest.mark.parametrize("with_its_host", [False, True])
+def test_other_hosts_take_over_the_copies_of_keepers_that_are_retired(with_its_host):
+    id = reserve_in(desk := four_racks(), "wide").request
+    retired = [*desk.state.requests.reservations[id].keepers, *["a"] * with_its_host]
+    for host in retired:
+        desk.cut(host)
+    desk.decide(requests.Retire(hosts=retired))
+    desk.run(3)
+    others = RACKS.keys() - {"a", *retired}
+    assert len(others) == 2 and all(id in notes_due(desk, host) | desk.copies.get(host, {}) for host in others)
+
+
 RACKS = {"a": "r1", "b": "r1", "c": "r2", "d": "r3", "e": "r4"}
 REACHES = {"near": "r1", "two": "r1 r2", "wide": ""}
 

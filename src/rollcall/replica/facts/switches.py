@@ -29,6 +29,7 @@ class Switch(Enum):
     OTHER_VERSIONS_NOTED = 5, "An agent that a gateway turns away for its version is noted."
     PATH_AND_POWER_GUARDED = 5, "A next backup is refused if it has lost its volumes' paths or its VMs' power."
     DISABLED_GUARDED = 5, "A next backup enables no host by leaving out its row, or the column `disabled`."
+    KEEPERS_REPLACED = 5, "Another host takes over the copies of reservations that a retired one kept."
     BACKUP_PROVES_NO_ABSENCE = 5, "A next backup frees no address of a card that hides its own, nor of an unheard host."
 
     def __init__(self, first_format: int, meaning: str) -> None:

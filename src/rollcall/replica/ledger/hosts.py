@@ -10,6 +10,7 @@ from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.moves import holds, waits
+from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.reported import CURRENT
 from rollcall.replica.facts.rows.state import Ending
@@ -125,6 +126,7 @@ def _retire(facts: Facts, effect: effects.Retired) -> None:
             state.operator.attested.pop(host, None)
             displaced.give_up(facts, host)
         facts.topology.locate(host)
+    reservations.replace_keepers(facts, effect.sources)
     state.fleet.removed_index = state.fleet.changed_index = state.index
     _write_off(facts)
 

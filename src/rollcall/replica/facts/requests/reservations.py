@@ -4,6 +4,8 @@ No machine shows a VM that is yet to be built. So a store that has lost its hist
 which come with each host's first report, and a caller hears `reserved` only once they are on disk. See `notes`.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from rollcall.model.protocol.agent import MAX_NOTES, Report
@@ -89,6 +91,17 @@ def tick(facts: Facts) -> None:
             facts.reserved.add(held)
             notes.send(facts, *former, *held.keepers)
         _confirm_if_saved(facts, held)
+
+
+def replace_keepers(facts: Facts, retired: Iterable[str]) -> None:
+    """Has other hosts keep the copies that these had, or retirements would leave the store's as the only record."""
+    gone = {host for host in retired if host not in facts.topology.sources and facts.since(Switch.KEEPERS_REPLACED)}
+    for id in sorted({held.request.request for host in gone for held in facts.reserved.copies_on(host)}):
+        facts.reserved.remove(held := facts.state.requests.reservations[id])
+        staying = [host for host in held.keepers if host not in gone]
+        held.keepers = list(dict.fromkeys(staying + notes.choose_keepers(facts, held)))[: 2 * notes.KEEPERS]
+        facts.reserved.add(held)
+        notes.send(facts, *held.keepers)
 
 
 def _recover_owner(facts: Facts, host: str, vm: str, note: str) -> None:
