@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from math import inf
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -21,15 +22,16 @@ CLOCKS_APART_S = 300
 
 
 def written_at(paths: Sequence[Path], *, takes_any_dump: bool = False) -> float:
-    """Of the oldest of a backup's tables and dumps."""
+    """Of the oldest of a backup's tables and dumps. A copy has a new file's date, but a dump may tell its own."""
     from rollcall.backup.folder import Contents
+    from rollcall.database.dates import latest_date
 
     contents = Contents(takes_any_dump=takes_any_dump)
     for path in paths:
         contents.add(path)
     if not (files := [*contents.dumps, *(path for _, path in contents.tables)]):
         raise BadInput("a standby needs a backup with at least one table")
-    return min(path.stat().st_mtime for path in files)
+    return min(*(path.stat().st_mtime for path in files), *map(latest_date, contents.dumps), inf)
 
 
 def stand_by(client: Client, backup: "Backup", taken_at: float, terms: rebuild.Terms = rebuild.USUAL) -> None:
