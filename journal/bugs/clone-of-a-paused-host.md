@@ -48,6 +48,9 @@ that very run reports again, or `abandon HOST`. The same hardware no longer coun
 
 The storm that follows an upgrade from 0.3.0 met that last cost once: a VM vanished before its upgraded agent's first report. Its judge now allows that where the queue names the host.
 
+**A store resumed from a copy of its memory** is such a clone too. An independent tester (a model) pointed out that a hypervisor with a VM generation id tells the two apart. No lab here can change that id, so nothing was built on it, and it would
+say nothing on hypervisors that lack one. The caller's clock now [holds such a store back](suspended-leader-reads-live.md) on any.
+
 **What stays assumed.** A VM that the first machine gains while it is cut off is in no report, so nothing holds it. docs/promises.md states that.
 
 **Tests.** `test_what_a_new_run_of_the_kernel_lacks_is_held` and the three after it, in `tests/ledger/test_second_machine.py`.

@@ -37,4 +37,8 @@ A second VM on a multi-attach volume joins a target that is in use, which cannot
 An independent tester (a model) proposed to call a link misnamed if it is younger than its device. But udev replaces the link at the device's events (`node_create_symlink` in its udev-node.c),
 as after an extension, so many volumes would be in doubt.
 
+The device mapper counts an event at each renaming (`dm_hash_rename` in the kernel's dm-ioctl.c), which outlasts LVM's archive. But it has no time, and tgt keeps none for a unit. So it cannot tell a swap under running targets from
+volumes that were renamed before they were exported, as every one is that cinder has taken over or migrated. All such volumes of one size would read with each other's clients, which is a far likelier wrong answer than the one it would end.
+Only tgtd's memory joins a unit to its descriptor, and to read that is to depend on each build's layout.
+
 tests/machines/test_easily_misread.py has an expected failure for the reading.

@@ -1,6 +1,6 @@
 # After a suspend, a dead host's VMs read `live`
 
-**Found by** an independent tester (a model). Fixed for a suspend, and open for a frozen VM.
+**Found by** an independent tester (a model). Fixed, except for a frozen VM whose caller tells no time.
 
 **How it showed.** The replicas' machines sleep for 15 s (or any longer time), and a hypervisor loses its power as they do.
 When they wake, its VM reads `live` for about 5 s more. After a plain pause of the same length the first read is `unknown`.
@@ -15,7 +15,20 @@ and the brief's fourth. The time of day and `CLOCK_BOOTTIME` are right throughou
 
 **Fix.** The log's clock is `CLOCK_BOOTTIME`.
 
-**What is left.** If a hypervisor freezes the replicas' VMs, every clock of theirs stands still. They wake with the evidence that they fell asleep with, so nothing tells
-a freeze of an hour from none until a heartbeat is missed. Only a roll call at each read could, and `rollcall call` is that.
+**A frozen VM.** If a hypervisor freezes the replicas' VMs, every clock of theirs stands still. They wake with the evidence that they fell asleep with. This was first called past telling, and seconds of lateness.
+An independent tester (a model) pointed out that the answer is as old as the freeze. And one party to each read has a clock that ran: the caller.
 
-**Test.** tests/outsider/test_suspended_leader_reads_live.py, with an expected failure for the freeze.
+| Option | Outcome |
+| --- | --- |
+| A roll call at each read | It would cost every read a round to 4,000 hosts |
+| Notice that agents' clocks have jumped | The first read races with their first message, and a dead host sends none |
+| Read the virtual machine's hardware clock | Too slow for each read, and any interval leaves out just the reads that queued up meanwhile. Not tried |
+| **The caller sends its time** | Built, in replica/api/thaw.py |
+
+A clock is known by when it says the machine booted. The first that says over 5 s later than any before holds its callers back for 9.7 s, in which all that the replica knew runs out.
+Going by the boot and not by the replica's own time of day covers a guest whose clock is set right as it wakes. A wild clock delays only its own callers, and hides no later freeze.
+Provisions wait likewise, so a store that is resumed from an old copy of its memory grants nothing to such a caller before its agents have had time to object.
+
+**What is left.** A caller that sends no `Date`, that was frozen with the replicas, or whose clock is behind by the length of the freeze. Then no clock on either side has run, and every byte is as without a freeze.
+
+**Tests.** tests/outsider/test_suspended_leader_reads_live.py, with an expected failure for the caller with no date, and tests/api/test_thaw.py.

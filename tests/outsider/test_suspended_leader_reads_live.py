@@ -1,5 +1,6 @@
 """See journal/bugs/suspended-leader-reads-live.md."""
 
+import contextlib
 import signal
 import struct
 import subprocess
@@ -7,8 +8,9 @@ import time
 
 import pytest
 
+from rollcall.client.base import dated
 from tests.open_bugs import bug
-from tests.outsider.cloud import Cloud, until
+from tests.outsider.cloud import Cloud, ask, until
 from tests.outsider.small_cloud import SUBNET, guest, setting_up, state
 
 ASLEEP_S = 15
@@ -41,7 +43,15 @@ int sem_clockwait(void *sem, clockid_t clock, const struct timespec *end) {
 """
 
 
-def first_read_after_a_sleep(cloud, slept, suspended):
+def state_for_a_caller_with_a_clock(cloud):
+    def read():
+        with contextlib.closing(cloud.connect(0)) as connection:
+            return ask(connection, "/v1/read?kind=vm&id=vm", headers=dated({}))[1].get("state")
+
+    return until(read)
+
+
+def first_read_after_a_sleep(cloud, slept, suspended, is_dated):
     with setting_up():
         cloud.signal("hv", signal.SIGCONT)
         until(lambda: state(cloud, "vm", "vm") == "live")
@@ -53,13 +63,16 @@ def first_read_after_a_sleep(cloud, slept, suspended):
             file.write(struct.pack("q", before + ASLEEP_S * suspended))
         for number in cloud.replicas:
             cloud.signal(number, signal.SIGCONT)
-        return state(cloud, "vm", "vm")
+        return state_for_a_caller_with_a_clock(cloud) if is_dated else state(cloud, "vm", "vm")
 
 
-@pytest.mark.parametrize("sleep", ["suspended", "paused", bug("frozen", "suspended-leader-reads-live")])
+@pytest.mark.parametrize(
+    "sleep",
+    ["suspended", "paused", "frozen, and the caller sends a date", bug("frozen", "suspended-leader-reads-live")],
+)
 def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monkeypatch, sleep):
     """The control is a pause of the same length, which every clock counts."""
-    compiler = ["cc", "-shared", "-fPIC", f"-DFROZEN={int(sleep == 'frozen')}", "-xc", "-", "-o", tmp_path / "shim.so"]
+    compiler = ["cc", "-shared", "-fPIC", f"-DFROZEN={int('frozen' in sleep)}", "-xc", "-", "-o", tmp_path / "shim.so"]
     subprocess.run(compiler, input=SHIM.encode(), check=True)
     (slept := tmp_path / "slept").write_bytes(bytes(8))
     with Cloud(tmp_path) as cloud:
@@ -71,4 +84,4 @@ def test_a_host_that_died_while_the_store_slept_reads_unreachable(tmp_path, monk
             cloud.add_agents({"hv": ("hypervisor", guest("vm", "hv", "10.1.0.5"))})
             cloud.rebuild({"subnets": [SUBNET]})
         for _ in range(3):  # On a busy machine, one first read may come too late to show it.
-            assert first_read_after_a_sleep(cloud, slept, sleep != "paused") == "unknown"
+            assert first_read_after_a_sleep(cloud, slept, sleep != "paused", "date" in sleep) == "unknown"

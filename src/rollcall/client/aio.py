@@ -14,7 +14,7 @@ import msgspec
 from yarl import URL
 
 from rollcall.client import calls
-from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
+from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica, dated
 from rollcall.client.calls import Call
 from rollcall.client.connector import Connector
 from rollcall.client.failover import Failover, Failure, Reply
@@ -158,7 +158,7 @@ class AsyncClient(BaseClient):
                 call.method,
                 URL(f"https://{server}{call.target}", encoded=True),
                 data=call.body and memoryview(call.body),
-                headers=None if call.body is None else {"Content-Type": call.content_type},
+                headers=dated({} if call.body is None else {"Content-Type": call.content_type}),
                 timeout=aiohttp.ClientTimeout(total=self.attempt_s(call), sock_connect=CONNECT_TIMEOUT_S),
                 allow_redirects=False,
             ) as response:

@@ -4,6 +4,7 @@ import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
+from email.utils import formatdate
 from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Self, TypeVar, overload
@@ -32,6 +33,11 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_S = 3
+
+
+def dated(headers: dict[str, str]) -> dict[str, str]:
+    """Returns these with the time, by which a replica learns that its machine was frozen."""
+    return headers | {"Date": formatdate(usegmt=True)}
 
 
 class _Method(Generic[P, T]):

@@ -15,7 +15,7 @@ from urllib3.connection import HTTPSConnection
 from urllib3.exceptions import HTTPError
 
 from rollcall.client import calls
-from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica
+from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica, dated
 from rollcall.client.calls import Call
 from rollcall.client.failover import Failover, Failure, Reply
 from rollcall.common.config import BadAddress, split_address
@@ -166,7 +166,7 @@ class Client(BaseClient):
                 raise Unavailable(message, next_step="Run it again.") from error
 
     def _send(self, server: str, call: Call[Any]) -> Reply | Failure:
-        headers, timeout_s = {"Content-Type": call.content_type}, self.attempt_s(call)
+        headers, timeout_s = dated({"Content-Type": call.content_type}), self.attempt_s(call)
         try:
             response = self._pool(server).urlopen(
                 call.method, call.target, call.body, headers, timeout=timeout_s, preload_content=not call.streams

@@ -28,6 +28,7 @@ from rollcall.replica.api.monitoring import Monitoring
 from rollcall.replica.api.proxy import Proxy, StoreLink
 from rollcall.replica.api.routes import LANE_LIMITS, OUTCOME_STATUS, RANK, ROUTES, Call, Route
 from rollcall.replica.api.standing import Standing
+from rollcall.replica.api.thaw import Thaw
 from rollcall.replica.console import pages
 
 REFUSALS_LOGGED_PER_S = 20
@@ -36,6 +37,7 @@ LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for 
 STREAM_STALL_S = 60
 RELOAD_DOCUMENTS_S = 0.2
 _ROLES = {route.path: route.role for route in ROUTES}
+_OF_HOSTS = ("read", "survey", "export", "provision")  # The lanes whose answers rest on who is reachable.
 _CALLER = web.RequestKey("caller", tls.Identity)
 log = structlog.get_logger()
 
@@ -51,6 +53,7 @@ class Api:
         signed = self._signed_revocations, self._signed_changes
         self._call = partial(Call, service, relay, self.standing, self._machine, *signed)
         self.monitoring = Monitoring(service, self.standing, board, self._machine)
+        self._thaw = Thaw()
         self._log_second, self._logged = 0, 0
         self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
 
@@ -151,6 +154,8 @@ class Api:
         return response
 
     async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
+        if route.lane in _OF_HOSTS or route.path == "/v1/status":
+            self._thaw.admit(request.headers.get("Date", ""))
         query = http.read_query(request, route.query or Request)
         body = route.body and await http.read_body(request, route.body, route.max_bytes)
         caller, since = request[_CALLER], cast(Connection, request.protocol).quiet_since
