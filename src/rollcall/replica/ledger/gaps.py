@@ -9,6 +9,7 @@ from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
 
 
@@ -78,3 +79,8 @@ def note_loss(facts: Facts, has_old_words: bool = True) -> None:
     gaps.may_hide_grants, gaps.inquiry, state.evidence.lost = True, None, gaps.cold
     gaps.assume_a_loss()
     state.raise_barrier()
+
+
+def note_upgrade(state: State, entry_format: int) -> None:
+    """Records that the state comes from the release which wrote entries of this format."""
+    state.gaps.is_upgraded |= entry_format < Switch.IDS_NEED_AN_ERA.first_format
