@@ -230,3 +230,24 @@ def test_an_entry_that_may_be_new_or_old_lengthens_the_hold_and_is_no_new_step(w
 def test_each_source_adds_its_timeout_to_the_deadline(machine):
     sources = [{"type": "exec", "command": ["true", name], "timeout_s": 4} for name in "ab"]
     assert machine(*sources).deadline_s == 8
+
+
+@pytest.mark.parametrize("style", STYLES)
+def test_a_failed_scan_leaves_a_doubt_only_if_it_may_have_used_up_changes(watched, style):
+    failed_scans(host := watched(style, journal_s=40), 2)
+    host.poll()
+    assert host.holding == ("unsure" if style == "each once" else "")
+
+
+@pytest.mark.parametrize(("seconds", "holding"), [(30, ""), (50, "unsure")])
+def test_a_journal_covers_failed_scans_for_as_long_as_it_goes_back(watched, seconds, holding):
+    failed_scans(host := watched("a journal", journal_s=40), seconds)
+    host.poll()
+    assert host.holding == holding
+
+
+def test_a_failed_scan_ends_no_earlier_doubt(watched):
+    (host := watched("no changes")).start()
+    failed_scans(host, 1)
+    host.poll()
+    assert host.holding == "unsure"

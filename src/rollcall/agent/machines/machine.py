@@ -69,6 +69,9 @@ class Machine:
         self.unnoticed_s = DUE_SHARE * min(described.poll_s, LONGEST_COUNTED_POLL_S)
         self._readings: dict[Source, Reading] = {}  # Of the last whole scan.
         self._is_first_scan = True
+        self._seen_from = 0.0  # When the last whole scan began.
+        self._has_failed = False  # A scan has, since then.
+        self._failed_sources: set[Source] = set()
         self._gaps_s = [described.gap_s(source) for source in described.sources]
 
     @property
@@ -97,16 +100,20 @@ class Machine:
             parts = _parts(readings) | {"hosts": [[self._own_row(readings, active, held, restarting)]]}
             whole, changes = self._deltas.tell(parts, self._changes)
         except Exception as error:
+            self._has_failed = True
             self.start_over()
             if isinstance(error, OSError | BadInput | ValueError):
                 raise Blind(str(error)) from error
             raise
         finally:
             stretch = self._rhythm.scanned(began, time.monotonic(), self.deadline_s)
+        blind_s = time.monotonic() - self._seen_from if self._has_failed and self._readings else None
         self._readings = dict(zip(self._sources, readings, strict=True))
         legacy = sorted({*active, *(name for reading in readings for name in reading.legacy)})
         gap_s = max(self._gaps_s)
         unseen_s = max(0, *(own_s - each.recalls_s for each, own_s in zip(readings, self._gaps_s, strict=False)))
+        if blind_s is not None and not self._failures_hide_visits(stretch._replace(length_s=blind_s)):
+            unseen_s = 0
         was_paused = self._hides_visits(stretch._replace(usual_s=stretch.usual_s + self._acted_s))
         scan = Scan(
             whole,
@@ -123,6 +130,7 @@ class Machine:
             gap_is_assumed=self._described.gap_is_assumed,
         )
         self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0
+        self._seen_from, self._has_failed, self._failed_sources = began, False, set()
         return scan
 
     def _queued(self) -> list[Queued] | None:
@@ -136,11 +144,24 @@ class Machine:
         pairs = zip(self._readings.values(), self._gaps_s, strict=False)
         return any(stretch.hides_visits(gap_s, reading.recalls_s) for reading, gap_s in pairs)
 
+    def _failures_hide_visits(self, stretch: Stretch) -> bool:
+        """Failed scans are like a pause since the last whole one, unless they may have used up changes."""
+        return self._hides_visits(stretch) or any(
+            source in self._failed_sources
+            and reading.may_tell_once
+            and reading.recalls_s < min(gap_s, stretch.length_s)
+            for (source, reading), gap_s in zip(self._readings.items(), self._gaps_s, strict=False)
+        )
+
     def start_over(self) -> None:
         self._deltas.forget()
 
     def _read(self, source: Source) -> Reading:
-        reading = source.read()
+        try:
+            reading = source.read()
+        except Exception:
+            self._failed_sources.add(source)
+            raise
         self._changes += reading.changes
         self._maybe_left = (self._maybe_left + reading.maybe_left)[-_MAX_CHANGES:]
         self._lost_events |= reading.lost_events or len(self._changes) > _MAX_CHANGES

@@ -91,7 +91,7 @@ class Script(Source):
         self._known: dict[str, dict[bytes, Row]] = {}  # By table and by the text of the record.
         self._repeats = Repeats()
         self._filled = _Filled(state, described.command)
-        self._lists_exports = False
+        self._lists_exports = self._lists_changes = False
 
     def read(self) -> Reading:
         began = time.monotonic()
@@ -138,6 +138,8 @@ class Script(Source):
             self._known[table] = dict(zip(texts, rows, strict=True))
         if "links" in reading.tables and not self._described.whole_cables:
             reading.say("omits", "cables")
+        self._lists_changes |= "changes" in document
+        reading.may_tell_once = self._lists_changes
         extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
         reading.changes = list(map(self._change, extras.changes))
         reading.lost_events, reading.recalls_s, reading.legacy = extras.lost_events, extras.journal_s, extras.legacy

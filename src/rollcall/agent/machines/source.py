@@ -21,6 +21,7 @@ class Reading:
     changes: list[Change] = field(default_factory=list)
     lost_events: bool = False
     recalls_s: float = 0  # See `Scan`.
+    may_tell_once: bool = False  # A failed run may use up changes, which only `recalls_s` then brings back.
     maybe_left: list[Change] = field(default_factory=list)  # Likewise.
     legacy: list[str] = field(default_factory=list)
     about_host: Fields = field(default_factory=dict)  # Goes into the machine's `hosts` row.

@@ -1,6 +1,7 @@
 """The leader's rulings on what is under way: plans, orders, the operator's decisions, and its own housekeeping."""
 
 from rollcall.replica.decide import batches, incidents, stand_ins
+from rollcall.replica.decide.lost_rows import LostRows
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.plans import runs
 from rollcall.replica.decide.plans.last_calls import LastCall
@@ -34,7 +35,7 @@ class Rulings:
     def __init__(self) -> None:
         self._last_calls: dict[str, LastCall] = {}
         self._stand_ins_at = 0
-        self._watches = batches.Watches()
+        self._watches, self._lost_rows = batches.Watches(), LostRows()
         self._looked_at: object = None
 
     def routine(self, world: World) -> list[Ruling]:
@@ -51,7 +52,8 @@ class Rulings:
         if ruling := stand_ins.retire_renamed(world, self._stand_ins_at):
             return ruling
         self._stand_ins_at = world.state.index
-        return chores.urgent(world) or batches.advance(world, self._watches) or self._in_standby(world)
+        ruling = chores.urgent(world) or batches.advance(world, self._watches)
+        return ruling or self._lost_rows.narrow(world) or self._in_standby(world)
 
     def _in_standby(self, world: World) -> Ruling | None:
         """Once for each backup and reading."""

@@ -265,6 +265,14 @@ class MachinesAbandoned(Message, frozen=True):
     host: str
 
 
+class DoubtNarrowed(Message, frozen=True):
+    """Of the rows that this host's report at this index lacked."""
+
+    host: str
+    index: int
+    tables: list[str]  # Those that stay in doubt.
+
+
 # Provisions.
 
 
@@ -562,7 +570,8 @@ OfSweeps = SweepBegan | SweepEnded
 OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Leapt | Concluded
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
-OfHosts = Attested | Readmitted | Retired | RacksRetired | RetirementsLapsed | Listed | RosterEnded | MachinesAbandoned
+OfMachines = MachinesAbandoned | DoubtNarrowed
+OfHosts = Attested | Readmitted | Retired | RacksRetired | RetirementsLapsed | Listed | RosterEnded | OfMachines
 OfResources = (
     Sealed
     | SubnetAdded

@@ -31,6 +31,7 @@ class Switch(Enum):
     DISABLED_GUARDED = 5, "A next backup enables no host by leaving out its row, or the column `disabled`."
     KEEPERS_REPLACED = 5, "Another host takes over the copies of reservations that a retired one kept."
     BACKUP_PROVES_NO_ABSENCE = 5, "A next backup frees no address of a card that hides its own, nor of an unheard host."
+    LAPSES_ARE_DATED = 5, "A host that becomes unsure of what left it keeps the last call that it had answered."
 
     def __init__(self, first_format: int, meaning: str) -> None:
         self.first_format = first_format

@@ -63,6 +63,9 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
                 topology.witness(host)
         case effects.MachinesAbandoned(host):
             displaced.give_up(facts, host)
+        case effects.DoubtNarrowed(host, index, tables):
+            displaced.narrow(facts, host, index, tables)
+            return  # It is nobody's word.
     suspension.note_word(state)
 
 

@@ -10,6 +10,7 @@ from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 from rollcall.model.views import HostView, Phase, ReplicaView, Status
 from rollcall.replica.decide.planner import is_covered, is_settled
 from rollcall.replica.facts.fleet import versions
+from rollcall.replica.facts.fleet.state import TRACES
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.queries import handback
 from rollcall.replica.queries.scopes import Scopes
@@ -31,7 +32,7 @@ def lacking(world: World, host: str) -> list[str]:
     for table, name in (thing for record in records for thing in record.travellers):
         if not world.claims.current(table, (name,)) and (name,) in world.troubles_of(table, (name,)).found[table]:
             tables.add(table)
-    nouns = {"vms": "VMs", "ports": "ports", "volumes": "volumes", "ips": "bindings"}
+    nouns = {"vms": "VMs", "ports": "ports", "volumes": "volumes", "ips": "bindings", TRACES: "bindings or exports"}
     return [noun for table, noun in nouns.items() if table in tables]
 
 

@@ -4,7 +4,7 @@ A second machine mostly gets a source of its own (see `stand_ins`). But a perfec
 would after a reboot, so this is for every new run of a kernel.
 
 Each such VM or port is held until it turns up. If it lacks volumes or bindings, the host is unsure of those. Both
-end when the first machine reports again, or by the operator's word.
+end when the first machine reports again, or by the operator's word. The leader narrows the second: see `lost_rows`.
 """
 
 from msgspec.structs import replace
@@ -117,6 +117,15 @@ def note_renamed(facts: Facts) -> None:
 
 def _is_elsewhere(facts: Facts, host: str, volume: str) -> bool:
     return any(claim.source.host != host for claim in facts.claims.current("volumes", (volume,)))
+
+
+def narrow(facts: Facts, host: str, index: int, tables: list[str]) -> None:
+    """Leaves only these tables in doubt, unless the rows have come back meanwhile."""
+    records = facts.state.map.displaced.get(host, [])
+    for record in records:
+        if record.index == index and record.tables:
+            record.tables = list(tables)
+            _set(facts, host, list(filter(_has_doubts, records)))
 
 
 def give_up(facts: Facts, host: str) -> list[Displaced]:

@@ -11,6 +11,8 @@ from rollcall.model.tables import Key
 from rollcall.model.travellers import Traveller
 from rollcall.replica.facts.rows.state import Provenance
 
+TRACES = "traces"  # Among the tables of a `Displaced`: it lacks only rows that could show a VM to be between hosts.
+
 
 class Displaced(msgspec.Struct, array_like=True):
     """A machine that may still have what its successor's first report lacked. See `displaced`."""
@@ -121,6 +123,7 @@ class Source(msgspec.Struct):
     keyed_at: int = 0  # Of its `Hello` then,
     record: str = ""  # as is this.
     queue_listed_by: str = ""  # By `last_report`.
+    sure_round: int = 0  # While `holding` is unsure: the last call that it had answered before that.
 
     @property
     def heard_version(self) -> int | None:

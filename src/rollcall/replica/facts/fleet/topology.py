@@ -343,6 +343,11 @@ class Topology:
         """Those of which a machine that reported under this name before may have more rows."""
         return [table for record in self.map.displaced.get(name, ()) for table in record.tables]
 
+    def told_doubts(self, name: str) -> list[str]:
+        """Returns the tables of which the host's own agent says that it may hold more."""
+        host = self.hosts[name]
+        return [*unsure_of(host.row), *(HIDES["vms"] if _has_just_started(host) else ())]
+
     def redoubt(self, name: str) -> None:
         """Call after a change to those."""
         self.locate(name)

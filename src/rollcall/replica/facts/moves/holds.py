@@ -22,6 +22,7 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
     (facts.with_holds.add if told.holds or told.arrivals else facts.with_holds.discard)(source.id)
     if told.is_unsure != before.is_unsure:
         facts.topology.redoubt(source.host)
+        source.sure_round = source.round if told.is_unsure and facts.since(Switch.LAPSES_ARE_DATED) else 0
     if told.is_unsure > before.is_unsure or (restarted and told.holds):  # No row need show either.
         facts.topology.note_doubt(source)
     if not (before.holds or told.holds or told.landings or told.earlier):

@@ -512,7 +512,7 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
                 next_step = f"If that VM is deleted, run `{command('volume', 'release', volume)}`."
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
-    if hosts := may_have_volume(world, row):
+    if hosts := may_have_volume(world, row, job.host if is_exported else ""):
         message = f"{hosts[0]} cannot see which volumes its VMs have, and one could have {volume}"
         return Obstacle("volume-unknown", message, "See `rollcall queue`.", passing=not world.state.epoch.has_settled)
     if disk := unproven_serial(world):

@@ -12,6 +12,7 @@ from rollcall.model.rows import AttachmentRow, ExportRow, VmRow
 from rollcall.model.tables import Key, Row, row_key
 from rollcall.replica.columns.shelves import PARENT_COLUMN
 from rollcall.replica.facts.fleet.retirements import has_reported
+from rollcall.replica.facts.fleet.state import TRACES
 from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.facts.rows.state import Ending
 from rollcall.replica.rules.addresses import unseen
@@ -52,7 +53,7 @@ def unheard_witnesses(world: World) -> set[str]:
 
 def _unsure(world: World) -> set[str]:
     """Witnesses that may hold more traces than they report. None of their answers counts."""
-    hosts, hidden = world.topology.hosts, {"switch": {"ips"}, "storage": {"volumes", "attachments"}}
+    hosts, hidden = world.topology.hosts, {"switch": {"ips", TRACES}, "storage": {"volumes", "attachments", TRACES}}
     return {host for host, tables in world.topology.unsure.items() if set(tables) & hidden.get(hosts[host].kind, set())}
 
 

@@ -2,13 +2,14 @@
 them is not gone."""
 
 from collections.abc import Iterator
+from math import inf
 from urllib.parse import quote
 
 import numpy as np
 
 from rollcall.model.ids import folder_mark
 from rollcall.model.made_up import GUESSED
-from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow
+from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow, may_hide_clients
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
@@ -111,12 +112,38 @@ def hosts_resting_on(world: World, volume: str) -> list[str]:
     return sorted(host for host in hosts if host in topology.hosts)
 
 
-def may_have_volume(world: World, volume: VolumeRow) -> list[str]:
+def _unexported_since(world: World, volume: VolumeRow, own_client: str) -> float:
+    """Returns the log position since which its node has watched it without a break, and seen no other export."""
+    node = world.topology.agent(volume.host)
+    if may_hide_clients(volume) or not (node and node.reachable) or volume.host in world.topology.unsure:
+        return inf
+    exports = world.claims.find("exports", (volume.volume,))
+    if any(not each.ending and each.row.client != own_client for each in exports):
+        return inf
+    ends = (each.ending.log_index for each in exports if each.ending)
+    return max(node.baseline, node.resumed, world.claims.notes.horizon, *ends)
+
+
+def _unwatched_since(world: World, host: str) -> int:
+    """Returns the last call before the host's lapse, if it doubts only what has left it since. Otherwise 0."""
+    topology = world.topology
+    source = topology.agent(host)
+    has_others = topology.displaced_tables(host) or (host in topology.hosts and unsure_of(topology.hosts[host].row))
+    return source.sure_round if source and not has_others else 0
+
+
+def may_have_volume(world: World, volume: VolumeRow, own_client: str = "") -> list[str]:
     """The hosts with a disk that could be this volume. If only a VM is in doubt, its disks are open on storage that
     shows who has them, so that counts only against a node that lists no clients or may have forgotten them.
-    An image's watch may lapse too, but there the disk has the image's name."""
+    An image's watch may lapse too, but there the disk has the image's name.
+
+    A VM that left a host unseen can have taken only a volume that was exported meanwhile. The export to `own_client`
+    is the asking provision's."""
     topology = world.topology
     hosts = {host for host, tables in topology.unsure.items() if "attachments" in tables}
+    if hosts:
+        unexported = _unexported_since(world, volume, own_client)
+        hosts = {host for host in hosts if _unwatched_since(world, host) <= unexported}
     about = unpack_attributes(volume.attributes)
     if about.get("exports") in ("unlisted", "volatile"):
         hosts |= {host for host, tables in topology.unsure_guests.by_owner.items() if "attachments" in tables}

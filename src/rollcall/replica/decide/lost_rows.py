@@ -1,0 +1,89 @@
+"""A registrar or storage node has rebooted, and lacks a binding or an export. It may have lost unreported ones too.
+
+So its list proves nothing until every host that could use such a row has answered a later call. Whatever they use is
+then known by name, and the doubt shrinks to what the list is known to lack. See journal/narrow-doubts.md.
+"""
+
+from rollcall.model.places import Place
+from rollcall.model.tables import Key
+from rollcall.replica.facts import effects, news
+from rollcall.replica.facts.effects import Ruling
+from rollcall.replica.facts.fleet.state import TRACES, Displaced
+from rollcall.replica.rules.cover.cover import Windows
+from rollcall.replica.rules.moves import traces
+from rollcall.replica.rules.world import World
+
+_OF_USES = {"ips", "attachments"}  # The doubts that the users' own answers can end.
+
+
+class LostRows:
+    """Looks once for each step of a roll call, and lives for one term of leadership."""
+
+    def __init__(self) -> None:
+        self._looked_at = 0, 0
+
+    def narrow(self, world: World) -> Ruling | None:
+        """Returns a ruling on one such doubt, if the answers allow any."""
+        state = world.state
+        if not (state.map.displaced and (state.reports_count or state.stands_by)):
+            return None
+        if (rounds := (state.fleet.round, world.cover.progress().round)) == self._looked_at:
+            return None
+        for host, records in state.map.displaced.items():
+            for record in records:
+                if _has_rebooted(world, host, record) and _users_have_answered(world, host, record):
+                    narrowed = effects.DoubtNarrowed(host, record.index, _still_in_doubt(world, record))
+                    return Ruling([narrowed], hosts=news.presence(world, [host]), racks=None)
+        self._looked_at = rounds
+        return None
+
+
+def _has_rebooted(world: World, host: str, record: Displaced) -> bool:
+    """Returns whether the very same machine is back, without rows that the record can name."""
+    if record.is_interim or not record.awaited or _OF_USES.isdisjoint(record.tables):
+        return False
+    source = world.topology.agent(host)
+    if not (source and source.covered):
+        return False
+    return bool(Place.parse(record.place).is_same_machine(Place.parse(source.place)))
+
+
+def _users_have_answered(world: World, host: str, record: Displaced) -> bool:
+    cover, topology, users = world.cover, world.topology, list[Windows]()
+    if "attachments" in record.tables:
+        users.append(cover.anywhere("hypervisor", table="attachments"))
+    if "ips" in record.tables:
+        subnets = filter(None, map(topology.subnet, topology.subnet_names()))
+        lacking = {key[0] for table, key in record.awaited if table == "ips"}
+        users += (cover.reach(each) for each in subnets if each.registrar == host and each.name not in lacking)
+        users += (cover.reach(topology.subnet(name)) for name in sorted(lacking))
+    return all(
+        each.answered(record.index) and not each.attested and all(_only_lacks_rows(world, h) for h in each.missing)
+        for each in users
+    )
+
+
+def _only_lacks_rows(world: World, host: str) -> bool:
+    """Returns whether the host counts as missing only for such a doubt. Two of them must not wait for each other."""
+    topology = world.topology
+    is_heard = topology.answers(host) and not (topology.unsure_guests[host] or host in topology.needs_witness)
+    return is_heard and bool(topology.displaced_tables(host)) and not topology.told_doubts(host)
+
+
+def _still_in_doubt(world: World, record: Displaced) -> list[str]:
+    """Returns the doubts that stay: of a missing volume, and of a row that is or could become a VM's trace."""
+    lacks_volumes = any(table == "volumes" and not world.claims.current(table, key) for table, key in record.awaited)
+    vms = (vm for table, key in record.awaited for vm in _vms_of(world, table, key))
+    lacks_traces = any(
+        world.claims.current("vms", (vm,)) or traces.is_flying(world, vm) or traces.witnesses_of(world, vm)
+        for vm in vms
+    )
+    return ["volumes"] * lacks_volumes + [TRACES] * lacks_traces
+
+
+def _vms_of(world: World, table: str, key: Key) -> set[str]:
+    """Returns the VMs that have ever had the port of this binding, or the volume of this row."""
+    if table == "ips":
+        return traces.owners(world, key[2])
+    reported = [claim.row for claim in world.claims.find("attachments", key[:1])]
+    return {row.vm for row in reported + world.backup.find("attachments", key[:1])}

@@ -1,0 +1,151 @@
+"""An everyday fault closes only what it could touch. See journal/narrow-doubts.md."""
+
+import pytest
+
+from rollcall.model import requests
+from rollcall.model.protocol import agent, gateway
+from rollcall.replica.queries import queue
+from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.sim.truth import merged
+
+IP = "10.0.0.5"
+WEB = vm("web", "hv1", ip=IP)
+PLAIN = rows(subnets=[{"subnet": "plain", "network": "m", "cidr": "10.1.0.0/24"}])
+SERVED = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24", "racks": "r1", "registrar": "sw1"}])
+BINDING = rows(ips=[{"subnet": "s", "ip": IP, "port": "web-port", "host": "sw1"}])
+EXPORT = rows(exports=[{"volume": "used", "host": "st1", "client": "hv1"}])
+RACKS = {"hv1": "r1", "hv2": "r1", "hv3": "r2", "sw1": "r1", "st1": "r1"}
+UNSURE = agent.Holding(300, is_unsure=True)
+
+
+def volume(name, **more):
+    return rows(volumes=[{"volume": name, "host": "st1", "multiattach": "false"} | more])
+
+
+def start(desk, host, kernel):
+    number = desk.connections[host] = 1000 + desk.state.index
+    hello = agent.Hello(host, f"boot-{number}", 1, 100, 0, f"{kernel}/7/board-{host}")
+    desk.send(gateway.Opened(number, hello, "serial"))
+
+
+def cloud(**of_free):
+    desk = Desk(merged(PLAIN, rows(hosts=[host_row(*each) for each in RACKS.items()])))
+    held = {"hv1": WEB, "sw1": SERVED | BINDING, "st1": merged(volume("used"), volume("free", **of_free), EXPORT)}
+    for host, rack in RACKS.items():
+        start(desk, host, "first")
+        desk.report(host, merged(rows(hosts=[host_row(host, rack)]), held.get(host, {})))
+    desk.settle()
+    return desk
+
+
+def reboot(desk, host, lost):
+    desk.cut(host)
+    start(desk, host, "second")
+    desk.report(host, removed=lost)
+
+
+def outcome(desk, **terms):
+    found = desk.provision(f"new-{desk.state.index}", **terms)
+    return found.problem.code if found.problem else found.outcome
+
+
+def is_to_abandon(desk, host):
+    return [f"rollcall abandon {host}"] in [item.commands for item in queue.queue(desk.world)]
+
+
+def test_a_reboot_that_loses_only_unused_rows_needs_nobody():
+    desk = cloud()
+    desk.report("hv1", removed=WEB, why="deleted")
+    reboot(desk, "sw1", BINDING)
+    reboot(desk, "st1", EXPORT)
+    desk.roll_call()
+    desk.restart()
+    assert (desk.read("scope", "cloud"), desk.read("ip", IP, "s")) == ("complete", "reserved")
+    assert {outcome(desk), outcome(desk, subnet="plain"), outcome(desk, volume="free")} == {"created"}
+
+
+@pytest.mark.parametrize("is_attested", [False, True])
+@pytest.mark.parametrize(("host", "lost", "silent"), [("sw1", BINDING, "hv2"), ("st1", EXPORT, "hv3")])
+def test_a_list_that_lost_a_row_waits_for_every_host_that_could_use_another(host, lost, silent, is_attested):
+    desk = cloud()
+    desk.cut(silent)
+    if is_attested:
+        desk.decide(requests.Attest(hosts=[silent]))
+    reboot(desk, host, lost)
+    desk.run(1)
+    assert outcome(desk, volume="free") in ("subnet-blocked", "volume-unknown")
+
+
+def test_a_registrar_waits_for_no_host_outside_its_reach_and_only_once():
+    desk = cloud()
+    desk.cut("hv3")
+    reboot(desk, "sw1", BINDING)
+    desk.roll_call()
+    desk.cut("hv2")
+    assert outcome(desk) == "created"
+
+
+@pytest.mark.parametrize("vanishes_first", [False, True])
+def test_a_vm_whose_trace_was_lost_stays_unknown_and_closes_nothing(vanishes_first):
+    desk = cloud()
+    if vanishes_first:
+        desk.report("hv1", removed=WEB)
+    reboot(desk, "sw1", BINDING)
+    desk.roll_call()
+    if not vanishes_first:
+        desk.report("hv1", removed=WEB)
+    assert {outcome(desk), outcome(desk, subnet="plain")} == {"created"}
+    desk.roll_call()
+    assert desk.read("vm", "web") == desk.read("ip", IP, "s") == "unknown unconfirmed"
+    assert is_to_abandon(desk, "sw1")
+    desk.decide(requests.Abandon(vm="sw1"))
+    assert desk.read("vm", "web") == "absent"
+
+
+def test_a_missing_volume_blocks_only_itself():
+    desk = cloud()
+    reboot(desk, "st1", volume("used") | EXPORT)
+    desk.roll_call()
+    assert (outcome(desk, volume="free"), outcome(desk, volume="used")) == ("created", "volume-unknown")
+    assert desk.read("volume", "used") == "unknown unconfirmed" and is_to_abandon(desk, "st1")
+
+
+@pytest.mark.parametrize("host", ["hv1", "hv2"])
+def test_a_host_that_went_unwatched_holds_up_no_volume_that_lay_unexported(host):
+    desk = cloud()
+    desk.report("hv2", holding=UNSURE)
+    desk.restart()
+    request = desk.ask("new", volume="free", host=host)
+    for _ in range(20):
+        desk.run(0.05, obey=False)
+        for name in desk.connections:
+            for order in [task.order for task in desk.source(name).tasks]:
+                added = {table: listed for table, listed in order.rows.items() if table != "volumes"}
+                desk.report(name, added, outcomes=[agent.Outcome(order.id, True)], holding=desk.source(name).holding)
+    assert desk.source("hv2").holding.is_unsure and desk.read("attachment", request.vm, "free") == "live"
+
+
+def exported_meanwhile(desk):
+    export = rows(exports=[{"volume": "free", "host": "st1", "client": "hv2"}])
+    desk.report("st1", passed=export)
+
+
+def unwatched_too(desk):
+    desk.cut("st1")
+    start(desk, "st1", "first")
+    desk.report("st1")
+
+
+def paused(desk):
+    for is_quiet in (True, False):
+        desk.send(gateway.Quiet(desk.connections["st1"], is_quiet))
+
+
+@pytest.mark.parametrize("story", [exported_meanwhile, unwatched_too, paused, "open-only"])
+def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken(story):
+    desk = cloud() if callable(story) else cloud(exports=story)
+    if callable(story):
+        story(desk)
+    desk.report("hv2", holding=UNSURE)
+    desk.roll_call()
+    assert outcome(desk, volume="free", host="hv1") == "volume-unknown"
