@@ -4,7 +4,7 @@ import pytest
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
-from rollcall.replica.queries import queue
+from rollcall.replica.queries import census, queue
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 
@@ -55,7 +55,8 @@ def is_to_abandon(desk, host):
 
 def test_a_reboot_that_loses_only_unused_rows_needs_nobody():
     desk = cloud()
-    desk.report("hv1", removed=WEB, why="deleted")
+    desk.report("hv1", attached := rows(attachments=[{"volume": "used", "vm": "web", "host": "hv1"}]))
+    desk.report("hv1", removed=WEB | attached, why="deleted")
     reboot(desk, "sw1", BINDING)
     reboot(desk, "st1", EXPORT)
     desk.roll_call()
@@ -100,6 +101,20 @@ def test_a_vm_whose_trace_was_lost_stays_unknown_and_closes_nothing(vanishes_fir
     assert is_to_abandon(desk, "sw1")
     desk.decide(requests.Abandon(vm="sw1"))
     assert desk.read("vm", "web") == "absent"
+
+
+def test_rows_that_a_vm_may_still_await_are_held_by_name():
+    desk = cloud()
+    desk.report("sw1", awaiting := rows(ips=[{"subnet": "s", "ip": "10.0.0.6", "port": "to-come", "host": "sw1"}]))
+    reboot(desk, "sw1", awaiting)
+    reboot(desk, "st1", EXPORT)
+    desk.roll_call()
+    desk.restart()
+    desk.decide(requests.Release())
+    asked = {"ip": "10.0.0.6"}, {"volume": "used"}, {"volume": "free"}
+    assert [outcome(desk, **terms) for terms in asked] == ["ip-taken", "volume-unknown", "created"]
+    assert desk.read("ip", "10.0.0.6", "s") == "unknown unconfirmed"
+    assert [census.LABELS[label][0] for label in census.take(desk.world, "ips").label].count("unknown") == 1
 
 
 def test_a_missing_volume_blocks_only_itself():

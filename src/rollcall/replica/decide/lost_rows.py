@@ -4,11 +4,13 @@ So its list proves nothing until every host that could use such a row has answer
 then known by name, and the doubt shrinks to what the list is known to lack. See journal/narrow-doubts.md.
 """
 
+from rollcall.model.machine import FREEING
 from rollcall.model.places import Place
 from rollcall.model.tables import Key
 from rollcall.replica.facts import effects, news
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import TRACES, Displaced
+from rollcall.replica.facts.rows.claim import Claim, last_mention
 from rollcall.replica.rules.cover.cover import Windows
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
@@ -71,19 +73,21 @@ def _only_lacks_rows(world: World, host: str) -> bool:
 
 
 def _still_in_doubt(world: World, record: Displaced) -> list[str]:
-    """Returns the doubts that stay: of a missing volume, and of a row that is or could become a VM's trace."""
+    """Returns the doubts that stay: of a missing volume, and by name of a row whose use nobody saw end."""
     lacks_volumes = any(table == "volumes" and not world.claims.current(table, key) for table, key in record.awaited)
-    vms = (vm for table, key in record.awaited for vm in _vms_of(world, table, key))
-    lacks_traces = any(
-        world.claims.current("vms", (vm,)) or traces.is_flying(world, vm) or traces.witnesses_of(world, vm)
-        for vm in vms
-    )
+    lacks_traces = not all(_was_left_over(world, table, key) for table, key in record.awaited if table != "volumes")
     return ["volumes"] * lacks_volumes + [TRACES] * lacks_traces
 
 
-def _vms_of(world: World, table: str, key: Key) -> set[str]:
-    """Returns the VMs that have ever had the port of this binding, or the volume of this row."""
-    if table == "ips":
-        return traces.owners(world, key[2])
-    reported = [claim.row for claim in world.claims.find("attachments", key[:1])]
-    return {row.vm for row in reported + world.backup.find("attachments", key[:1])}
+def _was_left_over(world: World, table: str, key: Key) -> bool:
+    """Returns whether the binding's port, or the export's attachment, was seen to end, and no VM may yet bring it."""
+    uses: list[Claim] = (
+        world.claims.find("ports", key[2:]) if table == "ips" else world.claims.find("attachments", key[:1])
+    )
+    if not (uses and all(claim.ending for claim in uses)):
+        return False
+    last = max(uses, key=lambda claim: last_mention([claim]))
+    vms = {claim.row.vm for claim in uses}
+    vms |= traces.owners(world, key[2]) if table == "ips" else {r.vm for r in world.backup.find("attachments", key[:1])}
+    is_awaited = any(traces.is_flying(world, vm) or traces.witnesses_of(world, vm) for vm in vms - {""})
+    return bool(last.ending and last.ending.why in FREEING) and not is_awaited

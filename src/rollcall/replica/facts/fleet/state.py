@@ -11,7 +11,7 @@ from rollcall.model.tables import Key
 from rollcall.model.travellers import Traveller
 from rollcall.replica.facts.rows.state import Provenance
 
-TRACES = "traces"  # Among the tables of a `Displaced`: it lacks only rows that could show a VM to be between hosts.
+TRACES = "traces"  # Among the tables of a `Displaced`: only the bindings and exports in its `awaited` are in doubt.
 
 
 class Displaced(msgspec.Struct, array_like=True):

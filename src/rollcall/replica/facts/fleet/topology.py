@@ -17,6 +17,7 @@ from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import (
     ANY_NETWORK,
     KINDS,
+    Key,
     Row,
     gathered,
     make_row,
@@ -30,7 +31,7 @@ from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Catalogue, Subnet, describe
 from rollcall.replica.facts.fleet.host import Host, KnownFrom, take_first
 from rollcall.replica.facts.fleet.names import Names, Pairs
-from rollcall.replica.facts.fleet.state import Map, Source
+from rollcall.replica.facts.fleet.state import TRACES, Map, Source
 from rollcall.replica.facts.rows.summary import Summary, decode_subnets
 from rollcall.replica.facts.state import State
 
@@ -99,6 +100,7 @@ class Topology:
         self.answered: dict[Host, None] = {}  # and the hosts of which only a round has changed.
         self.rewired: dict[Host, None] = {}  # For `Cables`, likewise.
         self.registrars: dict[str, set[int]] = {}  # By subnet: sources whose own report makes them its registrar.
+        self.lost_rows: dict[str, set[tuple[str, Key]]] = {}  # By host: the addresses and exported volumes of `TRACES`.
         self.unsure: dict[str, list[str]] = {}  # By host: the tables of which it may hold more than it reports.
         self.needs_witness: dict[str, str] = {}  # By host: a port that may have addresses which it cannot see.
         self.on_bases = Pairs()  # By id: the hosts where a VM rests on an image that may have it.
@@ -360,6 +362,11 @@ class Topology:
             self.unsure[name] = tables
         else:
             self.unsure.pop(name, None)
+        if TRACES in self.unsure.get(name, ()):
+            awaited = (each for record in self.map.displaced[name] for each in record.awaited)
+            self.lost_rows[name] = {(table, key[: 2 if table == "ips" else 1]) for table, key in awaited}
+        else:
+            self.lost_rows.pop(name, None)
         if "needs_witness" in attributes or name in self.needs_witness:
             self._note_unwitnessed(name, unpack_attributes(attributes))
 

@@ -27,7 +27,7 @@ from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.grants import forgotten, holders, novelty, owners, records, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import by_path, foreign, identity, left_out, verdicts
-from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, may_have_volume, unproven_serial
+from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, hosts_that_lost, may_have_volume, unproven_serial
 from rollcall.replica.rules.world import World
 
 HANDING_BACK = "the cloud is being handed back"
@@ -512,6 +512,9 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
                 next_step = f"If that VM is deleted, run `{command('volume', 'release', volume)}`."
             passing = attachment.reason == "unconfirmed" and not attachment.waiting_for
             return Obstacle("volume-taken", message, next_step, attachment.waiting_for, passing)
+    if nodes := hosts_that_lost(world, "exports", (volume,)):
+        message = f"{nodes[0]} has rebooted without an export of volume {volume}, which a VM may still await"
+        return Obstacle("volume-unknown", message, "Choose another volume, or see `rollcall queue`.")
     if hosts := may_have_volume(world, row, job.host if is_exported else ""):
         message = f"{hosts[0]} cannot see which volumes its VMs have, and one could have {volume}"
         return Obstacle("volume-unknown", message, "See `rollcall queue`.", passing=not world.state.epoch.has_settled)

@@ -59,8 +59,15 @@ def vms_with_folder(world: World) -> list[str]:
     return sorted(vm for vm in found if (mark := folder_mark(vm)) in marks or mark[:_OLD_MARK] in marks)
 
 
+def hosts_that_lost(world: World, table: str, key: Key) -> tuple[str, ...]:
+    """Returns those that rebooted without a binding of this address, or without an export of this volume."""
+    return tuple(sorted(host for host, lost in world.topology.lost_rows.items() if (table, key) in lost))
+
+
 def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
     """The hosts that may have this VM, or a VM with this port, address or attachment, without its being reported."""
+    if table == "ips" and world.topology.lost_rows and (registrars := hosts_that_lost(world, table, key)):
+        return registrars
     if not (world.state.map.unsure_vms or world.topology.folders.by_owner) or table == "volumes":
         return ()
     if table == "vms":
@@ -79,6 +86,7 @@ def hidden_keys(world: World, table: str) -> Iterator[Key]:
         yield from zip(vms_with_folder(world)) if table == "vms" else ()
         return
     if table == "ips":
+        yield from sorted(key for lost in world.topology.lost_rows.values() for its, key in lost if its == table)
         parents = [port for (port,) in hidden_keys(world, "ports")]
     else:
         unsure = world.state.map.unsure_vms.items()

@@ -81,6 +81,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
         return Verdict("unknown", "unconfirmed", "no agent reports it, and " + why_not_counting(world), shown, backup)
     if hosts := unsure.hosts_hiding(world, table, key):
         doubt = "sees its folder, and may lack only its domain" if table == "vms" else "cannot see all that its VM has"
+        doubt = "has rebooted without its binding" if unsure.hosts_that_lost(world, table, key) else doubt
         because = f"no agent reports it, but {hosts[0]} {doubt}"
         return Verdict("unknown", "unconfirmed", because, shown, backup, hosts)
     if pair := world.lookalikes.of(table, key, backup):
