@@ -259,6 +259,8 @@ class LogMachine:
         self.node = self.store = None
         self.disk_seconds, self.outside_hangs = 0.003, False
         self.paused_until, self._held = 0.0, deque()
+        # Without `has_marker`, every kill stands for a reboot.
+        self.has_marker, self.marker = False, b""
 
     def open(self):
         return storage.Storage(self.folder, self.number, self.size, self.tuning, self.outside)
@@ -280,6 +282,7 @@ class LogMachine:
         if power_loss:
             self.folder.lose_power(self.random)
             self.outside.lose_power(self.random)
+            self.marker = b""
         self.node = self.store = None
         self.paused_until, self._held = 0.0, deque()
         for other in self.machines if reset else ():
@@ -302,6 +305,7 @@ class LogMachine:
 
     def _boot(self):
         self.node = Node(self.storage.open(), self.random, self.storage.snapshots.path_of, self.tuning)
+        self.node.member.is_intact, self.marker = self.has_marker and self.marker == self.node.member.promises, b""
         self._jobs, self._outside_jobs = deque(), deque()
         self._disk_busy = self._flush_due = False
         self.store = self.new_store(self)
@@ -344,6 +348,7 @@ class LogMachine:
     def _flush(self):
         self._flush_due = False
         ready = self.node.ready()
+        self.marker = ready.promises
         for envelope in ready.to_peers:
             deliver, body = self.machines[envelope.to].from_peer, envelope.body
             if (envelope.to, type(body)) not in self.network.withheld:

@@ -29,6 +29,7 @@ from rollcall.replica.log.core.tuning import Tuning
 from rollcall.replica.log.folder import RealFolder
 from rollcall.replica.log.frames import Damaged
 from rollcall.replica.log.local import Locals
+from rollcall.replica.log.marker import Marker
 from rollcall.replica.log.peers import Peers
 from rollcall.replica.log.storage import Storage
 from rollcall.replica.log.worker import Worker
@@ -60,17 +61,21 @@ async def _serve(config: ServerConfig, tuning: Tuning) -> None:
     folder, outside = RealFolder(config.data / "log"), RealFolder(config.credentials)
     storage = Storage(folder, config.replica, len(config.peers), tuning, outside)
     while True:
+        marker = Marker(config.credentials, config.replica)  # This voids it, in case the disk then fails.
         try:
-            return await _Driver(config, storage, outside, tuning).run()
+            return await _Driver(config, storage, outside, marker, tuning).run()
         except (Damaged, Diverged) as error:
             storage.set_aside(str(error))
 
 
 class _Driver:
-    def __init__(self, config: ServerConfig, storage: Storage, outside: RealFolder, tuning: Tuning) -> None:
-        self._config, self._storage = config, storage
+    def __init__(
+        self, config: ServerConfig, storage: Storage, outside: RealFolder, marker: Marker, tuning: Tuning
+    ) -> None:
+        self._config, self._storage, self._marker = config, storage, marker
         self._loop = asyncio.get_running_loop()
         self._node = node = Node(storage.open(), random.SystemRandom(), storage.snapshots.path_of, tuning)
+        node.member.is_intact = marker.had(node.member.promises)
         while storage.notes:
             logger.warning("log storage", note=storage.notes.pop(0))
         self._ended: asyncio.Future[None] = self._loop.create_future()
@@ -99,12 +104,15 @@ class _Driver:
         self._spawn(self._keep_ticking())
         try:
             await self._ended
+        except Exception:  # After a failed sync, the disk may lack what can still be read from it.
+            self._marker.keep(b"")
+            raise
         finally:
             server.close()
             for task in self._tasks:
                 task.cancel()
             await asyncio.gather(*self._tasks, return_exceptions=True)
-            self._worker.stop()
+            self._worker.stop(finish=not self._ended.cancelled() and not self._ended.exception())
             self._outside_worker.stop()
 
     def _fresh_socket(self, name: str) -> str:
@@ -151,6 +159,7 @@ class _Driver:
     def _flush(self) -> None:
         self._flush_due = False
         ready = self._node.ready()
+        self._marker.keep(ready.promises)
         if (configuration := self._node.member.configuration) is not self._followed:
             self._follow(configuration)
         if ready.jobs:

@@ -31,7 +31,7 @@ class Worker(Generic[J]):
         self._finished, self._stuck, self._failed = finished, stuck, failed
         self._loop = asyncio.get_running_loop()
         self._queue: SimpleQueue[list[J]] = SimpleQueue()
-        self._stopping = False
+        self._stopping = self._finishes = False
         self._trimmed_at = self._checked_at = time.monotonic()
         self._thread = threading.Thread(target=self._run, name="disk", daemon=True)
         self._thread.start()
@@ -39,8 +39,9 @@ class Worker(Generic[J]):
     def submit(self, jobs: list[J]) -> None:
         self._queue.put(jobs)
 
-    def stop(self) -> None:
-        self._stopping = True
+    def stop(self, *, finish: bool = False) -> None:
+        """With `finish`, it first does the jobs that it has been given, as far as the disk lets it."""
+        self._finishes, self._stopping = finish, True
         self._queue.put([])
         self._thread.join()
 
@@ -55,6 +56,10 @@ class Worker(Generic[J]):
                 else:
                     with suppress(Empty):
                         jobs.extend(self._queue.get(timeout=_CHECK_EVERY_SECONDS))
+            while self._finishes and not self._queue.empty():
+                jobs.extend(self._queue.get())
+            while self._finishes and jobs:
+                self._do(jobs)
         except Exception as error:  # After any other failure, nobody knows what is on the disk. Stop and look.
             self._loop.call_soon_threadsafe(self._failed, error)
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
-from msgspec import UNSET
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from rollcall.model.protocol import leases
@@ -112,6 +112,8 @@ class Member:
         self.slow_at = NEVER  # When it was last far behind the others.
         self.pull_rate = 0.0
         self._rejoined = False
+        self.is_intact = False  # Its disk had all the `promises` of its last process. The driver sets it at the start.
+        self._encoded = self.state, msgpack.encode(self.state)
         if self.recorded < self.configuration.version:
             self._record(self.configuration)
 
@@ -139,6 +141,13 @@ class Member:
     @property
     def lineage(self) -> Lineage:
         return Lineage(self.log.position, self.state.overrides, tuple(each.stamp for each in self.state.cold_starts))
+
+    @property
+    def promises(self) -> bytes:
+        """All that its messages may have vouched for, whether synced or not."""
+        if self._encoded[0] is not self.state:
+            self._encoded = self.state, msgpack.encode(self.state)
+        return msgpack.encode((self.log.position, self.recorded)) + self._encoded[1]
 
     @property
     def disk_full(self) -> bool:
@@ -211,6 +220,18 @@ class Member:
                 self.save(rejoined, empty=False, restored_over=UNSET)
             else:
                 rejoined()
+
+    def resume_if_needed(self) -> None:
+        """An intact replica goes on as if it had only paused, if those that stayed up cannot readmit it.
+
+        Where a cold start is possible, or nobody stayed up, that decides instead. See journal/resuming.md.
+        """
+        if self.current or not self.is_intact or self.now < self.last_boot_seen_at + self.tuning.resume_after:
+            return
+        present = self.present()
+        can_go_on = self.warm(present) or self.cold_quorum(present, self.overridden())
+        if Standing.CURRENT in present.values() and not (can_go_on or self.rolled_back([self.id])):
+            self.standing = Standing.CURRENT
 
     def hello(self) -> Hello:
         caught = [peer.boot for peer in self.peers.values() if peer.rolled_back]

@@ -1,7 +1,8 @@
 """One whole replica of the log, without I/O.
 
-A driver feeds it events through the methods below, in any order, then calls `ready` and performs the result. Nothing
-in a `Ready` need wait for anything else in it: messages that depend on the disk appear only after `disk_finished`.
+A driver feeds it events through the methods below, in any order, then calls `ready` and performs the result. It keeps
+the promises first. Nothing else in a `Ready` need wait: messages that depend on the disk appear only after
+`disk_finished`.
 """
 
 from collections.abc import Callable, Iterator
@@ -62,6 +63,7 @@ class Ready:
     jobs: list[Job] = field(default_factory=list)  # Answer with `disk_finished`.
     outside_jobs: list[OutsideJob] = field(default_factory=list)  # Answer with `member.outside.finish`.
     adoptions: list[Adopt] = field(default_factory=list)  # Answer with `adopted`.
+    promises: bytes = b""  # For the marker. Empty if no later process may resume from this one.
 
 
 class Node:
@@ -258,6 +260,8 @@ class Node:
         member.log.evict(min([self._feed.sent if self._feed else member.commit, *needs]) + 1)
         ready.to_peers, ready.jobs, ready.outside_jobs = member.outbox, member.jobs.take(), member.outside.take()
         member.outbox, self._adoptions = [], []
+        if (member.current or member.is_intact) and not member.disk_full:
+            ready.promises = member.promises
         return ready
 
     def _ask_reads(self) -> None:

@@ -11,7 +11,7 @@ from enum import IntEnum
 class Standing(IntEnum):
     EMPTY = 0  # Its disk was empty or set aside, and it has not rejoined since.
     RESTARTED = 1  # Its disk may be an old copy.
-    CURRENT = 2  # It has rejoined during this boot.
+    CURRENT = 2  # It has rejoined during this boot, or has resumed from one that had.
 
 
 def majority(size: int) -> int:

@@ -80,6 +80,7 @@ class Raft:
         self.spread.tick()
         if member.now >= self._heartbeat_at:
             self._heartbeat_at = member.now + member.tuning.heartbeat
+            member.resume_if_needed()
             member.broadcast(member.hello())
             self._pass_configuration_on()
             self.spread.heartbeat()
