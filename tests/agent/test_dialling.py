@@ -10,6 +10,7 @@ import pytest
 import uvloop
 
 from rollcall.agent.connection import Connection, Route
+from rollcall.agent.core.effects import Dial
 from rollcall.common.net import tls
 from rollcall.common.net.pki import Authority
 
@@ -42,7 +43,7 @@ def test_a_handshake_is_given_up_only_if_the_gateway_has_not_answered(tmp_path, 
         with socket.create_server(("127.0.0.1", 0)) as server:
             threading.Thread(target=serve, args=(server, asyncio.get_running_loop()), daemon=True).start()
             address, context = f"127.0.0.1:{server.getsockname()[1]}", tls.context(tmp_path / "agent", server=False)
-            connection = Connection(0, address, PATIENCE_S, context, Route(), listener)
+            connection = Connection(Dial(0, address, PATIENCE_S), {}, context, Route(), listener)
             while not seen:
                 await asyncio.sleep(0.01)
             await asyncio.sleep(PATIENCE_S)
@@ -51,3 +52,30 @@ def test_a_handshake_is_given_up_only_if_the_gateway_has_not_answered(tmp_path, 
 
     uvloop.run(dial())
     assert seen == events
+
+
+def test_a_hung_gateway_does_not_hide_one_that_opens_again(tmp_path):
+    authority = Authority.create()
+    for role in ("agent", "gateway"):
+        authority.issue(tmp_path / role, role, "0")
+
+    async def dial(hung, closed):
+        seen, failures, loop = asyncio.Queue(), {}, asyncio.get_running_loop()
+        listener = SimpleNamespace(
+            revocations=SimpleNamespace(serials=()),
+            on_open=lambda connection: seen.put_nowait(connection.address),
+            on_close=lambda *_: seen.put_nowait("failed"),
+        )
+        hung_at, closed_at = (f"127.0.0.1:{each.getsockname()[1]}" for each in (hung, closed))
+        context = tls.context(tmp_path / "agent", server=False)
+        Connection(Dial(0, closed_at, 3600, (hung_at,)), failures, context, Route(), listener)
+        assert await seen.get() == "failed"
+        connection = Connection(Dial(0, hung_at, 3600, (closed_at,)), failures, context, Route(), listener)
+        secure = tls.context(tmp_path / "gateway", server=True)
+        async with await loop.create_server(asyncio.Protocol, sock=closed, ssl=secure):
+            assert await asyncio.wait_for(seen.get(), 60) == closed_at
+            connection.close()
+
+    with socket.create_server(("127.0.0.1", 0)) as hung, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        uvloop.run(dial(hung, closed))

@@ -6,10 +6,11 @@ import os
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, Literal, Protocol
 
+from rollcall.agent.core.effects import Dial
 from rollcall.common.net import names, tcp, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
@@ -21,6 +22,11 @@ CONNECT_TIMEOUT_S = 1.5  # For TCP alone. Trying again sooner than the kernel wo
 ANSWERED_TIMEOUT_S = 10.0  # More for a handshake that the gateway has begun.
 MAX_FRAME_BYTES = MAX_REPORT_BYTES + (1 << 20)
 MAX_UNSENT_BYTES = 2 * MAX_FRAME_BYTES
+# While a handshake hangs, those that refused are dialled beside it: at the first pace if it has hung before.
+BESIDE_EVERY_S, BESIDE_AFTER_S = 0.8, 2.5
+_ROLES = "gateway", "replica"
+
+Failures = dict[str, Literal["refused", "stalled"]]  # By address: how its last dial ended, since one last worked.
 
 
 class Route:
@@ -54,17 +60,16 @@ class Connection:
     """Dials at once. After `close`, the listener hears nothing more."""
 
     def __init__(
-        self, link: int, address: str, timeout_s: float, context: ssl.SSLContext, route: Route, listener: Listener
+        self, dial: Dial, failures: Failures, context: ssl.SSLContext, route: Route, listener: Listener
     ) -> None:
-        self.link, self.address = link, address
+        self.link, self.address = dial.link, dial.address
         self.peer = tls.Identity("", "")
-        self._route, self._listener = route, listener
+        self._failures, self._context, self._route, self._listener = failures, context, route, listener
         self._closed = False
-        self._wire = Link[ToAgentLink](
-            ToAgentLink, MAX_FRAME_BYTES, self._on_message, self._on_open, self._on_close, AGENTS
-        )
-        self._wire.on_part = partial(route.inbound, self._deliver_part)
-        self._dialling = asyncio.get_running_loop().create_task(self._dial(context, timeout_s))
+        self._wire = self._new_wire(self.address)
+        loop = asyncio.get_running_loop()
+        self._dialling = loop.create_task(self._dial(dial.timeout_s))
+        self._beside = loop.create_task(self._dial_beside(dial)) if dial.others and failures else None
 
     def send(self, message: FromAgentLink) -> None:
         self._route.outbound(partial(self._write, message))
@@ -76,29 +81,68 @@ class Connection:
                 self._route.outbound(self._wire.close)
             else:
                 self._dialling.cancel()
+                self._stop_dialling_beside()
 
-    async def _dial(self, context: ssl.SSLContext, timeout_s: float) -> None:
-        await self._route.dialling()
-        loop = asyncio.get_running_loop()
-        plain = None
+    def _new_wire(self, address: str) -> Link[ToAgentLink]:
+        on_open = partial(self._on_open, address)
+        wire = Link[ToAgentLink](ToAgentLink, MAX_FRAME_BYTES, self._on_message, on_open, self._on_close, AGENTS)
+        wire.on_part = partial(self._route.inbound, self._deliver_part)
+        return wire
+
+    async def _dial(self, timeout_s: float) -> None:
+        address = self.address
         try:
-            plain = await _connect(self.address)
-            async with _patience(plain, timeout_s):
-                await loop.create_connection(lambda: self._wire, sock=plain, ssl=context, server_hostname="")
+            await self._shake_hands(address, self._wire, timeout_s)
         except OSError as error:
-            self._wire.close()
-            self._fail(str(error) or "timed out", stalled=plain is not None and isinstance(error, TimeoutError))
+            self._fail(str(error) or "timed out", stalled=self._failures.get(address) == "stalled")
+
+    async def _dial_beside(self, dial: Dial) -> None:
+        """A hung gateway must not hide one that has opened again. A busy one refuses nobody, so none is added."""
+        await asyncio.sleep(BESIDE_EVERY_S if self._failures.get(dial.address) == "stalled" else BESIDE_AFTER_S)
+        while refusing := [address for address in dial.others if self._failures.get(address) == "refused"]:
+            for address in refusing:
+                with suppress(OSError):
+                    await self._shake_hands(address, self._new_wire(address), dial.timeout_s)
+                if self._wire.open:
+                    return
+                await asyncio.sleep(BESIDE_EVERY_S)
+
+    async def _shake_hands(self, address: str, wire: Link[ToAgentLink], timeout_s: float) -> None:
+        await self._route.dialling()
+        loop, plain = asyncio.get_running_loop(), None
+        try:
+            plain = await _connect(address)
+            self._failures.pop(address, None)
+            async with _patience(plain, timeout_s):
+                await loop.create_connection(lambda: wire, sock=plain, ssl=self._context, server_hostname="")
+        except OSError as error:
+            wire.close()
+            self._failures[address] = "stalled" if plain and isinstance(error, TimeoutError) else "refused"
+            raise
+
+    def _stop_dialling_beside(self) -> None:
+        if self._beside:
+            self._beside.cancel()
 
     def _write(self, message: FromAgentLink) -> None:
         self._wire.send(message)
         if self._wire.open and self._wire.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self._wire.close("the gateway does not read")
 
-    def _on_open(self, wire: Link[ToAgentLink]) -> None:
-        self.peer = tls.peer(wire.transport)
+    def _on_open(self, address: str, wire: Link[ToAgentLink]) -> None:
+        peer = tls.peer(wire.transport)
+        is_fit = peer.role in _ROLES and peer.serial not in self._listener.revocations.serials
+        if wire is not self._wire and (self.peer.role or not is_fit):
+            return wire.close()
+        if wire is self._wire:
+            self._stop_dialling_beside()
+        else:
+            self._dialling.cancel()
+        self._wire, self.address, self.peer = wire, address, peer
+        self._failures.clear()
         if self._closed:  # The handshake ended in the same turn of the loop that cancelled it.
             wire.close()
-        elif self.peer.role not in ("gateway", "replica"):
+        elif self.peer.role not in _ROLES:
             wire.close(f"its certificate is that of {self.peer.uri}, not of a gateway")
         elif not self._hangs_up_if_revoked():
             self._listener.on_open(self)
@@ -108,11 +152,13 @@ class Connection:
             self._wire.close(f"its certificate {self.peer.serial} is revoked")
         return is_revoked
 
-    def _on_message(self, _: Link[ToAgentLink], message: ToAgentLink) -> None:
-        self._route.inbound(partial(self._deliver, message))
+    def _on_message(self, wire: Link[ToAgentLink], message: ToAgentLink) -> None:
+        if wire is self._wire:
+            self._route.inbound(partial(self._deliver, message))
 
     def _on_close(self, wire: Link[ToAgentLink]) -> None:
-        self._route.inbound(partial(self._fail, wire.error or wire.failure or "closed by the gateway"))
+        if wire is self._wire:
+            self._route.inbound(partial(self._fail, wire.error or wire.failure or "closed by the gateway"))
 
     def _deliver(self, message: ToAgentLink) -> None:
         if isinstance(message, Revoking):
@@ -133,6 +179,7 @@ class Connection:
     def _fail(self, reason: str, stalled: bool = False) -> None:
         if not self._closed:
             self._closed = True
+            self._stop_dialling_beside()
             self._listener.on_close(self, reason, stalled)
 
 

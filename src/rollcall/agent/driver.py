@@ -17,7 +17,7 @@ import structlog
 from msgspec.structs import replace
 
 from rollcall.agent import old_departures, place
-from rollcall.agent.connection import Connection, Route
+from rollcall.agent.connection import Connection, Failures, Route
 from rollcall.agent.core import lookout
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
@@ -104,6 +104,7 @@ class Agent:
         self._routes: dict[int, Route] = {}
         self._connections: dict[int, Connection] = {}
         self._dials: dict[int, Connection] = {}
+        self._failures: Failures = {}
         self._peers: dict[int, tls.Identity] = {}
         self._troubles: dict[object, str] = {}
         self._effects: deque[Effect] = deque()
@@ -241,7 +242,7 @@ class Agent:
         self._hang_up(connection.link, "the gateway is silent")
         self._connections[connection.link] = self._dials.pop(connection.link)
         self._peers[connection.link] = connection.peer
-        self._core.connected(connection.link, connection.peer.uri, _now())
+        self._core.connected(connection.link, connection.peer.uri, _now(), connection.address)
         self._perform()
 
     def on_message(self, connection: Connection, message: ToAgent) -> None:
@@ -385,8 +386,8 @@ class Agent:
                 self._run(partial(self._write, memory, creating), self._saved, on=self._savers)
             case Judged(link, order, accepted, reason):
                 self._judged(link, order, accepted, reason)
-            case Dial(link, address, timeout_s):
-                self._dials[link] = Connection(link, address, timeout_s, self._context, self._routes[link], self)
+            case Dial(link):
+                self._dials[link] = Connection(effect, self._failures, self._context, self._routes[link], self)
             case StopDialling(link):
                 self._dials.pop(link).close()
             case HangUp(link, reason):

@@ -184,10 +184,10 @@ class AgentCore:
                 self._ask_again(line, now)
         self._proceed(now)
 
-    def connected(self, link: int, peer: str, now: Now) -> None:
+    def connected(self, link: int, peer: str, now: Now, address: str = "") -> None:
         line = self.lines[link]
         self._end_session(line, now)
-        line.up(peer, now.steady)
+        line.up(peer, now.steady, address)
         if link == 0:  # Both might now lead to one store.
             self.remove_link(lookout.LINK, now)
         self._hello(line, now)

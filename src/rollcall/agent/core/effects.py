@@ -22,6 +22,7 @@ class Dial(msgspec.Struct, frozen=True):
     link: int
     address: str
     timeout_s: float
+    others: tuple[str, ...] = ()  # Any of these will do instead, if it answers first. Tell `connected` which it was.
 
 
 class StopDialling(msgspec.Struct, frozen=True):

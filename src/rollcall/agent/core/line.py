@@ -81,13 +81,14 @@ class Line:
         restarting = self._failures >= len(self.addresses) and self._pause_s < LONGEST_PAUSE_S
         if self._wanted:
             self._address, self._wanted = self._wanted, ""
-        elif restarting and self.home and now < self._turned_at + STAY_S:
+            return self._dial_effect()
+        if restarting and self.home and now < self._turned_at + STAY_S:
             self._address = self.home
         else:
             self._dials, self._turned_at = self._dials + 1, now
             addresses = self.addresses + self.former * (now > self._failing_since + LAST_RESORT_AFTER_S)
             self._address = addresses[self._dials % len(addresses)]
-        return self._dial_effect()
+        return self._dial_effect(tuple(address for address in self.addresses if address != self._address))
 
     def scout(self, now: float) -> Dial | None:
         if not (untried := [address for address in self.addresses if address not in self._astray]):
@@ -101,9 +102,9 @@ class Line:
         self._address = untried[self._dials % len(untried)]
         return self._dial_effect()
 
-    def _dial_effect(self) -> Dial:
+    def _dial_effect(self, others: tuple[str, ...] = ()) -> Dial:
         patience_s = self._patience_s + PATIENCE_PER_SPREAD * self.spread_s
-        return Dial(self.number, self._address, patience_s * self._random.uniform(1.0, 1.25))
+        return Dial(self.number, self._address, patience_s * self._random.uniform(1.0, 1.25), others)
 
     def dial_failed(self, stalled: bool, now: float) -> None:
         if self.is_scouting:
@@ -112,10 +113,10 @@ class Line:
         self.is_dialling, self._failures = False, self._failures + 1
         self._redial(stalled, now if stalled else self._dialled_at, now)  # Its wait for an answer counts as the pause.
 
-    def up(self, peer: str, now: float) -> None:
+    def up(self, peer: str, now: float, address: str = "") -> None:
         self.is_up, self.is_dialling, self.doubted, self.spoke = True, False, False, False
         self.peer, self._up_at, self._skipped_at, self.leave_at = peer, now, -inf, inf
-        self.home, self._failures = self._address, 0
+        self.home, self._failures = address or self._address, 0
         self.is_scouting, self.scout_at = False, inf
         self.gateways_clock, self.answered_as_of = RemoteClock(), inf
         # A TLS client finishes first, so the gateway's half of the handshake may still be queued.
