@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from rollcall.model.errors import BadInput, Forbidden, QueueFull, Refused, Unavailable
+from rollcall.model.requests import Decision
 from rollcall.model.views import Problem
 from rollcall.replica.api.methods import presentable
 
@@ -17,10 +18,20 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 BODY_TIMEOUT_S = 60
+DECISION_BYTES = 4 << 20
+LARGER_DECISIONS = {"roster": 16 << 20, "apply": 64 << 20}  # These cannot be split.
 SHED_CODES = "overloaded", QueueFull.code
 _STATUS_BY_CODE = {"too-large": 413, "wrong-content-type": 415} | dict.fromkeys(SHED_CODES, 429)
 _STATUS_BY_KIND = {BadInput: 400, Forbidden: 403, Refused: 409, Unavailable: 503}
 _encode = msgspec.json.Encoder().encode
+
+
+class _Kind(msgspec.Struct):
+    act: str
+
+
+class _Outline(msgspec.Struct):
+    what: _Kind
 
 
 class Shed(Unavailable):
@@ -76,9 +87,20 @@ async def read_body(request: web.Request, kind: Any, max_bytes: int) -> Any:
         raise BadInput(f"the Content-Type must be {wanted}", code="wrong-content-type")
     data = await _read_at_most(request, max_bytes)
     try:
+        if kind is Decision:
+            _check_decision_size(data)
         return data if kind is bytes else msgspec.json.decode(data, type=kind)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise BadInput(f"bad body: {str(error)[:500]}") from error
+
+
+def _check_decision_size(data: bytes) -> None:
+    """It becomes one entry of the log, which holds up all behind it. This looks at its kind without decoding it."""
+    if len(data) > DECISION_BYTES:
+        act = msgspec.json.decode(data, type=_Outline).what.act
+        if len(data) > (most := LARGER_DECISIONS.get(act, DECISION_BYTES)):
+            message = f"this decision is over the limit of {most} bytes"
+            raise BadInput(message, code="too-large", next_step="Split it into several.")
 
 
 async def _read_at_most(request: web.Request, max_bytes: int) -> bytes:

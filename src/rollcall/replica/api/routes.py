@@ -16,6 +16,7 @@ from rollcall.model.requests import Id, Request, Text
 from rollcall.model.service import Lane, Service
 from rollcall.model.signed import Signed
 from rollcall.model.views import MachineView
+from rollcall.replica.api.http import LARGER_DECISIONS
 from rollcall.replica.api.standing import Standing
 
 Role = Literal["read", "provision", "operate"]
@@ -229,7 +230,7 @@ ROUTES = (
     Route("POST", "/v1/decide", "Record a decision, or apply an approved plan. Safe to repeat with the same `id`.",
           lambda c: c.service.decide(c.body, c.who, serial=c.serial, since=c.since),
           views.Decided, "decide", "operate",
-          body=requests.Decision, max_bytes=64 << 20),
+          body=requests.Decision, max_bytes=max(LARGER_DECISIONS.values())),
     Route("POST", "/v1/rebuild", "Order the rebuild. Repeating it changes nothing.",
           lambda c: c.service.rebuild(c.body, c.who, serial=c.serial), views.Decided, "decide", "operate",
           body=requests.Rebuild),

@@ -25,6 +25,7 @@ from rollcall.replica.api import http, machine, openapi
 from rollcall.replica.api.board import Board
 from rollcall.replica.api.listener import Connection, Listener
 from rollcall.replica.api.monitoring import Monitoring
+from rollcall.replica.api.outflow import Outflow
 from rollcall.replica.api.proxy import Proxy, StoreLink
 from rollcall.replica.api.routes import LANE_LIMITS, OUTCOME_STATUS, RANK, ROUTES, Call, Route
 from rollcall.replica.api.standing import Standing
@@ -36,6 +37,7 @@ SHED_PER_S = 250
 LONGEST_SHED_S = {"read": 2.0, "write": 8.0}  # Within what a client allows for one attempt.
 STREAM_STALL_S = 60
 RELOAD_DOCUMENTS_S = 0.2
+DECISIONS_BYTES = 128 << 20  # Under way at one API process.
 _ROLES = {route.path: route.role for route in ROUTES}
 _OF_HOSTS = ("read", "survey", "export", "provision")  # The lanes whose answers rest on who is reachable.
 _CALLER = web.RequestKey("caller", tls.Identity)
@@ -54,6 +56,7 @@ class Api:
         self._call = partial(Call, service, relay, self.standing, self._machine, *signed)
         self.monitoring = Monitoring(service, self.standing, board, self._machine)
         self._thaw = Thaw()
+        self._outflow, self._decisions_bytes = Outflow(), 0
         self._log_second, self._logged = 0, 0
         self._shed_at = dict.fromkeys(LONGEST_SHED_S, 0.0)
 
@@ -137,21 +140,33 @@ class Api:
             raise Forbidden(f"{path[:100]} needs the role {needed}, not {caller.role or 'none'}", code="wrong-role")
 
     async def _counted(self, route: Route, request: web.Request) -> web.StreamResponse:
-        began, limit = time.perf_counter(), LANE_LIMITS[route.lane]
+        began, only_reads = time.perf_counter(), route.method == "GET" or route.lane == "survey"
         try:
-            if self._board.enter(route.lane) > limit:
-                raise http.Shed(f"This replica has {limit} such requests under way. Nothing was changed.")
-            response = await self._run(route, request)
+            response = await self._in_lane(route, request)
+            if count := len(self._signed_revocations()):
+                response.headers[revocations.HEADER] = str(count)
+                response.headers[revocations.DIGEST_HEADER] = self._revocations.digest
+            took_s = time.perf_counter() - began
+            response = await self._outflow.send(request, response, request[_CALLER].serial, may_shed=only_reads)
         except RollcallError as error:
             self.monitoring.failed(route.path, error.code)
             raise
+        self.monitoring.answered(route.path, took_s)
+        return response
+
+    async def _in_lane(self, route: Route, request: web.Request) -> web.StreamResponse:
+        limit = LANE_LIMITS[route.lane]
+        size = min(request.content_length or route.max_bytes, route.max_bytes) if route.lane == "decide" else 0
+        self._decisions_bytes += size
+        try:
+            if self._board.enter(route.lane) > limit:
+                raise http.Shed(f"This replica has {limit} such requests under way. Nothing was changed.")
+            if size and self._decisions_bytes > DECISIONS_BYTES:
+                raise http.Shed("This replica has too many large decisions under way. Nothing was changed.")
+            return await self._run(route, request)
         finally:
             self._board.leave(route.lane)
-        if count := len(self._signed_revocations()):
-            response.headers[revocations.HEADER] = str(count)
-            response.headers[revocations.DIGEST_HEADER] = self._revocations.digest
-        self.monitoring.answered(route.path, time.perf_counter() - began)
-        return response
+            self._decisions_bytes -= size
 
     async def _run(self, route: Route, request: web.Request) -> web.StreamResponse:
         if route.lane in _OF_HOSTS or route.path == "/v1/status":
