@@ -28,8 +28,8 @@ def start(desk, host, kernel):
     desk.send(gateway.Opened(number, hello, "serial"))
 
 
-def cloud(**of_free):
-    desk = Desk(merged(PLAIN, rows(hosts=[host_row(*each) for each in RACKS.items()])))
+def cloud(roster=True, **of_free):
+    desk = Desk(merged(PLAIN, rows(hosts=[host_row(*each) for each in RACKS.items()])), roster=roster)
     held = {"hv1": WEB, "sw1": SERVED | BINDING, "st1": merged(volume("used"), volume("free", **of_free), EXPORT)}
     for host, rack in RACKS.items():
         start(desk, host, "first")
@@ -75,6 +75,15 @@ def test_a_list_that_lost_a_row_waits_for_every_host_that_could_use_another(host
     reboot(desk, host, lost)
     desk.run(1)
     assert outcome(desk, volume="free") in ("subnet-blocked", "volume-unknown")
+
+
+def test_a_doubt_that_waited_only_for_the_list_of_hosts_ends_with_the_roster():
+    desk = cloud(roster=False)
+    reboot(desk, "sw1", BINDING)
+    desk.roll_call()
+    assert desk.read("ip", "10.0.0.7", "s") == "unknown unconfirmed"
+    desk.decide(requests.Roster())
+    assert desk.read("ip", "10.0.0.7", "s") == "absent"
 
 
 def test_a_registrar_waits_for_no_host_outside_its_reach_and_only_once():

@@ -19,24 +19,25 @@ _OF_USES = {"ips", "attachments"}  # The doubts that the users' own answers can 
 
 
 class LostRows:
-    """Looks once for each step of a roll call, and lives for one term of leadership."""
+    """Looks once for each step of a roll call and each decision, and lives for one term of leadership."""
 
     def __init__(self) -> None:
-        self._looked_at = 0, 0
+        self._looked_at = 0, 0, 0
 
     def narrow(self, world: World) -> Ruling | None:
         """Returns a ruling on one such doubt, if the answers allow any."""
         state = world.state
         if not (state.map.displaced and (state.reports_count or state.stands_by)):
             return None
-        if (rounds := (state.fleet.round, world.cover.progress().round)) == self._looked_at:
+        decided = state.audit.decisions[-1].index if state.audit.decisions else 0
+        if (inputs := (state.fleet.round, world.cover.progress().round, decided)) == self._looked_at:
             return None
         for host, records in state.map.displaced.items():
             for record in records:
                 if _has_rebooted(world, host, record) and _users_have_answered(world, host, record):
                     narrowed = effects.DoubtNarrowed(host, record.index, _still_in_doubt(world, record))
                     return Ruling([narrowed], hosts=news.presence(world, [host]), racks=None)
-        self._looked_at = rounds
+        self._looked_at = inputs
         return None
 
 

@@ -10,7 +10,7 @@ class Tuning:
     silence: float = 1.5
     retry: float = 0.15  # Between attempts at an election.
     settle: float = 0.2  # After a restart, to hear who else is there before a cold start.
-    resume_after: float = 0.5  # Likewise, before a replica resumes without a quorum to readmit it.
+    resume_after: float = 0.3  # Likewise, before a replica resumes without a quorum to readmit it.
     longest_tick: float = 0.1  # A longer gap means that this process was stalled, which is not its peers' silence.
     hung: float = 5.0  # A disk that finishes nothing for this long is hung, and so is a link that delivers no entry,
     least_bytes_per_s: int = 1 << 20  # once those on their way have had time at this rate.
