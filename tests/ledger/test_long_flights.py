@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING
+from rollcall.model import requests
+from rollcall.replica.queries import queue
+from tests.ledger.racks import GAP_S, GONE, LIVE, MOVING, on
 from tests.ledger.test_moves import after, retire
 
 DEPARTURES = ["a>#m1", "a>b#m1", "a=migrating-out a?#m1", "a=migrating-out a=stopped#m1 a!", "kill:a a>#m1 start:a"]
@@ -95,3 +97,37 @@ def test_no_deleted_copy_ends_one_that_nothing_but_a_default_gap_bounds(departur
 @pytest.mark.parametrize("story", ["a>b +b b!", "a>#m1 +b#m1 b!", "a!"])
 def test_an_id_or_a_destination_needs_no_gap(story):
     assert after(f"{story} wait call", gap_is_assumed=True).readings() == GONE
+
+
+ROUND_TRIP = "a=migrating-out +b=migrating-in#m1 call slow:a b=running a>#m1 b=stopped b>a#m2 +a=stopped#m2 tell:a"
+
+
+@pytest.mark.parametrize("pause", ["call", "wait", "wait trim call trim"])
+def test_a_stopped_vm_that_came_back_between_two_reports_and_was_deleted_needs_no_operator(pause):
+    racks = after(f"{ROUND_TRIP} {pause}")
+    assert racks.readings() == LIVE
+    assert racks.play("a! wait call").readings() == GONE
+    assert racks.play("trim call trim").readings() == GONE
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        "a>#m1 +b#m1 b>a#m2 +a#m2 a=migrating-out a=stopped#m3",
+        f"{ROUND_TRIP} a=migrating-out a=stopped#m3",
+        ROUND_TRIP.replace("tell:a", "a=migrating-out a=stopped#m3 tell:a"),
+        f"{ROUND_TRIP} a=migrating-out a=stopped#m3 +b#m3 b>#m4",
+    ],
+)
+def test_a_definition_that_is_deleted_where_the_vm_once_landed_ends_no_later_flight(story):
+    assert after(f"{story} wait a! wait call").readings() == MOVING
+
+
+def test_the_queue_soon_names_what_moves_only_with_a_living_vms_unended_flight():
+    racks = after("kill:a +b call b>#m1 start:a call")
+    racks.change("a", removed={"attachments": on("a")["attachments"]}, why="detached")
+    racks.play("wait")
+    assert racks.readings()[::2] == ["live", "unknown moving"]
+    assert "rollcall abandon v" in [command for item in queue.queue(racks.desk.world) for command in item.commands]
+    racks.desk.decide(requests.Abandon(vm="v"))
+    assert racks.play("call").readings()[::2] == ["live", "absent"]

@@ -91,13 +91,24 @@ def _lasts(rows: Lookups, table: str, key: Key, reason: str) -> bool:
         if len(endings) == len(claims) and max(endings, key=lambda ending: ending.log_index).why == "retired":
             return True  # The operator should see at once what a retirement has left open.
         last = max([origin.log_index for origin in origins] + [ending.log_index for ending in endings])
-        return clock.age_s(world.state, last) > LONG_MOVE_S
+        return clock.age_s(world.state, last) > (LASTING_S if _outlived_its_hold(world, table, key) else LONG_MOVE_S)
     current = [(claim.source, origin) for (_, claim), origin in zip(claims, origins, strict=True) if not claim.ending]
     newest = max(current, key=lambda each: each[1].log_index)[1]
     answered = all(source.round > newest.log_index for source, _ in current)
     if clock.age_s(world.state, newest.log_index) > (2.0 if answered else LASTING_S):
         return True
     return clock.age_s(world.state, _last_arrival(rows, claims)) > LASTING_S
+
+
+def _outlived_its_hold(world: World, table: str, key: Key) -> bool:
+    """Returns whether it moves only with a VM that a host has, and whose departure elsewhere no agent holds now."""
+    if table not in ("ports", "attachments") or world.claims.current(table, key):
+        return False
+    vms = {claim.row.vm for claim in world.claims.find(table, key)}
+    flying = [vm for vm in vms if (vm,) in world.troubles.flying["vms"]]
+    return bool(flying) and all(
+        world.claims.current("vms", (vm,)) and ("vms", vm) not in world.state.moves.holds for vm in flying
+    )
 
 
 def _last_arrival(rows: Lookups, claims: list[tuple[str, Claim]]) -> int:

@@ -122,7 +122,18 @@ class Travels:
             if not visit.is_left_behind
         ]
 
+    def _deleted_on_return(self, left: _Visit) -> list[_Visit]:
+        """A stopped VM that returns between two reports looks like the definition that it had left behind. That host
+        has told of this very migration's arrival. Such an end accounts only for migrations that have landed."""
+        landed = left.last.ending.landed if left.last.ending else 0
+        there = (each for each in self._visits if each.last.source.id == landed != left.last.source.id)
+        return [each for each in there if each.is_left_behind and each.why == "deleted"]
+
     def _was_seen_after(self, left: _Visit) -> bool:
+        if left.last.ending and left.last.ending.landed and any(visit.is_left_behind for visit in self._visits):
+            ends = (end for each in self._migrations() for end in self._deleted_on_return(each))
+            if not all(end.is_surely_before(left) for end in ends):
+                return True
         later = (each for each in self._sightings() if not (each.is_surely_before(left) or self._is_copy(each, left)))
         if self._is_awaited(left):
             later = (each for each in later if each.why is None)
@@ -194,6 +205,7 @@ class Travels:
         """Of its rows, those that must stay for as long as any other does: a few for each host."""
         last = {visit.last.source.id: visit for visit in self._migrations()}.values()
         arrivals = [each.last for left in last if not left.has_id for each in self._at_destination(left)[-1:]]
+        arrivals += [each.last for left in last for each in self._deleted_on_return(left)[-1:]]
         return arrivals + self._needed_sightings()
 
     def _needed_sightings(self) -> list[Claim]:
