@@ -52,7 +52,7 @@ class Leader:
         self._round = 0
         self._reads: deque[_Read] = deque()
         self._confirmed: deque[_Read] = deque()
-        self._beat_due = True
+        self._beat_due, self._began_at = True, member.now
         self._kept_up_at = member.now  # When this disk last had all that was committed.
         self.leases, self.pace = Leases(member, self._first, self._add), Pace(member)
         self.changes = Changes(member, spares, self._stamp, self._add)
@@ -111,7 +111,9 @@ class Leader:
         since = member.now - member.tuning.silence
         heard = {number: p.rejoin_at for number, p in self.followers.items() if p.acked_at > since}
         heard[member.id] = self._rejoin_at
-        if self.is_opening and member.cold_quorum(member.standings(heard), self._override):
+        # A cold start needs even the furthest voter, whose first answer may take longer than a silence.
+        awaited = filter(member.hears, self.followers if member.now < self._began_at + member.tuning.hung else ())
+        if self.is_opening and member.cold_quorum(member.standings({*heard, *awaited}), self._override):
             return True
         # One whose rejoin is committed counts here, as it will soon count everywhere.
         standings = member.standings(heard)

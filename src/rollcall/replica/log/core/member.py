@@ -56,6 +56,7 @@ class Peer:
     hello: Hello | None = None
     kept: dict[int, int] = field(default_factory=dict)  # By boot.
     has_quorum: bool = False
+    round_trip_s: float = 0  # Of the last `Hello` that it echoed. That includes a wait of up to one heartbeat there.
     cluster: str = ""
     stranger: str = ""  # Why its last message was refused.
 
@@ -259,7 +260,16 @@ class Member:
             self.clock,
             self.state.is_restored,
             self.lineage.cold_starts,
+            {peer.boot: peer.hello.clock for peer in self.peers.values() if peer.hello},
+            self.round_trip_s(),
         )
+
+    def round_trip_s(self) -> float:
+        """Returns how long the voters that it needs for a majority take to answer, or 0 if too few are heard."""
+        voting = self.configuration.voting
+        times = sorted(peer.round_trip_s for n, peer in self.peers.items() if n in voting and self.hears(n))
+        needed = quorum.majority(len(voting)) - (self.id in voting)
+        return times[needed - 1] if 0 < needed <= len(times) else 0
 
     def present(self) -> dict[int, Standing]:
         """This replica, and the voters that it has heard lately."""

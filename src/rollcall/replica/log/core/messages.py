@@ -101,6 +101,8 @@ class Hello(_Body, frozen=True):
     clock: float = float("-inf")  # Its steady one.
     is_restored: bool = False  # And it has not rejoined since, so its overrides may lack that restore.
     cold_starts: tuple[int, ...] = ()  # As in `Lineage`.
+    echoes: dict[int, float] = {}  # By boot: the `clock` in the last `Hello` that the sender has from it.
+    round_trip_s: float = 0  # Until a majority of the voters has answered it.
 
     @property
     def lineage(self) -> Lineage:

@@ -64,7 +64,7 @@ class Raft:
         self.campaign: Campaign | None = None
         self.answers: list[ReadAt | Changed] = []
         self._campaign_at = 0.0
-        self._heartbeat_at = 0.0
+        self._heartbeat_at = self._near_at = 0.0
         self._fruitless = 0  # Terms since there was a leader. Each waits longer, in case disks are slow.
 
     @property
@@ -123,6 +123,8 @@ class Raft:
             return
         if isinstance(body, Hello):
             member.peers[sender].greet(body)
+            if (sent := body.echoes.get(member.boot)) is not None:
+                member.peers[sender].round_trip_s = member.clock - sent
         if envelope.term > member.term:
             self._enter_term(envelope.term, sender if self._deserves_vote(envelope) else None)
         if envelope.to_boot != member.boot:
@@ -301,11 +303,36 @@ class Raft:
         if faster <= len(member.configuration.voting) // 2:
             link = 0  # Among equals a queue gathers somewhere too, and moving the work would only move it.
         disk = self._disk.lag(member.log.synced, member.commit, member.now)
-        if member.current and self.leader is not None and (link > tuning.slow or disk > tuning.slow_disk):
+        is_far = self._stays_far()
+        if member.current and self.leader is not None and (link > tuning.slow or disk > tuning.slow_disk or is_far):
             member.slow_at = member.now
         self.slow = member.now < member.slow_at + tuning.slow_disk
         store = self._store.lag(member.store.applied, member.released, member.now)
         self.store_moves = member.store.applied != NO_STORE and store < tuning.store_hung
+
+    def _nearer(self) -> list[Hello]:
+        """Returns the others that are much nearer to a majority than this replica, if most are."""
+        member, tuning, own_s = self.member, self.member.tuning, self.member.round_trip_s()
+        hellos = member.hellos() if own_s > tuning.far else ()
+        nearer = [hello for hello in hellos if 0 < tuning.slower * hello.round_trip_s < own_s]
+        return nearer if len(nearer) > len(member.configuration.voting) // 2 else []
+
+    def _stays_far(self) -> bool:
+        """A follower's read takes two of the leader's round trips, so a far leader would make all reads time out."""
+        if not (self.leading and self._nearer()):
+            self._near_at = self.member.now
+        return self.member.now > self._near_at + self.member.tuning.slow
+
+    def _leaves_it_to_a_nearer_one(self) -> bool:
+        """A cold start needs every vote, and a far candidate would keep splitting them. It holds back for a while."""
+        member = self.member
+        if (
+            self._warm_possible()
+            or member.overridden()
+            or member.now > member.last_boot_seen_at + member.tuning.dead_after
+        ):
+            return False
+        return any(hello.last >= member.log.position and not hello.disk_trouble for hello in self._nearer())
 
     def _estrangement(self, envelope: Envelope) -> str:
         state = self.member.state
@@ -396,14 +423,19 @@ class Raft:
         self._campaign_at = self.member.now + seconds * self.member.random.uniform(1, 2)
 
     def _wait_for_election(self) -> None:
-        self._wait(self.member.tuning.retry * 2 ** min(self._fruitless, 4))
+        """A cold start needs the vote of even the furthest replica, and a new election would make that void."""
+        member, tuning = self.member, self.member.tuning
+        self._wait(tuning.retry * 2 ** min(self._fruitless, 4))
+        furthest_s = max((member.peers[n].round_trip_s for n in member.present() if n != member.id), default=0)
+        if furthest_s > tuning.far and not self._warm_possible():
+            self._campaign_at += min(furthest_s, tuning.hung)
 
     def _warm_possible(self) -> bool:
         return self.member.warm(self.member.present())
 
     def _may_campaign(self) -> bool:
         member = self.member
-        if member.installing or not member.state.cluster:
+        if member.installing or not member.state.cluster or self._leaves_it_to_a_nearer_one():
             return False
         if not (self._has_the_log_to_keep() if member.overridden() and not self._warm_possible() else member.votes):
             return False
@@ -509,7 +541,9 @@ class Raft:
         override = cold and campaign.override and member.overridden()
         if cold and (self._warm_possible() or not member.cold_quorum(campaign.votes, override)):
             return
-        if campaign.trial:
+        if campaign.trial and self._leaves_it_to_a_nearer_one():
+            self.campaign = None
+        elif campaign.trial:
             term = overrides.next_term(member) if campaign.override else campaign.term
             self._start(Campaign(term, False, campaign.override))
         elif not override or member.override_among() <= {*campaign.votes, *campaign.no_longer}:

@@ -22,6 +22,7 @@ class Tuning:
     slower: float = 3.0  # A link counts as slow only if most others carry this many times as much.
     slow: float = 1.0  # A leader is slow while its link keeps it this far behind the others, a follower twice as far,
     slow_disk: float = 3.0  # or its disk this far.
+    far: float = 0.6  # A leader is slow too while a majority takes this long to answer it, but not most others.
     slow_lasts: float = 30.0  # For this long afterwards it leaves leading to the others.
     patience: float = 0.3  # For a majority to say that it holds a payload.
     quiet: float = 0.5  # For a word from a replica that owes one.
