@@ -43,6 +43,7 @@ LONG = {
     "costs": ["costs --seed 1 --scale 0.2"],
     "crowd": ["LAB crowd --scale 0.01 --seed 1 --setup 15 --at 5 --seconds 30"],
     "cut_off": ["LAB cut_off --faults follower --seed 1 --scale 0.01"],
+    "everyday": ["everyday --gap 2 --seconds 4 --rate 2 --seed 1"],
     "first_touch": ["first_touch"],
     "gaps": ["gaps 10 100"],
     "large_hosts": ["large_hosts"],

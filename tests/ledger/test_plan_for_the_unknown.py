@@ -29,3 +29,15 @@ def test_a_stopped_vm_needs_no_stop_while_its_host_answers():
     desk.cut("a")
     desk.run(20)
     assert refusal(desk, wish) == "state-unknown"
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_stop_says_beforehand_if_no_start_could_follow(is_silent):
+    desk = Desk(rows(hosts=map(host_row, "ab")))
+    desk.join("a", vm("v", "a"))
+    desk.join("b")
+    desk.settle()
+    if is_silent:
+        desk.cut("b")
+    title = plans.draft(desk.world, requests.Goal(goal="stop", ref=VM)).title
+    assert title.endswith("cannot be started again while the store waits for b") == is_silent

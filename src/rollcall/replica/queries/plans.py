@@ -78,7 +78,19 @@ def _of_one(world: World, goal: Goal) -> Plan:
     if not moves and not sides:
         _refuse_unknown(verdicts.judge(world, table, key), title)
     first = _keeping(steps.of(moves[:MAX_STEPS]), table, sides.get(goal.keep, []))
+    title += _cannot_be_undone(world, first)
     return _plan(world, title + _THE_REST * (len(moves) > MAX_STEPS), first + steps.of(steps.unexports(first)))
+
+
+def _cannot_be_undone(world: World, steps: list[Step]) -> str:
+    """Returns a warning for the title, if these only stop a VM whose start would then be refused for a silent host."""
+    if not steps or any(step.action != "stop" for step in steps):
+        return ""
+    windows = starts.windows(world, steps[0].rows)
+    if not (silent := windows.missing + windows.attested):
+        return ""
+    others = f" and {len(silent) - 1:,} more" * (len(silent) > 1)
+    return f". Take care: it cannot be started again while the store waits for {silent[0]}{others}"
 
 
 def _refuse_strangers(world: World, goal: Goal, table: str, key: Key) -> None:
