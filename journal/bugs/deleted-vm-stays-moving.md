@@ -25,3 +25,20 @@ In seed 71000054 the VM then migrates and returns between two reports, which [le
 The simulator has been given no excuse, so both seeds still fail.
 
 **Tests.** tests/ledger/test_aborted_then_deleted.py plays the second story, and has the first as an expected failure.
+
+## A round trip of a stopped VM
+
+**Found by** an independent tester (a model). A VM migrates, is stopped, and is moved back between two reports of its first host. Its row there goes from `migrating-out` to `stopped`, like a definition left behind, so its deletion counted for nothing.
+
+**Fix.** That host has told of the second migration's arrival. So the deletion there now accounts for the migrations that have landed. One that has not landed stays in the air.
+The first try let it account only for the second migration, which left the first one open.
+
+## A part that moves with a living VM
+
+**Found by** the same tester. A VM goes away and comes back while its host's agent is down, and later loses a volume. The attachment reads `moving`, and the queue had no item.
+
+**Cause.** The store saw the VM leave the other host, and never saw it arrive. The one that lives may be a twin, so `unknown` is right. But a move came into the queue only after five minutes.
+
+**Fix.** If a host has the VM, and no agent holds its departure any more, the item with `abandon` comes after 10 s.
+
+**Tests.** The last three in tests/ledger/test_long_flights.py.

@@ -165,6 +165,7 @@ def test_a_cold_start_of_five_needs_no_override_once_a_lost_disk_is_replaced():
         restart(machine)
     assert not cluster.clock.run(3, cluster.leader)
     assert "start it with an empty one" in others[0].store.status.waiting_for
+    assert "`rollcall enroll replica " in others[0].store.status.waiting_for
     restart(lost, FakeFolder())
     assert recovers(cluster)
 

@@ -129,7 +129,12 @@ def _way_out(member: Member, present: dict[int, Standing]) -> str:
     if absent & kept_out(member).keys():
         return f"{MEND}. That loses nothing"
     harmless = len(absent) == 1 and member.cold_quorum(present | dict.fromkeys(absent, Standing.EMPTY), False)
-    replace = "If its disk is lost, start it with an empty one. " * harmless
+    replace = (
+        "If its disk is lost, start it with an empty one. If its machine is, give another its address, and start there "
+        f"the folder from `rollcall enroll replica {min(absent)} --out DIR`. That is safe, and needs no override. "
+        if harmless
+        else ""
+    )
     first = f"start {need} replicas (empty disks will do), then " * (not configuration.is_majority(present))
     override = f"{first}run `{OVERRIDE}` on a replica's machine"
     return f"{replace}To go on regardless, which may lose acknowledged writes, {override}"

@@ -1,0 +1,27 @@
+# One caller could fill a replica's memory, or cost it its leader
+
+**Found by** an independent tester (a model).
+
+## Long answers
+
+**How it showed.** 24 callers fetched 36 MiB each and kept their connections. The API process grew to 1.8 GiB, or 2.6 GiB if they stopped reading.
+
+**Cause.** An answer was written in one piece after its request had left the lane, and the connection kept the last response.
+
+**Fix.** `api/outflow.py` sends long answers in pieces and keeps nothing. They share a budget of 256 MiB, of which one certificate gets half. A reader that has stalled for 5 s gives way to a new one.
+
+Sending within the lane would have been simpler. But then sixteen stalled readers could shut the operator out of `queue`, whose short answer needs no budget at all.
+
+**Result.** LISTS
+
+## Large decisions
+
+**How it showed.** An `attest` of 199,000 long names (57 MiB) cost two elections.
+
+**Cause.** A decision is one entry of the log, and only its number of names had a limit.
+
+**Fix.** A decision may have 4 MiB, and a roster 16. Its kind is read before the rest is decoded. Decisions under way share 128 MiB.
+
+**What is left.** An approved plan may still have 64 MiB, since the store takes all its steps or none. Each step needs the operator's signature. Sending a plan in parts, as a backup is sent, was not built.
+
+**Tests.** tests/api/test_long_bodies.py.

@@ -1,0 +1,49 @@
+# How much may an everyday fault close?
+
+## Problem
+
+0.6.0 met each gap in its evidence with a wide doubt. An independent tester (a model) found that one failed scan refused 44% of provisions for 300 s, and that a registrar which rebooted without one binding
+closed every unsealed subnet until a person acted. A second one judged the obvious cures on paper, and most were unsafe.
+
+## A failed scan
+
+| Option | Verdict |
+| --- | --- |
+| Doubt only what the host had | Unsafe. A VM may be born there and leave unseen |
+| Count failed scans as a pause since the last whole one | Chosen. It assumes, as a pause does, that `gap_s` allows for a very short visit |
+| Do so for every script | Not chosen. A failed run may have used up `changes` that are told only once, and such a script's `gap_s` may rely on them. It keeps the doubt unless its `journal_s` reaches back |
+
+A script counts as such from the first output that has the key `changes`.
+
+## Volumes beside a host that went unwatched
+
+That left scripts that tell each change once, and every restart of an agent. For `gap_s` such a host held up every volume in the cloud, although a host that was still *silent* held up only those exported to it.
+Less evidence allowed more, so the wider doubt could not be needed.
+
+A volume is exported before it is attached. The store now keeps the last call that the host answered while it was sure. If the volume's node lists every export, has been heard without a break since before that call, and has shown
+no export of it since, no VM can have taken it away. A host that has never been sure has no such call, so a first rebuild waits as before. The VMs that had the volume earlier are still judged one by one, and stay `unknown` for the gap.
+
+## A reboot that loses a binding or an export
+
+| Option | Verdict |
+| --- | --- |
+| Doubt only the missing rows | Unsafe. A list that lost a known row may have lost unreported ones |
+| Let a newer backup end the doubt | Unsafe. A backup proves no absence |
+| Exempt the host in each rule that grants | Any host that fell silent later would bring the doubt back |
+| **The leader narrows the doubt, once every host that could use a lost row has answered a later call** | Chosen. It is an effect in the log, so older logs replay as they did |
+
+An attested host does not count as having answered. It must be the same board, and the record must name all that it lacks, which it does up to 10,000 rows.
+
+**A wrong guess.** The first version then dropped the whole doubt unless a VM had vanished. Five existing tests objected: a perfect clone's original may still have a binding for a VM that is yet to come.
+So a row is given up only if its use was seen to end. Otherwise all the lost rows are held by name until `abandon HOST`, and no test had to change.
+
+**A second one.** The leader looked again only at each roll call. A standby has no roster, and `roster confirm` brings no call, so the doubt outlasted the rebuild. It now looks after each decision too.
+
+## A host that is off
+
+Only a person can say that nothing else will give out addresses, so this still takes one `seal --all`, and the runbook now asks for it in time. Not built: an item in the queue, which would stand for ever where
+nobody wants a seal; a seal that waits for a subnet's next whole roll call; and not awaiting nodes whose sources cannot report addresses.
+
+## Measured
+
+FIGURES
