@@ -46,4 +46,4 @@ nobody wants a seal; a seal that waits for a subnet's next whole roll call; and 
 
 ## Measured
 
-FIGURES
+`python -m benchmarks.everyday` counts the provisions that each fault refuses although it could not touch them.

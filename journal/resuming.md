@@ -23,8 +23,8 @@ members file. It does so only if the replica has rejoined, or is itself intact. 
 
 A new process reads the marker and voids it before it opens the disk. It is *intact* if the disk gives the same digest. An intact replica resumes, and so counts as one that stayed up, if:
 
-- it hears a voter that stayed up;
-- those present can form neither a running quorum nor a cold start; and
+- it hears a voter that stayed up, and whose disk works;
+- those present can form neither a running quorum that can write nor a cold start; and
 - after three heartbeats, no peer has caught its disk as older than a later process's.
 
 ## Why it is safe
@@ -46,11 +46,13 @@ Any peer that heard the other machine catches that, since it remembers how much 
 
 ## Evidence
 
-`tests/log/resuming.py` adds markers, long pauses of a minority and restarts of processes, with disks swapped at those restarts, to the plain chaos and to the changes of members and spares. SEEDS
+`tests/log/resuming.py` adds markers, long pauses of a minority and restarts of processes, with disks swapped at those restarts, to the plain chaos and to the changes of members and spares.
 With a marker that names nothing, it loses a committed entry. `tests/log/test_resuming.py` has the scripted cases, and real processes stopped under load.
 
 In the tester's story the gap in reads went from "until a person acts" to 3.4 s, and none of 247 provisions failed. That was one run, with the wait at 0.5 s and other tests on the same three cores. It includes stopping and starting the server.
 
 **A wrong turn.** The first run of the chaos lost an entry in seed 17. The new fault had the same name as a method of the overrides' chaos, and so spoiled a majority of disks there. No replica had resumed.
+
+**Another.** At first a hung disk counted towards that quorum. One replica then resumed beside a hung leader, which ruled out a cold start, and the third never resumed.
 
 **Not covered.** The whole system's simulator treats every kill as a reboot, so only the log's own simulation and real processes run with markers. A container that restarts loses /dev/shm, and waits as before.

@@ -11,6 +11,6 @@
 | Dial all side by side | Five times the handshakes, just when gateways are busiest |
 | **Beside a handshake that hangs, dial those that last refused, one at a time** | Chosen. A busy gateway refuses nobody, so an agent has at most two handshakes under way |
 
-**Result.** HUNG
+**Result.** In the tester's script all 15 hosts were covered when it first looked, 10 s after the quorum's return.
 
 **Test.** `test_a_hung_gateway_does_not_hide_one_that_opens_again` in tests/agent/test_dialling.py.

@@ -12,8 +12,6 @@
 
 Sending within the lane would have been simpler. But then sixteen stalled readers could shut the operator out of `queue`, whose short answer needs no budget at all.
 
-**Result.** LISTS
-
 ## Large decisions
 
 **How it showed.** An `attest` of 199,000 long names (57 MiB) cost two elections.

@@ -137,3 +137,21 @@ def test_processes_that_are_stopped_under_load_resume(tmp_path):
             assert cluster.stores[1].kinds.count("cold") == 1
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("apart_s", [1, 8])
+def test_two_go_on_beside_a_leader_whose_disk_hangs_although_one_is_back_first(apart_s):
+    cluster = simulation.Cluster(3)
+    assert cluster.clock.run(5, cluster.serving)
+    sick, *sound = sorted(cluster.machines, key=lambda machine: machine is not cluster.leader())
+    cluster.clock.run(1)
+    for machine in sound:
+        machine.has_marker = True
+        machine.kill()
+    sick.disk_seconds = 3600
+    cluster.commit(sick, 3)
+    for machine in sound:
+        machine.start()
+        cluster.clock.run(apart_s)
+    cluster.clock.run(10)
+    assert cluster.commit(sound[0], 5)

@@ -230,8 +230,9 @@ class Member:
         if self.current or not self.is_intact or self.now < self.last_boot_seen_at + self.tuning.resume_after:
             return
         present = self.present()
-        can_go_on = self.warm(present) or self.cold_quorum(present, self.overridden())
-        if Standing.CURRENT in present.values() and not (can_go_on or self.rolled_back([self.id])):
+        writing = {number: present[number] for number in present.keys() - set(self.stuck())}
+        can_go_on = self.warm(writing) if self.warm(present) else self.cold_quorum(present, self.overridden())
+        if Standing.CURRENT in writing.values() and not (can_go_on or self.rolled_back([self.id])):
             self.standing = Standing.CURRENT
 
     def hello(self) -> Hello:
