@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from functools import lru_cache
 from pathlib import Path
 from socket import AF_INET, AF_INET6, inet_pton
-from typing import NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from rollcall.model.errors import BadInput
@@ -32,7 +32,7 @@ _PORT_LIMITS = {"qos_max_rate": "rate", "qos_burst": "burst", "qos_min_rate": "m
 _KNOWN_TABLES = {*VOUCHED, "Logical_Router_Static_Route", "DNS", "HA_Chassis_Group", "Meter", "NB_Global"}
 
 
-class About(NamedTuple):
+class About(msgspec.Struct, frozen=True, gc=False):
     """What OVN tells of a resource besides its wiring."""
 
     name: str = ""
@@ -52,6 +52,7 @@ class Running(wiring.Wiring):
         self.gateways: dict[tuple[str, str], str] = {}  # Likewise, those that routers' default routes name.
         # These have no IPv4 interface. With `ovn_router_indirect_snat` off, neutron writes them no rule for source NAT.
         self.idle_routers: set[str] = set()
+        self.held: dict[tuple[str, str], dict[str, str]] = defaultdict(dict)  # By network and range, then by port.
         tables = read_copy(path)
         try:
             self.digest = digest(mark(table, row) for table in VOUCHED for row in tables[table].values())
@@ -101,8 +102,7 @@ class _Reader:
     def _find_adrift(self) -> None:
         into = self.into
         if unlinked := into.dhcp.keys() - set(into.subnet_ids.values()):
-            held = {(port.network, range_of(address)) for port in into.ports.values() for address in port.addresses}
-            unnamed = {cidr for _, cidr in held - into.subnet_ids.keys()}
+            unnamed = {cidr for _, cidr in into.held.keys() - into.subnet_ids.keys()}
             into.adrift = {subnet for subnet in unlinked if into.dhcp[subnet].cidr not in unnamed}
 
     def _neutrons(self, table: str, key: str) -> list[Record]:
@@ -188,6 +188,8 @@ class _Reader:
         keys = ("port_name", "project_id", "device_id", "device_owner")
         name, project, device, owner = (ids.get(f"neutron:{key}", "") for key in keys)
         about = self.into.about[port] = About(name, project, device, owner, is_up=row["up"] is True)
+        for address in addresses:
+            self.into.held[network, range_of(address)][port] = address.partition("/")[0]
         if row["type"] not in _PORT_TYPES:
             self._cannot_read("Logical_Switch_Port", row, "name", "type")
         peer = self.router_ports.get(port)

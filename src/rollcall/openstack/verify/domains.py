@@ -3,7 +3,6 @@
 import hashlib
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
 
 import msgspec
 
@@ -43,7 +42,7 @@ class _Request(msgspec.Struct, rename={"data": "nova_object.data"}):
     data: _Asked
 
 
-class Mismatch(NamedTuple):
+class Mismatch(msgspec.Struct, frozen=True):
     what: str
     runs: str
     built: str
@@ -100,8 +99,8 @@ class _Records:
         self.devices = grouped(cell.current(columns.BlockDevice), lambda row: row.instance_uuid)
         self.nodes = grouped(cell.current(schema.ComputeNode), lambda row: row.host)
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
-        for note in cell.current(schema.SystemMetadata):
-            if note.key in instances.USUAL_HARDWARE and note.value:
+        for note in cell.rows(schema.SystemMetadata):
+            if note.key in instances.USUAL_HARDWARE and note.value and not is_deleted(note):
                 self.hardware[note.instance_uuid][note.key] = note.value
         self.interfaces = grouped(cell.current(columns.Interface), lambda row: row.instance_uuid)
         self.flavor_names = {row.id: row.name for row in api.rows(schema.Flavor)}
@@ -197,8 +196,8 @@ class _Records:
         mapped = {device.volume_id: device for device in self.devices[row.uuid] if device.volume_id}
         yield Mismatch("volumes", " ".join(sorted(seen)), " ".join(sorted(mapped)))
         for volume in sorted(seen.keys() & mapped.keys()):
-            for what, runs, built in self._attachment(row, seen[volume], mapped[volume]):
-                yield Mismatch(f"{what} of volume {volume}", runs, built)
+            for each in self._attachment(row, seen[volume], mapped[volume]):
+                yield Mismatch(f"{each.what} of volume {volume}", each.runs, each.built)
 
     def _attachment(self, row: columns.Instance, fact: Fact, device: columns.BlockDevice) -> Iterator[Mismatch]:
         for what, built in (("device", device.device_name.removeprefix("/dev/")), ("bus", device.disk_bus)):

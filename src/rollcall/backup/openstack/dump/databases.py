@@ -1,7 +1,7 @@
 """The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from itertools import combinations
+from itertools import chain, combinations, repeat
 from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -30,11 +30,12 @@ R = TypeVar("R", bound=Record)
 D = TypeVar("D", bound=SoftDeleted)
 
 SIGNATURES = {service: kinds[0].table for service, kinds in OF_SERVICE.items()}
+_CURRENT = ("0", "")
 _WITHOUT_COPIES = "To leave out a copy, restore the dump into an empty server, and dump the other databases from there."
 
 
 def is_deleted(record: SoftDeleted) -> bool:
-    return record.deleted not in ("0", "")
+    return record.deleted not in _CURRENT
 
 
 def seems_limited(longest: set[str]) -> bool:
@@ -78,11 +79,16 @@ class Database:
         self.batches: dict[str, list[bytes]] = {}
 
     def rows(self, kind: type[R]) -> Iterator[R]:
-        for batch in self.batches.get(kind.table, ()):
-            yield from unpack(batch, kind)
+        return chain.from_iterable(map(unpack, self.batches.get(kind.table, ()), repeat(kind)))
 
     def current(self, kind: type[D]) -> Iterator[D]:
-        return (record for record in self.rows(kind) if not is_deleted(record))
+        return (record for record in self.rows(kind) if record.deleted in _CURRENT)
+
+    def with_values(self, kind: type[R], column: str, values: Collection[str]) -> Iterator[R]:
+        """Yields the rows that have one of these rare values. A batch that mentions none is not made into objects."""
+        for batch in self.batches.get(kind.table, ()):
+            if any(map(zstandard.decompress(batch).__contains__, map(str.encode, values))):
+                yield from (row for row in unpack(batch, kind) if getattr(row, column) in values)
 
     def column(self, kind: type[Record], name: str) -> Iterator[str]:
         return map(attrgetter(name), self.rows(kind))

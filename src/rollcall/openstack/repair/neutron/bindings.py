@@ -15,6 +15,7 @@ from rollcall.openstack.repair.work import MARK, Work
 
 UNBOUND = schema.Binding("", "", "unbound", "normal", "", "", "ACTIVE")
 _OF_SWITCH = ("datapath_type", "bridge_name", "ovs_create_tap")
+_OBJECTS = msgspec.json.Decoder(dict[str, object])
 DRIVERS = ("openvswitch", "ovn")
 
 
@@ -96,7 +97,7 @@ class Bindings:
 
     def _bind(self, row: schema.Port, fact: Fact, host: str) -> schema.Binding:
         old = self.of(row.id)
-        profile = msgspec.json.decode(old.profile or "{}", type=dict[str, object])
+        profile = _OBJECTS.decode(old.profile or "{}")
         was_moving = profile.pop("migrating_to", None) is not None or len(self._rows.get(row.id, ())) > 1
         new = replace(old, host=host, profile=json.dumps(profile) if profile else "")
         if self.is_bound_to(row.id, host):
@@ -135,5 +136,5 @@ class Bindings:
 
 
 def _trunk_bridge(binding: schema.Binding) -> str:
-    bridge = str(msgspec.json.decode(binding.vif_details or "{}", type=dict[str, object]).get("bridge_name"))
+    bridge = str(_OBJECTS.decode(binding.vif_details or "{}").get("bridge_name"))
     return bridge if bridge.startswith(understood.TRUNK_BRIDGE) else ""

@@ -42,6 +42,9 @@ class Subnet:
     is_stateless: bool = False  # Each address follows from a port's MAC, and none can be asked for.
     segment: str = ""  # Only on a routed network.
 
+    def __hash__(self) -> int:
+        return hash(self.id)  # A range's hash is slow.
+
     @property
     def space(self) -> str:
         return subnet_id(self.network, str(self.range))

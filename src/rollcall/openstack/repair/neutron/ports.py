@@ -2,7 +2,6 @@
 
 import re
 from collections import defaultdict
-from dataclasses import dataclass
 from itertools import chain, filterfalse
 from operator import attrgetter
 
@@ -24,8 +23,7 @@ from rollcall.openstack.repair.work import MARK, Doubt, Server, Topic, Work, der
 PROVISIONED = "rollcall:vm"  # The owner of a port whose VM Rollcall made.
 
 
-@dataclass(frozen=True, slots=True)
-class Plugged:
+class Plugged(msgspec.Struct, frozen=True):
     """A VM's port as it stands after the repair."""
 
     fact: Fact

@@ -11,6 +11,9 @@ from rollcall.backup.openstack.dump.databases import Database
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.work import Server, derived_id
 
+_SIZES = ("vcpus", "ram_mb", "root_gb", "ephemeral_gb", "swap_mb")
+_SHOWN = ("flavor", "flavor_id", "extra_specs", *_SIZES)
+
 
 @dataclass(frozen=True, slots=True)
 class Flavor:
@@ -46,6 +49,7 @@ class Flavors:
     def __init__(self, api: Database) -> None:
         self._by_name = {flavor.name: flavor for flavor in api.rows(schema.Flavor)}
         self._by_id = {flavor.id: flavor for flavor in self._by_name.values()}
+        self._by_domain: dict[tuple[str, ...], Flavor] = {}
         self._specs: dict[str, dict[str, str]] = defaultdict(dict)
         for spec in api.rows(schema.ExtraSpec):
             self._specs[spec.flavor_id][spec.key] = spec.value
@@ -67,10 +71,13 @@ class Flavors:
 
     def of(self, vm: Fact) -> Flavor:
         """As the domain has it. The dump's flavor adds what an older nova leaves out, if name and sizes agree."""
+        if (shown := tuple(map(vm.__getitem__, _SHOWN))) not in self._by_domain:
+            self._by_domain[shown] = self._as_shown(Fact(zip(_SHOWN, shown, strict=True)))
+        return self._by_domain[shown]
+
+    def _as_shown(self, vm: Fact) -> Flavor:
         name = vm["flavor"] or "recovered"
-        vcpus, memory, root, ephemeral, swap = sizes = [
-            int(vm[column] or 0) for column in ("vcpus", "ram_mb", "root_gb", "ephemeral_gb", "swap_mb")
-        ]
+        vcpus, memory, root, ephemeral, swap = sizes = [int(vm[column] or 0) for column in _SIZES]
         specs = msgspec.json.decode(vm["extra_specs"] or "{}", type=dict[str, str])
         row = self._by_name.get(name)
         row = row if row and vm["flavor_id"] in ("", row.flavorid) else None

@@ -4,6 +4,7 @@ import json
 import re
 from contextlib import suppress
 from datetime import datetime
+from functools import lru_cache
 
 import msgspec
 
@@ -45,13 +46,18 @@ class Disk(msgspec.Struct, frozen=True):
     base: str = ""  # The name of the file that it rests on.
 
 
-def disks(vm: Fact) -> list[Disk]:
-    return msgspec.json.decode(vm["disks"] or "[]", type=list[Disk])
+def disks(vm: Fact) -> tuple[Disk, ...]:
+    return _disks(vm["disks"])
+
+
+@lru_cache(maxsize=4)  # A VM's rules ask for them some ten times in a row.
+def _disks(text: str) -> tuple[Disk, ...]:
+    return msgspec.json.decode(text or "[]", type=tuple[Disk, ...])
 
 
 def has_local_root(vm: Fact) -> bool:
     """A VM on a volume names an image too, if its owner's request did."""
-    found = disks(vm) if vm["image"] else []
+    found = disks(vm) if vm["image"] else ()
     own = (disk for disk in found if not disk.volume and not _BESIDE_THE_ROOT.search(disk.source))
     return any(own) if any(disk.volume for disk in found) else bool(vm["image"])
 

@@ -26,8 +26,9 @@ class Locks:
     def __init__(self, work: Work, *, lock_all: bool) -> None:
         self.work = work
         self._locked_by = "owner" if lock_all else ""  # Of a VM that is in no doubt, and that the dump has unlocked.
-        notes = (row for cell in work.databases.all("nova") for row in cell.current(schema.SystemMetadata))
-        ours = [row for row in notes if row.key in (MARK, INEXACT, "locked_reason")]
+        cells, keys = work.databases.all("nova"), (MARK, INEXACT, "locked_reason")
+        notes = (row for cell in cells for row in cell.with_values(schema.SystemMetadata, "key", keys))
+        ours = [row for row in notes if not is_deleted(row)]
         self._locked: set[str] = set()  # By this repair.
         self._noted = {(row.instance_uuid, row.key) for row in ours}
         self._before = {row.instance_uuid: Before(*row.value.partition(" ")[::2]) for row in ours if row.key == MARK}

@@ -24,6 +24,7 @@ from rollcall.openstack.repair.work import Topic, Work
 
 Entry = dict[str, Any]
 
+_COPIES = msgspec.json.Decoder(list[Entry])
 _SHARES = 4  # Each copies most pages of the ports' objects, so more would take more memory than they save time.
 
 
@@ -37,7 +38,7 @@ def cache_rules(work: Work, ports: Ports) -> list[Callable[[Work], None]]:
 def _repair(ports: Ports, first: int | None, last: int | None, work: Work) -> None:
     copies = _Copies(work, ports)
     for cell, vm, dumped in islice(_dumped(work), first, last):
-        copies.repair(work.writer(cell), vm, msgspec.json.decode(dumped or "[]", type=list[Entry]))
+        copies.repair(work.writer(cell), vm, _COPIES.decode(dumped or "[]"))
 
 
 def _dumped(work: Work) -> Iterator[tuple[Database, str, str]]:
@@ -54,6 +55,7 @@ def _dumped(work: Work) -> Iterator[tuple[Database, str, str]]:
 class _Copies:
     def __init__(self, work: Work, ports: Ports) -> None:
         self.work, self.ports = work, ports
+        self._alike: dict[Subnet, Entry] = {}  # What all of a subnet's ports are told.
         if work.northbound:
             leading = {(each.port, each.inside, each.address) for each in work.northbound.floating_ips.values()}
         else:
@@ -118,16 +120,22 @@ class _Copies:
         return novas_own | old | neutrons
 
     def _subnets(self, port: str) -> list[Entry]:
-        held = self.ports.addresses.of_port.get(port, ())
-        return [self._subnet(port, subnet, [ip for at, ip in held if at == subnet]) for subnet in dict(held)]
+        held: dict[Subnet, list[str]] = {}
+        for subnet, ip in self.ports.addresses.of_port.get(port, ()):
+            held.setdefault(subnet, []).append(ip)
+        return [self._subnet(port, subnet, ips) for subnet, ips in held.items()]
 
     def _subnet(self, port: str, subnet: Subnet, ips: list[str]) -> Entry:
-        """nova tells the guest from this, in its metadata, whether to use DHCP, and else its DNS servers and routes."""
-
         def fixed(ip: str) -> Entry:
             floating = [_address(each, "floating") for each in self._floating.get((port, ip), ())]
             return _address(ip, "fixed") | {"floating_ips": floating}
 
+        if subnet not in self._alike:
+            self._alike[subnet] = self._without_addresses(subnet)
+        return self._alike[subnet] | {"ips": list(map(fixed, ips))}
+
+    def _without_addresses(self, subnet: Subnet) -> Entry:
+        """nova tells the guest from this, in its metadata, whether to use DHCP, and else its DNS servers and routes."""
         settings = self.ports.networks.settings[subnet.id]
         meta: Entry = {"enable_dhcp": settings.has_dhcp}
         if settings.ipv6_mode:
@@ -139,7 +147,7 @@ class _Copies:
             "cidr": str(subnet.range),
             "version": subnet.range.version,
             "gateway": _address(subnet.gateway, "gateway") if subnet.gateway else None,
-            "ips": list(map(fixed, ips)),
+            "ips": [],
             "dns": [_address(ip, "dns") for ip in settings.dns],
             "routes": [
                 {"cidr": cidr, "gateway": _address(hop, "gateway"), "interface": None, "meta": {}}

@@ -58,7 +58,7 @@ def is_described(vm: Fact) -> bool:
 
 def named(vm: Fact) -> dict[str, str]:
     """Those that its domain names, but for lists: nova writes those in a form that it does not read."""
-    listed = msgspec.json.decode(vm["image_properties"] or "{}", type=dict[str, str])
+    listed = msgspec.json.decode(text, type=dict[str, str]) if (text := vm["image_properties"]) else {}
     return {f"image_{key}": value for key, value in listed.items() if value and value[0] not in "[{"}
 
 

@@ -23,13 +23,12 @@ class OvnNetworks(Networks):
         super().__init__(work, revision)
         self.running, self.recorded = running, recorded
         self._numbers = count(1)  # OVN numbers its tunnels itself, so neutron's number only has to be unused.
-        self._held: dict[tuple[str, str], dict[str, str]] = defaultdict(dict)  # By network and range, then by port.
-        self._owners = {}  # A network's metadata port has its project.
-        for port, wired in running.ports.items():
-            for address in wired.addresses:
-                self._held[wired.network, range_of(address)][port] = address.partition("/")[0]
-            if running.about[port].owner == wiring.METADATA:
-                self._owners[wired.network] = running.about[port].project
+        self._held = running.held
+        self._owners = {  # A network's metadata port has its project.
+            wired.network: about.project
+            for port, wired in running.ports.items()
+            if (about := running.about[port]).owner == wiring.METADATA
+        }
         self._default_dns = ovn.default_dns(work)
 
     def repair(self) -> None:
