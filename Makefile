@@ -8,7 +8,7 @@ ONLY ?=
 # Tests start thousands of processes, and each would compile the source again.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: drill drill-panel test lint test-real test-releases test-harms test-nautobot test-benchmarks
+.PHONY: drill drill-panel test lint test-real test-releases test-harms test-nautobot test-benchmarks test-playbook
 
 drill: .venv/installed
 	$(BIN)/rollcall drill --out out/drill
@@ -37,6 +37,11 @@ test-harms: .venv/installed-dev
 test-benchmarks: .venv/installed-dev
 	tests/real/install.sh
 	ROLLCALL_ALL_BENCHMARKS=1 $(BIN)/pytest -v --durations 0 tests/benchmarks
+
+# It needs ansible-core and prometheus installed.
+test-playbook: .venv/installed-dev
+	rm -rf out/wheels && $(BIN)/pip wheel --quiet --wheel-dir out/wheels .
+	ROLLCALL_WHEELS=$(CURDIR)/out/wheels tests/real/run.sh tests/real/deploy/test_playbook.py
 
 # It needs PostgreSQL and Redis installed. The first run takes ten minutes more, for Nautobot's migrations.
 test-nautobot: .venv/installed-dev

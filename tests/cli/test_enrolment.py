@@ -161,3 +161,20 @@ def test_a_revoked_server_stays_revoked_under_a_new_signing_key(replicas, cli, t
     (credentials / "operator.pub").write_text(pki.Authority.create().operator_public)
     assert not Revocations(credentials).learn([sign(Revocation(["cd"]), authority.operator_key)])
     assert Revocations(credentials).serials == {"ab"}
+
+
+def test_a_colleagues_certificates_are_listed_and_revoked_by_name(replicas, cli):
+    def listed(name):
+        return [each for each in json.loads(cli("enroll clients --json").out) if each["name"] == name]
+
+    for line in ("ana --out short --days 2", "ana --out long", "bo --out other"):
+        assert cli(f"enroll client {line} --role read").code == 0
+    short, long = listed("ana")
+    assert abs(short["expires_at"] - time.time() - 2 * 86_400) < 3600 < long["expires_at"] - short["expires_at"]
+    assert short["serial"] == pki.identity(pki.load_certificate(Path("short/credentials/cert.pem"))).serial
+
+    assert cli("revoke --name ana --name anna").code == 2 and not replicas.got("decide")
+    assert cli("revoke --name ana").code == 0
+    assert replicas.got("decide")[0][0].what.serials == [short["serial"], long["serial"]]
+    assert [each["revoked"] for each in listed("ana") + listed("bo")] == [True, True, False]
+    assert cli("enroll clients").out.count("revoked") == 2

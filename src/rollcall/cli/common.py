@@ -45,6 +45,9 @@ ConfigOption = Annotated[
     Path | None,
     typer.Option("--config", "-c", envvar="ROLLCALL_CONFIG", metavar="FILE", help="The client's config file."),
 ]
+SiteOption = Annotated[
+    Path, typer.Option("--site", envvar="ROLLCALL_SITE", metavar="DIR", help="The folder that `init` wrote.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 WhyOption = Annotated[str, typer.Option("--why", metavar="TEXT", help="Your reason, for the audit log.")]
 UncheckedOption = Annotated[

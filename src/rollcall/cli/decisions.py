@@ -12,10 +12,12 @@ import msgspec
 import typer
 
 from rollcall.cli.common import (
+    DEFAULT_SITE,
     ConfigOption,
     ExactIdsOption,
     Exit,
     JsonOption,
+    SiteOption,
     UncheckedOption,
     WhyOption,
     connect,
@@ -310,6 +312,10 @@ def revoke(
     tokens: Annotated[
         list[Path] | None, typer.Option("--token", metavar="FILE", help="A join token or a bundle. Repeatable.")
     ] = None,
+    names: Annotated[
+        list[str] | None, typer.Option("--name", help="Every certificate of this client's, by the site's record.")
+    ] = None,
+    site: SiteOption = DEFAULT_SITE,
     keep_agents: Annotated[
         bool, typer.Option("--keep-agents", help="Spare the certificates that these tokens have enrolled.")
     ] = False,
@@ -320,18 +326,23 @@ def revoke(
 ) -> None:
     """Refuse certificates, or join tokens and all that they enrolled, on open connections too. It cannot be undone."""
     from rollcall.client.rebuild import operator_key
-    from rollcall.common.net import pki
+    from rollcall.common.net import issued, pki
 
+    record = issued.Record(site / "authority")
+    of_names = [each for each in record.all() if each.name in names] if names else []
+    if unknown := sorted(set(names or ()) - {each.name for each in of_names}):
+        message = f"{site} has no record of a client named {unknown[0]!r}. Nothing was revoked."
+        raise BadInput(message, evidence=[issued.ONLY_NEWER], next_step="See `rollcall enroll clients`.")
     bare = [*map(canonical_serial, serials or ())]  # Any of these may be a server's.
     holders = [pki.identity(pki.load_certificate(path)) for path in certificates or ()]
     tickets = [*map(_ticket, tokens or ())]
     of_tokens = [ticket.serial for ticket in tickets]
     suspects = sorted({host for ticket in tickets if not (keep_agents or ticket.is_traced) for host in ticket.hosts})
     families = [] if keep_agents else [*map(family_of_token, of_tokens), *untraced(suspects)]
-    named = bare + [holder.serial for holder in holders] + of_tokens + families
+    named = bare + [holder.serial for holder in holders] + [each.serial for each in of_names] + of_tokens + families
     servers = bare + [holder.serial for holder in holders if holder.role in ("replica", "gateway")]
     if not named:
-        raise BadInput("name at least one serial, --cert or --token")
+        raise BadInput("name at least one serial, --name, --cert or --token")
     client = connect(config)
     if pki.identity(pki.load_certificate(client.config.credentials / "cert.pem")).serial in named:
         next_step = "Make another with `rollcall enroll client`, and revoke this one with that."
@@ -342,6 +353,10 @@ def revoke(
     if (servers or families) and client.config.operator_key:  # By it, a new bundle knows whom to enrol again.
         signed = sign(Revocation(sorted({*servers, *families})), operator_key(client.config))
     _decide(client, requests.Revoke(serials=named, signed=signed), why, json)
+    with suppress(OSError):  # The site's folder may be elsewhere, or another's.
+        record.note_revoked(named)
+    if names:
+        typer.echo(issued.ONLY_NEWER, err=True)
     if signed:
         client.revocations.learn([signed])
     elif servers:

@@ -1,5 +1,6 @@
 """Issuing credentials. All but `join` run beside the site's authority/ folder, and need no network."""
 
+import math
 import shlex
 import socket
 import time
@@ -8,16 +9,14 @@ from typing import Annotated, Literal
 
 import typer
 
-from rollcall.cli.common import DEFAULT_SITE, JsonOption, print_json, say
-from rollcall.common.net import pki, succession
+from rollcall.cli.common import DEFAULT_SITE, JsonOption, SiteOption, print_json, print_table, say
+from rollcall.common.display import clock
+from rollcall.common.net import issued, pki, succession
 from rollcall.model.errors import BadInput
 from rollcall.replica.server.layout import Site, require_empty
 
 app = typer.Typer(help="Give credentials to agents, clients, gateways and replacement replicas.")
 
-SiteOption = Annotated[
-    Path, typer.Option("--site", envvar="ROLLCALL_SITE", metavar="DIR", help="The folder that `init` wrote.")
-]
 Out = Annotated[Path, typer.Option("--out", metavar="DIR", help="The folder to write.")]
 Hosts = Annotated[list[str] | None, typer.Option("--host", metavar="HOST", help="A host. Repeatable.")]
 Roster = Annotated[Path | None, typer.Option(metavar="FILE", help="A hosts.csv: every host in it.")]
@@ -174,14 +173,34 @@ def client(
     signing_key: Annotated[
         bool, typer.Option("--signing-key", help="Add the operator's key, for every command that signs.")
     ] = False,
+    days: Annotated[
+        float, typer.Option(min=0.01, max=pki.CERTIFICATE_DAYS, help="How long its certificate lasts.")
+    ] = pki.CERTIFICATE_DAYS,
     site: SiteOption = DEFAULT_SITE,
     json: JsonOption = False,
 ) -> None:
     """Write the folder of a person or program that uses the API."""
     if signing_key and role != "operate":
         raise BadInput("only the role operate may have the signing key")
+    if math.isnan(days):
+        raise BadInput("--days takes a number")
     require_empty(out)
-    _report(Site.load(site).write_client(out, role, name, signs=signing_key), json)
+    _report(Site.load(site).write_client(out, role, name, signs=signing_key, days=days), json)
+
+
+@app.command()
+def clients(site: SiteOption = DEFAULT_SITE, json: JsonOption = False) -> None:
+    """List the certificates that this site has given to people and programs."""
+    found = issued.Record(Site.load(site).directory / "authority").all()
+    if json:
+        return print_json(found)
+
+    def state(each: issued.Issued) -> str:
+        return "revoked" if each.revoked else "expired" if each.expires_at < time.time() else ""
+
+    rows = ([each.name, each.role, clock(each.expires_at), each.serial, state(each)] for each in found)
+    print_table(["name", "role", "until", "serial", "state"], rows)
+    return say(issued.ONLY_NEWER, stderr=True)
 
 
 @app.command()

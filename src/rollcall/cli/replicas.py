@@ -9,8 +9,17 @@ from typing import Annotated
 import msgspec
 import typer
 
-from rollcall.cli.common import DEFAULT_SITE, ConfigOption, JsonOption, connect, print_json, print_table, say
-from rollcall.cli.enroll import BindOption, GatewayCountOption, SiteOption
+from rollcall.cli.common import (
+    DEFAULT_SITE,
+    ConfigOption,
+    JsonOption,
+    SiteOption,
+    connect,
+    print_json,
+    print_table,
+    say,
+)
+from rollcall.cli.enroll import BindOption, GatewayCountOption
 from rollcall.client import Client
 from rollcall.model.errors import BadInput, Unavailable
 from rollcall.model.replicas import Addresses, Members

@@ -64,6 +64,10 @@ class Node:
         self.run("hostname", self.name)
         # If a daemon's connection takes the port that libvirt has just chosen, QEMU listens on IPv6 alone.
         self.run("sysctl", f"net.ipv4.ip_local_reserved_ports={MIGRATION_PORTS[0]}-{MIGRATION_PORTS[-1]}")
+        self._join_the_bridge()
+        return self
+
+    def _join_the_bridge(self):
         _run(["ip", "link", "add", self.name, "type", "veth", "peer", "name", "eth0", "netns", self._init.pid])
         _run(["ip", "link", "set", self.name, "master", "lab", "up"])
         self.run("ip", "address", "add", f"{self.address}/24", "dev", "eth0")
@@ -71,7 +75,6 @@ class Node:
         self.run("ip", "link", "set", "eth0", "up")
         with (lab_folder() / "hosts").open("a") as hosts:
             hosts.write(f"{self.address} {self.name}\n")
-        return self
 
     def halt(self):
         """End everything on the node at once. Its name and number can then be used again."""

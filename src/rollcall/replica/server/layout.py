@@ -1,6 +1,6 @@
 """What `rollcall init` writes, and the folders that `rollcall enroll` adds.
 
-SITE/authority/       the CA keys, the operator's key and the changes of members: keep it off the replicas
+SITE/authority/       the keys, the changes of members and the clients' certificates: keep it off the replicas
 SITE/replica-N/       server.toml, credentials/ and data/: move it to that replica's machine
 SITE/clients/ROLE/    client.toml and credentials/; for `operate` also operator.key
 """
@@ -18,7 +18,7 @@ import msgspec
 
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
-from rollcall.common.net import lasting_documents, pki, succession
+from rollcall.common.net import issued, lasting_documents, pki, succession
 from rollcall.common.net.directory import Directory
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
@@ -68,8 +68,8 @@ class Site:
         heard = [each for folder in folders for each in Revocations(folder).documents]
         return list(dict.fromkeys(heard + succession.latest(self.directory / "authority")))
 
-    def _issue(self, folder: Path, role: str, name: str) -> None:
-        self.authority.issue(folder / "credentials", role, name)
+    def _issue(self, folder: Path, role: str, name: str, days: float = pki.CERTIFICATE_DAYS) -> None:
+        self.authority.issue(folder / "credentials", role, name, days=days)
         Revocations(folder / "credentials").learn(self.revocations, checked=True)
 
     @property
@@ -152,9 +152,12 @@ class Site:
             split_address(address)
         return list(named) or [replica.agents for replica in self.members.values() if replica.agents]
 
-    def write_client(self, folder: Path, role: str, name: str, *, signs: bool = False) -> Path:
+    def write_client(
+        self, folder: Path, role: str, name: str, *, signs: bool = False, days: float = pki.CERTIFICATE_DAYS
+    ) -> Path:
         """With `signs`, the client gets a copy of the operator's key."""
-        self._issue(folder, role, name)
+        self._issue(folder, role, name, days)
+        issued.Record(self.directory / "authority").add(folder / "credentials")
         client = ClientConfig(servers=[replica.api for replica in self.members.values()])
         if signs:
             client.operator_key = Path("operator.key")
