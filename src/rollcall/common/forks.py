@@ -5,6 +5,8 @@ thread and no open file, so its work must take no lock that another thread may h
 """
 
 import gc
+import io
+import mmap
 import os
 import pickle
 import signal
@@ -12,7 +14,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Generic, NoReturn, TypeVar
 
 from rollcall.model.errors import RollcallError
@@ -30,7 +32,7 @@ class Fork(Generic[T]):
 
     def __init__(self, function: Callable[[], T]) -> None:
         # In memory, and not a pipe: the copy can then end, and give back its pages, before anyone asks for its result.
-        self._outcome = open(os.memfd_create("rollcall-fork"), "w+b")  # noqa: SIM115
+        self._outcome = io.FileIO(os.memfd_create("rollcall-fork"), "r+")
         parent, self._pid = os.getpid(), os.fork()
         if not self._pid:
             self._live(function, parent)
@@ -40,8 +42,9 @@ class Fork(Generic[T]):
         try:
             gc.disable()  # A collection would write to every page.
             own = self._outcome.fileno()
-            os.closerange(3, own)  # Or the reader of a pipe would not see its end.
-            os.closerange(own + 1, os.sysconf("SC_OPEN_MAX"))
+            for number in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, own}:
+                with suppress(OSError):  # One was the listing's.
+                    os.close(number)  # Or the reader of a pipe would not see its end.
             threading.Thread(target=_end_with, args=[parent], daemon=True).start()
             outcome: tuple[T | None, Exception | None]
             try:
@@ -49,8 +52,8 @@ class Fork(Generic[T]):
             except Exception as error:
                 error.add_note("".join(traceback.format_tb(error.__traceback__)))
                 outcome = None, error
-            pickle.dump(outcome, self._outcome, pickle.HIGHEST_PROTOCOL)
-            self._outcome.flush()
+            with io.BufferedWriter(self._outcome) as file:
+                pickle.dump(outcome, file, pickle.HIGHEST_PROTOCOL)
             status = 0
         finally:
             os._exit(status)
@@ -61,9 +64,9 @@ class Fork(Generic[T]):
             if status := self._wait():
                 message = f"a process that was doing part of the work ended with status {status}"
                 raise RollcallError(message, next_step="Check for a shortage of memory, and run it again.")
-            self._outcome.seek(0)
             value: T
-            value, error = pickle.load(self._outcome)
+            with mmap.mmap(self._outcome.fileno(), 0) as outcome:
+                value, error = pickle.loads(outcome)
         if error:
             raise error
         return value

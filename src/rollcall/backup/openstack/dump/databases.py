@@ -1,6 +1,7 @@
 """The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import chain, combinations, repeat
 from operator import attrgetter
 from pathlib import Path
@@ -123,7 +124,7 @@ class Databases:
         for database in self._all:
             _refuse_gaps(database, wanted.keys())
 
-    @property
+    @cached_property
     def size(self) -> int:
         """Return the bytes that the rows take at rest."""
         return sum(len(batch) for each in self._all for batches in each.batches.values() for batch in batches)

@@ -55,9 +55,10 @@ class Shares:
             if row.port_id in projects:
                 self._users[row.security_group_id, SHARED].add(projects[row.port_id])
         if running := work.northbound:
-            for port, wired in running.ports.items():
-                for used in (wired.network, *wired.groups):
-                    self._users[used, SHARED].add(running.about[port].project)
+            uses = {(wired.network, wired.groups, running.about[port].project) for port, wired in running.ports.items()}
+            for network, groups, project in uses:
+                for used in (network, *groups):
+                    self._users[used, SHARED].add(project)
 
     def _find_routers(self) -> None:
         """Without OVN, `compare_routers` names a router whose gateway is not as in the dump."""
