@@ -56,6 +56,14 @@ It costs a listening port on that agent, which admits whom OVN's own certificate
 `benchmarks/relay.py 4000` starts a relay and 4,000 readers together, on 300,000 ports. In one run over plain TCP, at a load average above 100 on 32 cores, all were sure after 49 s, and every answer was right.
 None of 40,000 later scans was unsure. The server used 13 s of CPU, and the relay 31 s and 643 MiB. The readers were threads, and the relay's process read no northbound database meanwhile.
 
+## The relay's own process
+
+At Larkspur's size the `ovn` agent was the last host to report, by 36 s, and had used 136 CPU s. Its relay was a thread, so it and the reading of the northbound database shared one interpreter.
+In a profile at a tenth the relay had 1.7 of 9.3 s, besides its part of the 2.4 s in which both decode replies. It is now a child process. The gain was not timed by itself.
+
+The agent opens the port, so a wrong setting still makes it blind with the reason. The child ends with its input, and each scan starts it again if it has died. Meanwhile hypervisors are unsure, as when any relay is away.
+It is a new interpreter and no fork, since another of the agent's threads may hold one of OpenSSL's locks.
+
 ## An `exec` source with a million bindings
 
 Before, every scan parsed and compared every row. It was still blind after 66 s, each scan being over the limit. Now unchanged

@@ -50,6 +50,8 @@ Arrow's gzip was hardly faster than Python's: 0.45 s against 0.51 at a tenth.
 
 ## What stands in the way
 
+[Later work](repair-side-by-side.md) has spread some of this over several cores.
+
 One thread still builds objects for every VM, port and address, and runs the rules on each, though only about one in seven differs. That is 50 s or more, and over 6 GiB.
 Skipping the others by comparing columns needs a second statement of when each rule does nothing, and was not tried. Before it come 20 s in which one process unpacks the dump and cuts it apart.
 In MariaDB the rest is mostly the rows themselves, on the one thread of one transaction: an address costs 95 µs, with four indexes and three foreign keys.
