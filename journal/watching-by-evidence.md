@@ -57,6 +57,11 @@ Dropping the rule also dropped the only sign that the control plane had started,
 **Empty hypervisors** are those with no guest, no port, and no VM in nova's database. Their forecast still matters, since on shared storage they can erase another host's folders.
 Under a script they are watched like any other: nothing says that its daemon would not make a VM from a wrong record.
 
+## The records
+
+The export, the changes and the customers' reports took 8.8 s at a tenth of Larkspur, and nothing could start until they were written. With a repair nobody waits for them, so they are now written beside the release.
+They are read from the store at once, before a control plane could have started. A file in the folder says that they are due, for a command that is killed.
+
 ## neutron's agents
 
 The tester proposed to wait for the old flow cookie to go, which needs a new report from each hypervisor. The database has a simpler sign.

@@ -72,6 +72,14 @@ def test_the_same_options_again_only_follow_it(desk):
     assert desk.command("--backup=right", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
 
 
+def test_records_that_a_killed_command_had_put_off_are_written_by_the_next(desk, tmp_path, monkeypatch):
+    desk.hand_back(stay=True)
+    command.handback_records.put_off(tmp_path)
+    monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.progress)  # They are made from the desk meanwhile.
+    desk.command()
+    assert (tmp_path / "changes.jsonl").exists() and not command.handback_records.are_due(tmp_path)
+
+
 def test_a_release_with_a_script_needs_it_again_and_a_cancel_puts_its_hosts_back(desk, tmp_path):
     (script := tmp_path / "plane").write_text(f"#!/bin/sh\ncat >{tmp_path}/$1\n")
     script.chmod(0o700)

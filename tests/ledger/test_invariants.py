@@ -48,7 +48,7 @@ def forget_a_plan(state):
 
 
 def release_while_open(state):
-    state.handback.release = Release(Signed(b"", b""), 0, [], 0, batch=Batch(["a"], 1, 0))
+    state.handback.release = Release(Signed(b"", b""), 0, [], 0, batches={"": Batch(["a"], 1, 0)})
 
 
 FLAWS = {

@@ -1,17 +1,15 @@
 """`rollcall handback`."""
 
 import math
-import sys
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
-from rollcall.cli import compare, control_plane, differences
+from rollcall.cli import compare, control_plane, differences, handback_records
 from rollcall.cli.backup import DefaultsFileOption
 from rollcall.cli.common import (
     ConfigOption,
@@ -113,7 +111,7 @@ def handback(
         stands_by = was_open and not progress.in_incident
         if reloaded and was_open:  # A refusal must not have closed provisioning, or fenced every host anew.
             _gate(client, progress, reloaded, accepted, findings, json)
-        progress = _close_and_export(client, out, why, show, repair)
+        progress = _close_and_export(client, out, why, show, repair, bool(repair and plane))
         matched_at = progress.index
         if repair:  # Again, now that nothing more can be granted.
             matched_at = verdict_of(client, repair).matched_at
@@ -147,8 +145,10 @@ def handback(
             ),
         )
         say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
+    is_due = handback_records.are_due(out) and progress.in_incident
+    records = partial(handback_records.write, client, out, repair) if is_due else lambda: None
     with control_plane.attending_its_start(plane, client) as finish:
-        progress = _follow(client, plane, show)
+        progress = _follow(client, plane, show, records)
         if progress.stage == "released" or not progress.in_incident:
             finish()
     if progress.stop:
@@ -172,17 +172,25 @@ def _cancel(client: Client, why: str, choose: Callable[[], ControlPlane | None])
         client.decide(requests.Reopen(), why)
 
 
-def _follow(client: Client, plane: ControlPlane | None, show: procedure.OnProgress) -> HandBack:
-    """Waits for the release's end, and meanwhile speaks for the control plane."""
-    with ThreadPoolExecutor(LOOKS_AT_ONCE) as pool:
+def _follow(
+    client: Client, plane: ControlPlane | None, show: procedure.OnProgress, records: Callable[[], None]
+) -> HandBack:
+    """Waits for the release's end, and meanwhile speaks for the control plane and writes the records."""
+    with ThreadPoolExecutor(LOOKS_AT_ONCE + 1) as pool:
+        written = pool.submit(records)
         liaison = plane and Liaison(client, plane, pool, partial(say, stderr=True))
 
         def attend(progress: HandBack) -> None:
             show(progress)
+            # The return to standby, which ends what they are made from, waits for the last hosts to be put back.
+            if written.done() or (progress.released and not progress.batch):
+                written.result()
             if liaison and progress.duties:
                 liaison.serve(progress.duties)
 
-        return procedure.wait(client, lambda each: each.stage != "releasing", math.inf, attend)
+        progress = procedure.wait(client, lambda each: each.stage != "releasing", math.inf, attend)
+        written.result()
+        return progress
 
 
 def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -> bool:
@@ -207,60 +215,20 @@ def _check_terms(signed: Terms, asked: Terms) -> None:
         )
 
 
-def _close_and_export(client: Client, out: Path, why: str, show: procedure.OnProgress, repair: Path | None) -> HandBack:
-    """Once more if a silent host has come back meanwhile, and may have finished a VM."""
+def _close_and_export(
+    client: Client, out: Path, why: str, show: procedure.OnProgress, repair: Path | None, may_wait: bool
+) -> HandBack:
+    """Once more if a silent host has come back meanwhile, and may have finished a VM.
+
+    If the records `may_wait`, they do: at Larkspur's size they would delay the control plane's start by a minute."""
     while (progress := procedure.close(client, why, show=show)).in_incident and progress.stage == "closed":
-        _write_records(client, out, repair)
+        if may_wait and not progress.unsettled:
+            handback_records.put_off(out)
+            break
+        handback_records.write(client, out, repair)
         if client.handback().unsettled == progress.unsettled:
             break
     return progress
-
-
-def _write_records(client: Client, out: Path, repair: Path | None) -> None:
-    """Now, since standby's next backup takes the place of the incident's."""
-    from rollcall.backup.withheld import LISTED, read_withheld
-    from rollcall.cli.recovery_report import customers
-    from rollcall.export.archive import unpack
-    from rollcall.export.staging import staged_file
-    from rollcall.replica.queries import accounts, diff
-
-    _put_earlier_records_aside(out, client.status(allow_stale=False).generation)
-    unpack(client.export(), out / "export")
-    copy = compare.copy_of_the_ledger(client)
-    changes, told = diff.diff(copy, "", sys.maxsize).differences, accounts.accounts(copy)
-    with staged_file(out / "changes.jsonl", b'{"kind":') as staged:
-        staged.write_bytes(msgspec.json.Encoder().encode_lines(changes))
-    customers.write_all(told, out / "customers", read_withheld(repair) if repair and (repair / LISTED).exists() else {})
-    say(
-        f"Wrote {out}: the export, {len(changes):,} changes and {len(told.accounts):,} customers' reports.", stderr=True
-    )
-
-
-class _Manifest(msgspec.Struct):
-    generation: int
-
-
-def generation_of(out: Path) -> int | None:
-    """Returns the generation of the export in a hand-back's folder, if it has one."""
-    try:
-        return msgspec.json.decode((out / "export" / "manifest.json").read_bytes(), type=_Manifest).generation
-    except (OSError, msgspec.DecodeError):
-        return None
-
-
-def _put_earlier_records_aside(out: Path, generation: int) -> None:
-    """The store no longer has what another incident's say. The export moves last, since it dates the rest."""
-    if (earlier := generation_of(out)) in (None, generation):
-        return
-    aside = out / f"generation-{earlier}"
-    try:
-        aside.mkdir(exist_ok=True)
-        for name in ("customers", "changes.jsonl", "export"):
-            if (out / name).exists():
-                (out / name).rename(aside / name)
-    except OSError as error:
-        raise BadInput(f"cannot move the earlier records to {aside}: {error}", code="write-failed") from error
-    say(f"Moved the records of an earlier hand-back to {aside}.", stderr=True)
 
 
 def verdict_of(client: Client, repair: Path) -> "Verdict":

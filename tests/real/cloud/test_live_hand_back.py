@@ -109,6 +109,7 @@ def test_a_wrong_record_stops_it_in_the_first_batch_of_hypervisors(cloud, scene,
     with pytest.raises(CommandFailed, match=f"hv1: vm {victim}: power running -> stopped"):
         operator.hand_back("--watch=20", repair=repair, meanwhile=start_and_use)
     assert victim not in explained(operator)
+    assert {path.name for path in (operator.folder / "handback").iterdir()} == {"export", "changes.jsonl", "customers"}
     assert processes(cloud.hypervisors["hv2"]) == before and disabled(cloud) == {"hv1", "hv2"}
     cloud.database.execute(
         f"UPDATE nova.instances SET task_state = NULL WHERE uuid = '{victim}';"

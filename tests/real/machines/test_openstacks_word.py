@@ -192,6 +192,23 @@ def test_a_routers_new_port_excuses_a_subnet_and_its_gateway_but_no_other_addres
     assert [is_excused(plane, *each, change="created") for each in things] == [True, True, False]
 
 
+def test_a_subnets_last_port_takes_its_gateway_along_and_no_earlier_one_does(server, plane):
+    ports = server.select(["id", "network_id"], "neutron.ports WHERE device_owner NOT LIKE 'network:%'")
+    own = [port for port, network in ports if network == ports[0][1]]
+    for port in own:
+        assert not is_excused(plane, "subnets", {"network": ports[0][1]}, fields=["gateways"])
+        run(server, f"UPDATE neutron.ports SET device_owner = 'network:gone' WHERE id = '{port}'")
+    assert len(own) > 1 and is_excused(plane, "subnets", {"network": ports[0][1]}, fields=["gateways"])
+    run(server, "UPDATE neutron.ports SET device_owner = 'compute:nova' WHERE device_owner = 'network:gone'")
+
+
+def test_a_new_card_may_bring_a_vms_new_name_but_no_new_size(server, plane):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
+    run(server, ACTED("'attach_interface', 'ana', UTC_TIMESTAMP()").format(vm=vm))
+    row = {"vm": vm, "power": "running"}
+    assert [is_excused(plane, "vms", row, fields=[each], vms=[vm]) for each in ("name", "vcpus")] == [True, False]
+
+
 def test_a_record_that_agrees_excuses_only_a_host_that_is_still_held(server, plane):
     (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'stopped'")
     about = "vms", {"vm": vm, "power": "stopped"}

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Protocol
 
 from rollcall.backup.verdict import Verdict
-from rollcall.cli import handback
+from rollcall.cli import handback, handback_records
 from rollcall.cli.common import say
 from rollcall.cli.export import how_to_apply
 from rollcall.cli.recover.operator import Answers, Commands, Word
@@ -62,7 +62,9 @@ class Tables:
 
     def is_written(self) -> bool:
         progress = self.client.handback()
-        is_here = handback.generation_of(handback.DEFAULT_OUT) == self.client.status(allow_stale=False).generation
+        is_here = (
+            handback_records.generation_of(handback.DEFAULT_OUT) == self.client.status(allow_stale=False).generation
+        )
         return progress.stage == "closed" and is_here
 
     def write(self) -> None:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from rollcall.openstack.live.databases import LiveDatabases, among
 
-Family = Literal["port", "rules", "address", "member", "network", "mentions", "routers", "volume"]
+Family = Literal["port", "rules", "address", "member", "network", "mentions", "routers", "use", "volume"]
 
 
 class _Part(NamedTuple):
@@ -48,6 +48,10 @@ _PAIRS = (
     " LEFT JOIN ipallocations h ON h.ip_address = a.ip_address AND h.network_id = p.network_id"
 )
 _ROUTERS_PORTS = "routerports r JOIN ports p ON p.id = r.port_id"
+_USERS = (
+    "SELECT 1 FROM ipallocations a JOIN ports p ON p.id = a.port_id"
+    " WHERE a.subnet_id = s.id AND p.device_owner NOT LIKE 'network:%'"
+)
 _IS_GONE = "(deleted OR status IN ('deleting', 'deleted', 'error_deleting'))"
 _PARTS: dict[Family, list[_Part]] = {
     "port": [
@@ -108,6 +112,7 @@ _PARTS: dict[Family, list[_Part]] = {
         ),
     ],
     "routers": [_Part("p.network_id", "p.id", _ROUTERS_PORTS)],
+    "use": [_Part("s.network_id", "s.id", f"(SELECT * FROM subnets s WHERE EXISTS ({_USERS})) s")],
     "volume": [
         _Part("id", f"size, {_IS_GONE}, status = 'extending', multiattach", "volumes"),
         _Part("volume_id", f"id, {_IS_GONE}", "snapshots"),

@@ -127,6 +127,8 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     own: list[_Record] = [("port", ("", row["port"]))] if "port" in row else []
     # OVN knows a subnet with no DHCP, and its gateway, only by a router's port.
     routers: list[_Record] = [("routers", ("", network))]
+    # It knows the gateway and options of any other only while a customer's port is on it.
+    whole: list[_Record] = [("network", ("", network)), ("use", ("", network))]
     if question.table == "ports":
         if question.change != "changed" or fields - _OF_RULES:
             yield own + [("network", ("", network))] * ("vm" not in row or fields - _OF_RULES == _OF_NETWORKS)
@@ -135,10 +137,10 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
         for address in question.members:
             yield [("rules", ("", row["port"])), ("member", ("", address))]
     elif question.table == "ips":
-        yield [*own, ("address", (network, row["ip"])), ("network", ("", network)), *routers * ("port" not in row)]
+        yield [*own, ("address", (network, row["ip"])), *(whole[:1] if "port" in row else whole + routers)]
     elif question.table == "subnets":
         mentions: list[_Record] = [("mentions", ("", network))]
         is_only_kept = question.change == "changed" and all(first_part(name) == "kept_back" for name in fields)
-        yield [("network", ("", network)), *mentions * is_only_kept, *routers * (is_only_kept or not fields)]
+        yield [*whole, *mentions * is_only_kept, *routers * (is_only_kept or not fields)]
     elif question.table in ("volumes", "exports"):
         yield [("volume", ("", row["volume"]))]

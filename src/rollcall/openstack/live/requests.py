@@ -103,5 +103,6 @@ def explains(action: str, question: Question) -> bool:
     if question.change != "changed":
         return "stopped" in powers and table in ("exports", "ips")
     if table == "vms" and (powers or action in _DEVICES | _CARDS):
+        columns -= {"name", "project"} if action in _CARDS else set()  # nova writes the domain's metadata anew.
         return not columns or (columns == {"power"} and question.row["power"] in powers)
     return "stopped" in powers and not columns
