@@ -81,7 +81,7 @@ def family(node, *programs):
     """Every process that these services have now, by descent and not by name."""
     services = [node.services[program] for program in programs]
     found = [process for service in services for process in (service, *service.children(recursive=True))]
-    return live.those(found)
+    return live.those(found, lambda each: each.name() != "unshare")  # The lab's own parent of neutron's server.
 
 
 def is_stopped(process):

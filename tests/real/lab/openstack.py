@@ -231,7 +231,9 @@ class Cloud:
     def start(self, node, program):
         debug = ["--debug"] if (node, program) in self.daemons else []  # The tests wait on what these log.
         command, env = self._command(node, program)
-        node.start(program, *command, *debug, env=env)
+        # As on other nodes, its parent ends with it. An agent would take the test's own process for a supervisor.
+        is_watched = node is self.controller and program.startswith("neutron") and self.driver.name == "ovn"
+        node.start(program, *["unshare", "--fork"] * is_watched, *command, *debug, env=env)
 
     def _command(self, node, program):
         project = program.split("-")[0]
