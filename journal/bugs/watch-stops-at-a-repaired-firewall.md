@@ -12,6 +12,10 @@ A wrong database that joins two groups changes both ports, and still stops it.
 **A second reader** (a model) found the second rule too wide. One member's list excused every address in it, though a list can keep a port that has left. And any project's port with the same addresses could be that member.
 Each regained address now needs its own port's word, in the same project. The first rule stands: it only narrows what a VM passes that passes nothing now.
 
+**A third case** was seed 4008, with a dark host. The first repair admitted an unseen member by a rule for its address. The second put that port in its group and ended the rule, and the watch stopped at the lost rule.
+The first hand-back had met the reverse change, and probably passed only since rules are read every 30 s. The watch now compares peers, whether a list has them or a rule of their own.
+Reading on showed that a second repair also ends such a rule if nobody has the address. That passes only beside a list for the same traffic, and for an address in a known subnet that no agent reports. No cloud has shown that one.
+
 **Rejected.** Taking a stopped VM's flows for current. An agent reports remembered flows just like present ones, and a mark for that would change each port's row when its VM stops.
 
-**Tests.** The last three in tests/handback/test_causes.py. The second case was not seen on a real cloud.
+**Tests.** Those of firewalls in tests/handback/test_causes.py. The second case was not seen on a real cloud.

@@ -176,3 +176,28 @@ def test_but_one_members_list_speaks_only_for_that_member_and_in_its_project(har
     now = member("p", 4, "456" if harm.startswith("a third") else "45")
     desk.tell("hv00", {"ports": now["ports"]}, {"ports": ports[0]["ports"]})
     assert desk.finish().stage == ("stopped" if harm else "open")
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "stage"),
+    [
+        ("ingress,4,,,,10.0.0.5 LIST", "LIST+10.0.0.5", "open"),
+        ("LIST+10.0.0.5", "ingress,4,,,,10.0.0.5 LIST", "open"),
+        ("ingress,4,6,22,22,10.0.0.5 LIST", "LIST+10.0.0.5", "stopped"),
+        ("ingress,4,,,,10.0.0.5 LIST", "LIST", "stopped"),
+        ("ingress,4,,,,10.0.0.9 LIST", "LIST", "open"),
+        ("ingress,4,6,22,22,10.0.0.9 LIST", "LIST", "stopped"),
+        ("ingress,4,,,,192.0.2.9 LIST", "LIST", "stopped"),
+        ("LIST", "ingress,4,,,,10.0.0.9 LIST", "stopped"),
+    ],
+)
+def test_a_members_own_rule_may_become_a_place_in_a_list_or_end_if_its_address_is_vacant(old, new, stage):
+    """A first repair writes such rules for an unseen host's addresses, and the second takes them away."""
+    old, new = (port(firewall=each.replace("LIST", "ingress,4,,,,@self+10.0.0.4")) for each in (old, new))
+    member = rows(
+        subnets=[{"subnet": "ours", "network": "n", "cidr": "10.0.0.0/24"}],
+        ips=[{"subnet": "ours", "ip": "10.0.0.5", "port": "q", "host": "hv00"}],
+    )
+    desk = watched(guest(), old, port(port="q") | member)
+    desk.tell("hv00", new, old)
+    assert desk.finish().stage == stage

@@ -5,9 +5,11 @@ change, since no guest has them. Nor is what a host has overheard, as in its nei
 """
 
 from functools import lru_cache
+from ipaddress import IPv4Network, IPv6Network, ip_address, ip_network
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.machine import STOPPED_BY, UP
@@ -16,6 +18,7 @@ from rollcall.model.members import listed_members
 from rollcall.model.tables import Row, first_part, gathered, row_fields
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import among, hash_text
+from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT
 from rollcall.replica.rules.world import World
 
@@ -41,6 +44,8 @@ class Comparer:
     def __init__(self, began: int = 0) -> None:
         self._began = began  # The log position from which changes count.
         self._in_use: dict[str, set[str]] = {}  # By address, the ports that have it.
+        self._vacant: dict[str, bool] = {}
+        self._ranges: set[IPv4Network | IPv6Network] | None = None  # Those of all subnets, once they are needed.
 
     def differing(self, world: World, table: str, old: Row, new: Row) -> Differing:
         """Returns the fields and the firewall's rules that count."""
@@ -56,7 +61,29 @@ class Comparer:
         if rules and _is_stopped(world, after.get("vm", "")):  # A repair withholds what no running port confirms.
             rules = [(rule, address) for rule, address in rules if not rule.startswith((_LOST, f"{_GAINED}none"))]
         regained = self._regained(world, after.get("vm", ""), firewall, rules) if rules and "@self" in firewall else ()
-        return Differing(fields, [(rule, address) for rule, address in rules if rule not in regained])
+        rules = [each for each in rules if each[0] not in regained and not self._was_vacant(world, firewall, each[0])]
+        return Differing(fields, rules)
+
+    def _was_vacant(self, world: World, firewall: str, change: str) -> bool:
+        """Returns whether it ends a rule beside a list, for an address of the cloud's that nothing has.
+
+        A repair admits such an address while an unseen host may have it, and the next one ends that.
+        """
+        start, _, peer = change.removeprefix(_LOST).rpartition(",")
+        if not change.startswith(_LOST) or f"{start},@" not in firewall:
+            return False
+        try:
+            address = ip_address(peer)
+        except ValueError:
+            return False
+        if peer not in self._vacant:
+            if self._ranges is None:
+                subnets = filter(None, map(world.topology.subnet, world.topology.subnet_names()))
+                cidrs = {cidr for each in subnets for cidr in (each.row.cidr, *ranges.listed(each.row, "cidrs"))}
+                self._ranges = {ip_network(cidr, strict=False) for cidr in cidrs if cidr}
+            around = (ip_network((address, length), strict=False) for length in range(address.max_prefixlen))
+            self._vacant[peer] = not self._ranges.isdisjoint(around) and not len(_current_rows(world, {peer}))
+        return self._vacant[peer]
 
     def _regained(self, world: World, vm: str, firewall: str, rules: list[tuple[str, str]]) -> set[str]:
         """Returns the changes that bring back a member whose own port has had the whole list all along.
@@ -79,12 +106,17 @@ class Comparer:
     def _look_up(self, world: World, addresses: set[str]) -> None:
         """Looks in any subnet, since a firewall names none."""
         if addresses:
-            claims = world.claims
-            rows = np.flatnonzero((view(claims.status["ips"]) == CURRENT) & (view(claims.role) < BINDING))
-            rows = rows[among(claims.columns.hashes("ips", 1, rows), set(map(hash_text, addresses)))]
+            claims, rows = world.claims, _current_rows(world, addresses)
+            rows = rows[view(claims.role)[rows] < BINDING]
             self._in_use |= {address: set() for address in addresses}
             for claim in claims.at("ips", rows.tolist()):
                 self._in_use.get(claim.row.ip, set()).add(claim.row.port)
+
+
+def _current_rows(world: World, addresses: set[str]) -> NDArray[np.intp]:
+    """Returns the numbers of the rows that have these addresses, in any subnet and any role."""
+    rows = np.flatnonzero(view(world.claims.status["ips"]) == CURRENT)
+    return rows[among(world.claims.columns.hashes("ips", 1, rows), set(map(hash_text, addresses)))]
 
 
 def _is_stopped(world: World, vm: str) -> bool:
@@ -123,9 +155,10 @@ def _drop_overheard(port: dict[str, str]) -> bool:
 
 @lru_cache(maxsize=256)
 def _rules_changed(old: str, new: str) -> list[tuple[str, str]]:
-    before, after = _rules(old), _rules(new)
-    sides = ((_LOST, before - after), (_GAINED, after - before))
-    return [(verb + rule, address) for verb, rules in sides for rule, address in sorted(rules)]
+    """A peer passes alike whether a list has it or a rule of its own, and a repair turns one into the other."""
+    before, after = ({each[0].replace(",@", ","): each for each in sorted(_rules(text))} for text in (old, new))
+    sides = ((_LOST, before, after), (_GAINED, after, before))
+    return [(verb + own[key][0], own[key][1]) for verb, own, other in sides for key in own if key not in other]
 
 
 def _rules(firewall: str) -> set[tuple[str, str]]:
