@@ -127,6 +127,24 @@ def test_a_stale_row_with_the_same_path_frees_no_disk(told, stale):
             assert refusal(desk, name + project, volume=name, project=project)
 
 
+@pytest.mark.parametrize("stale", ["6", "8"])
+def test_nor_does_one_with_the_same_backend_id(stale):
+    old = merged(
+        backup(path="", backend_id="img"),
+        backup(stale, path="", backend_id="img", project="bolt"),
+        rows(attachments=[{"volume": "7", "vm": uuid(1), "host": "a"}]),
+    )
+    desk = cloud(merged(old, listed(1), listed(2)), a=guest(2, "a"), st=stored({"volume": "img"}))
+    assert desk.read("attachment", uuid(1), "7") == "reserved"
+    assert set(states(desk, "attachment").values()) == {"reserved"}
+    assert owners.of_volume(desk.world, "img") == ["acme", "bolt"]
+    ((volume,), (attachment,)) = (exported(desk, table) for table in ("volumes", "attachments"))
+    assert (attachment["volume"], attachment["state"]) == (volume["volume"], "reserved")
+    for name in ("7", stale, "img"):
+        for project in ("", "acme", "bolt"):
+            assert refusal(desk, name + project, volume=name, project=project)
+
+
 def test_one_path_on_two_nodes_is_two_volumes():
     desk = cloud(merged(backup(), backup("8", host="b")), st=stored(TOLD["source"]))
     assert states(desk, "volume")["7"] == "live" and desk.world.claims.names.all("8") == ("8",)

@@ -62,7 +62,7 @@ class Facts:
         self.tally = Tally(state, self.topology)
         self.macs = Macs(self.claims)
         self.marks = Marks(self.claims)
-        self.backup = Backup(self.topology)
+        self.backup = Backup(self.topology, self.claims)
         self.described = Described(state.map)
         self.joins = self.new_joins()
         self.renamed_reports: dict[int, Renamed] = {}  # Of expected entries. See `renaming`.

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from rollcall.model.tables import Key, row_key
+from rollcall.model.tables import Key, Row, row_key
 from rollcall.model.views import State
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.columns.hashing import hash_texts
@@ -256,11 +256,17 @@ def _judge_examples(
     return Census(table, numbers, backup[places], labels[examples[places]])
 
 
+def _listed_key(table: str, key: Key, rows: list[Row]) -> Key:
+    """Returns the key under which the backup has these rows. That of a volume may have another of its ids."""
+    keys = [row_key(table, row) for row in rows]
+    return key if key in keys else keys[0]
+
+
 def _judge_each(world: World, table: str, keys: list[Key], listed: Index) -> Census:
     entries = []
     for key in keys:
         verdict = verdicts.judge(world, table, key)
-        backup = listed.find(hash_texts(key))[-1] if verdict.backup else -1
+        backup = listed.find(hash_texts(_listed_key(table, key, verdict.backup)))[-1] if verdict.backup else -1
         shown = [claim.number for claim in verdict.shown] or [-1] * bool(verdict.backup)
         entries += [(number, backup, _label(verdict)) for number in shown]
     claim, backup_rows, label = np.array(entries, np.int64).reshape(-1, 3).T

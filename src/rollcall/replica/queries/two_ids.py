@@ -49,6 +49,7 @@ def find(world: World, table: str, troubled: Hashes) -> TwoIds:
     _, which, counts = np.unique(ours.own, return_inverse=True, return_counts=True)
     plain = (counts[which] == 1) & (status[ours.rows] == CURRENT)
     plain &= ~(within(ours.own, troubled) | within(ours.stored, troubled))
+    plain &= ~within(ours.own, theirs.own[theirs.stored != theirs.own])  # The backup has it under another id.
     keys = claims.columns.rows(table, ours.rows[~plain], KEY_WIDTH[table])
     keys += listed.rows(table, theirs.rows[~within(theirs.own, ours.own[plain])], KEY_WIDTH[table])
     hashes = np.concatenate([ours.stored, ours.own, theirs.stored, theirs.own])

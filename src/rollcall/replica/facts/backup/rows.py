@@ -18,6 +18,8 @@ from rollcall.replica.columns.intake import DISTINCT, ROWS_WITH, Intake, Parcel,
 from rollcall.replica.columns.tables import Columns
 from rollcall.replica.facts.fleet.topology import Topology
 from rollcall.replica.facts.rows.claim import rows_by_table
+from rollcall.replica.facts.rows.reported import Reported
+from rollcall.replica.facts.rows.volume_names import BY_VOLUME
 
 _HOLDERS = [Pick(DISTINCT, table, COLUMNS[table].index("host")) for table in ("vms", "ports", "volumes", "attachments")]
 _PICKS = Pick(ROWS_WITH, "hosts"), Pick(ROWS_WITH, "subnets"), *_HOLDERS
@@ -58,8 +60,8 @@ def preview(parts: dict[int, bytes]) -> _Coming:
 
 
 class Backup:
-    def __init__(self, topology: Topology) -> None:
-        self._topology = topology
+    def __init__(self, topology: Topology, claims: Reported) -> None:
+        self._topology, self._claims = topology, claims
         self.columns = Columns()
         self.telling: Numbers = np.zeros(0, np.int64)  # Addresses that show all its subnets, and where they have ports.
         self.parts: dict[int, bytes] = {}  # Those that are saved, until all are.
@@ -109,8 +111,12 @@ class Backup:
 
     @rows_by_table
     def find(self, table: str, key: Key) -> list[Any]:
-        """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first."""
-        found = sorted(map(TYPED[table], set(self.columns.find(table, key))))
+        """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first.
+
+        The id that a volume goes by also finds the rows under its others, as when two have one `backend_id`."""
+        ids = self._claims.names.all(key[0]) if key and table in BY_VOLUME else ()
+        keys = [(id, *key[1:]) for id in ids] if len(ids) > 1 and ids[0] == key[0] else [key]
+        found = sorted(map(TYPED[table], {row for each in keys for row in self.columns.find(table, each)}))
         return sorted(found, key=lambda row: row.multiattach == "true") if table == "volumes" else found
 
     def by_parent(self, table: str) -> Index:

@@ -62,7 +62,7 @@ def _note_own_exports(facts: Facts, source: Source, saved: SavedReport) -> None:
             job = state.requests.jobs[task.vm]
             for volume, client in (key for key in new if key not in gone and key[0] in job.volume_ids):
                 own = claims.names.own("attachments", (volume,))
-                was_used = claims.find("attachments", own) or facts.backup.find("attachments", own)
+                was_used = claims.find("attachments", own) or facts.backup.columns.find("attachments", own)
                 if was_used and facts.topology.hosts_named(client) == [job.host]:
                     state.moves.own_exports[volume, client] = job.asked
 
