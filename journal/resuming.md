@@ -13,7 +13,7 @@ of five replicas, and restarted a third cleanly. Everything stopped until `overr
 | A file that a clean stop leaves in `data` | Unsafe. A copy of `data` has it too |
 | A marker in memory, written at a clean stop | Safe, but a crash or the supervisor's restart of the log would still stop the store |
 | A marker of what is *synced* | Unsafe, on paper. Replicas also vote and acknowledge from memory, and a quorum counts that |
-| **A marker of all that is in memory, written before each send** | Chosen. It costs one digest and one write of 32 bytes to tmpfs for each flush |
+| **A marker of all that is in memory, written before each send** | Chosen. It costs one digest, copied to a mapped file in tmpfs, for each flush. A plain write could be cut short by a limit on file sizes |
 | Resume whenever the marker fits | Not chosen. A restart of every replica would no longer be a cold start, on which eras and upgrades rest. The log would be safe, but much above it would have to be argued anew |
 
 ## The rule

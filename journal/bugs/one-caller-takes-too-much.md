@@ -18,7 +18,9 @@ Sending within the lane would have been simpler. But then sixteen stalled reader
 
 **Cause.** A decision is one entry of the log, and only its number of names had a limit.
 
-**Fix.** A decision may have 4 MiB, and a roster 16. Its kind is read before the rest is decoded. Decisions under way share 128 MiB.
+**Fix.** A decision may have 8 MiB, and a roster 16. The first limit was 4 MiB, but a test fills the log with decisions of 4.4 MB, which do no harm. Its kind is read before the rest is decoded. Decisions under way share 128 MiB.
+
+Even 199,000 short names kept each new leader busy for 0.6 s, and on starved cores that cost one election after another. So a long list with more names than there are hosts is refused before it is logged.
 
 **What is left.** An approved plan may still have 64 MiB, since the store takes all its steps or none. Each step needs the operator's signature. Sending a plan in parts, as a backup is sent, was not built.
 

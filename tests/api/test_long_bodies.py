@@ -49,7 +49,7 @@ def decision(act, **fields):
 
 
 def test_only_a_decision_that_cannot_be_split_may_be_large(replicas):
-    names = [f"{number:0300}" for number in range(15_000)]
+    names = [f"{number:0300}" for number in range(30_000)]
     response, said = replicas.ask("POST", "/v1/decide", decision("attest", hosts=names))
     assert (response.status, json.loads(said)["code"], replicas.got("decide")) == (413, "too-large", [])
     assert replicas.ask("POST", "/v1/decide", decision("roster", hosts=[{"host": n} for n in names]))[0].status == 200

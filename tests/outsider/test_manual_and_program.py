@@ -25,6 +25,8 @@ def test_bad_requests_and_repeats(tmp_path):
     machines = {"a": ("hypervisor", {}), "b": ("hypervisor", {})}
     with rebuilt(tmp_path, machines, {"subnets": [SUBNET]}, dark=["b"]) as cloud:
         assert [cloud.post(0, "decide", id=uuid.uuid4().hex, what=what)[0] for what in MALFORMED] == [400] * 8
+        strangers = decide(cloud, "attest", hosts=[f"h{number}" for number in range(20_000)])
+        assert (strangers["code"], "only 2 are known" in strangers["message"]) == ("no-such-host", True)
         assert "Added" in decide(cloud, **NEW)["summary"]
         assert cloud.get(0, "list", kind="vm", cursor="start\n")[0] == 400
         cloud.cli("get", "vm", "x" * 2000)

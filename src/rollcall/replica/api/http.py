@@ -18,7 +18,7 @@ T = TypeVar("T")
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 BODY_TIMEOUT_S = 60
-DECISION_BYTES = 4 << 20
+DECISION_BYTES = 8 << 20
 LARGER_DECISIONS = {"roster": 16 << 20, "apply": 64 << 20}  # These cannot be split.
 SHED_CODES = "overloaded", QueueFull.code
 _STATUS_BY_CODE = {"too-large": 413, "wrong-content-type": 415} | dict.fromkeys(SHED_CODES, 429)

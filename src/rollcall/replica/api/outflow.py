@@ -3,6 +3,7 @@
 import asyncio
 import time
 from dataclasses import dataclass
+from typing import cast
 
 from aiohttp import web
 
@@ -38,6 +39,7 @@ class Outflow:
             raise http.Shed("This replica is sending too many long answers. Ask for fewer rows at a time.")
         response = web.StreamResponse(status=answer.status, headers=answer.headers)
         response.content_length = len(body)
+        cast(web.Response, answer).body = None
         self._under_way.append(sending)
         try:
             await response.prepare(request)
@@ -47,6 +49,7 @@ class Outflow:
         except OSError:
             sending.transport.abort()  # The stated length shows the caller that it has only a part.
         finally:
+            del body  # A broken connection's error keeps this frame until the next collection.
             self._under_way = [each for each in self._under_way if each is not sending]
         return response
 

@@ -4,8 +4,8 @@ A restarted replica that finds the very same on its disk has lost nothing. See j
 """
 
 import hashlib
+import mmap
 import os
-import weakref
 from pathlib import Path
 
 import structlog
@@ -21,17 +21,16 @@ class Marker:
     """One for each site and replica number, so that any later process of that replica overwrites it."""
 
     def __init__(self, credentials: Path, replica: int) -> None:
-        self._file, self._boot, self._kept = -1, b"", b""
+        self._memory: mmap.mmap | bytearray = bytearray(_DIGEST_BYTES)
+        self._boot = b""
         try:
             site = hashlib.sha256((credentials / "ca.pem").read_bytes()).hexdigest()[:32]
             self._boot = _BOOT_ID.read_bytes()
-            self._file = _open_own(PLACE / f"rollcall-replica-1-{os.geteuid()}-{site}-{replica}")
-            weakref.finalize(self, os.close, self._file)
-            self._found = os.pread(self._file, _DIGEST_BYTES, 0)
-            self.keep(b"")
+            self._memory = _map_own(PLACE / f"rollcall-replica-1-{os.geteuid()}-{site}-{replica}")
         except OSError as error:
             logger.warning("cannot keep a marker, so this replica needs a quorum after a restart", error=str(error))
-            self._file, self._found = -1, b""
+        self._found = bytes(self._memory)
+        self.keep(b"")
 
     def had(self, promises: bytes) -> bool:
         """Returns whether the last process left exactly these."""
@@ -39,18 +38,17 @@ class Marker:
 
     def keep(self, promises: bytes) -> None:
         """Call before anything that rests on them is sent. Empty ones void the marker."""
-        if self._file >= 0 and (digest := self._digest(promises)) != self._kept:
-            os.pwrite(self._file, digest, 0)
-            self._kept = digest
+        self._memory[:] = self._digest(promises)
 
     def _digest(self, promises: bytes) -> bytes:
         return hashlib.sha256(self._boot + promises).digest()
 
 
-def _open_own(path: Path) -> int:
-    """Anyone can write in that folder, so it refuses a file that another user may have made."""
-    file = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
-    if (found := os.fstat(file)).st_uid != os.geteuid() or found.st_nlink != 1:
-        os.close(file)
-        raise PermissionError(f"{path} is not this user's own")
-    return file
+def _map_own(path: Path) -> mmap.mmap:
+    """A write to mapped memory cannot fail or be cut short. Anyone can write in that folder, hence the check."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600), "r+b", 0) as file:
+        if (found := os.fstat(file.fileno())).st_uid != os.geteuid() or found.st_nlink != 1:
+            raise PermissionError(f"{path} is not this user's own")
+        if found.st_size < _DIGEST_BYTES:
+            os.posix_fallocate(file.fileno(), 0, _DIGEST_BYTES)
+        return mmap.mmap(file.fileno(), _DIGEST_BYTES)

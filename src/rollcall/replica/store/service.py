@@ -17,7 +17,7 @@ from rollcall.model.protocol.gateway import Turned
 from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.decide.operator import lateness
-from rollcall.replica.decide.operator.hosts import retirable
+from rollcall.replica.decide.operator.hosts import MANY_NAMES, refuse_too_many, retirable
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.backup import parts
 from rollcall.replica.facts.requests import outcomes, released, terms
@@ -320,6 +320,8 @@ class StoreService:
                 raise self._not_done(serial)
 
     async def decide(self, decision: requests.Decision, who: str, *, serial: str, since: float = inf) -> views.Decided:
+        if isinstance(decision.what, requests.OnHosts) and len(decision.what.hosts) > MANY_NAMES:
+            refuse_too_many(await self._world(), decision.id, decision.what)
         if isinstance(decision.what, requests.Seal):
             await self._call_for_seal()
         if isinstance(decision.what, requests.Seal | requests.Release):

@@ -11,6 +11,16 @@ from rollcall.replica.facts.operator import Chore
 from rollcall.replica.rules.moves import waiting
 from rollcall.replica.rules.world import World
 
+MANY_NAMES = 10_000
+
+
+def refuse_too_many(world: World, id: str, what: requests.OnHosts) -> None:
+    """Refuses more names than there are hosts before they are logged, which would hold up every store."""
+    known = len(world.topology.hosts) + len(world.topology.map.retired)
+    if len(set(what.hosts)) > known and id not in world.state.operator.decided:
+        message = f"It names {len(what.hosts):,} hosts, but only {known:,} are known."
+        raise Refused(message, code="no-such-host", next_step="See `rollcall hosts`.")
+
 
 def _chosen(world: World, what: requests.OnHosts) -> list[str]:
     topology = world.topology
