@@ -29,7 +29,9 @@ It is done in nova's root, as its user and under its own lock, within the signed
 | **Date the images anew every ten minutes, while an entry in `compute_nodes` is still ahead** | Built. nova's shortest age is an hour. The entry is the hold's own mark, and ends when its host is back |
 
 So a scan does write to a machine now, but only dates of files, and only where a signed hold has left its mark. Any agent of that storage with a guest of nova's will do.
-On local storage there is no dark host. There the hand-back [keeps a host held](../watching-by-evidence.md) while a guest that rests on a base has no record on it.
+
+**Local storage has the same hole.** The first guess was to keep a host held while a guest on it had no record there. With a dark rack that held 27 of 400 hosts: a stopped VM that has moved is in doubt, so the repair leaves it on its old host, in `ERROR`.
+Such a VM now holds no host. The agent touches the bases that its own disks rest on, which are few enough to read. It dates none ahead, so nova still clears the others.
 
 **What remains.** Nothing renews the dates once every agent of that storage has been removed. And no agent acts where no daemon was held on any host of it.
 

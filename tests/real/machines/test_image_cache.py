@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import json
 import os
+import shutil
 import sys
 import time
 from pathlib import Path
@@ -107,6 +108,22 @@ def test_a_cache_that_no_other_host_uses_is_cleared_as_usual(bare, agent):
     age(bare.path(INSTANCES), "hv1")
     agent.act("hold", {}), agent.act("restart", {})
     assert not left_by_nova(bare)
+
+
+def test_but_not_of_an_image_that_a_disk_rests_on_whose_vm_nova_lacks(bare, agent):
+    age(root := bare.path(INSTANCES), "hv1")
+    (root / "newer").mkdir()
+    base = f"{INSTANCES}/_base/{IMAGES['of-a-newer-vm']}"
+    bare.run("qemu-img", "create", "-f", "qcow2", "-u", "-F", "raw", "-b", base, f"{INSTANCES}/newer/disk", "1M")
+    renew(bare)
+    assert os.path.getmtime(bare.path(base)) < time.time() - 86_400
+    agent.act("hold", {}), agent.act("restart", {})
+    assert left_by_nova(bare, []) == {"of-a-newer-vm"}
+    two_days_pass(root)
+    renew(bare)
+    assert left_by_nova(bare, []) == {"of-a-newer-vm"}
+    shutil.rmtree(root / "newer")
+    (root / "locks/rollcall-keeps-bases").unlink()
 
 
 def test_nova_stays_held_while_that_cannot_be_done(bare, agent):

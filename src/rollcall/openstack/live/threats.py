@@ -19,6 +19,7 @@ _ALIVE = ("running", "paused")
 _BY_STATE = {"stopped": "power off", "soft-delete": "reclaim", "shelved": "offload"}  # Of a guest that is alive.
 _OF_STARTS = {"powering-on"}  # These tasks leave a guest that is alive as it is, and `_OF_STOPS` any other.
 _OF_STOPS = {"powering-off"}
+_SET_ASIDE = "error"  # nova leaves such a VM alone, so a repair gives this to one whose host is in doubt.
 _REQUEST_S = 30.0  # For so long after a request has ended, the machine's report may trail the record.
 
 
@@ -96,14 +97,14 @@ def _of_records(records: Mapping[str, _Record], computes: Mapping[str, str], gue
             elif is_recorded_there and records[vm].state == "rescued":
                 words = f"unrescue vm {vm}, which is not in rescue"
                 yield _Threat(host, vm, words, lambda reading: not reading.fields.get("rescued"))
-            elif not is_recorded_there:
+            elif not is_recorded_there and not (vm in records and records[vm].state == _SET_ASIDE):
                 words = f"erase the base image of vm {vm}, which its database does not have there"
                 yield _Threat(host, vm, words, _rests_on_a_base)
     for vm, record in records.items():
         if (host := computes.get(record.host, "")) and vm not in guests[host]:
-            if record.deleted == "0":
+            if record.deleted == "0" and (record.state != _SET_ASIDE or record.task):
                 yield _Threat(host, vm, f"take vm {vm} for its own, which is on another host", _lives)
-            elif record.cleaned == "0":
+            elif (record.deleted, record.cleaned) == ("1", "0"):
                 yield _Threat(host, vm, f"erase the folder of vm {vm}, which its database has as deleted", _lives)
 
 

@@ -1,6 +1,8 @@
 """Keeps nova from erasing base images on shared storage: see `image_cache`. Its arguments are nova's process, its
 folder of instances, the name of the cache in it, and `shared` if that is on a file server. With `renew` instead, it
 dates only the images, and only while some host has yet to run nova's task again.
+On storage that no other host uses it only touches the images that disks rest on, as nova does for the VMs that it
+knows, and renews that for a year.
 
 It is a program of its own, because a dead file server can hold it for ever, and because it acts as nova or a file's
 owner: a server may give root no rights, and a file of root's would shut nova out.
@@ -9,13 +11,17 @@ It imports only the standard library.
 
 import contextlib
 import fcntl
+import glob
 import json
 import os
 import stat
+import struct
 import sys
 import time
+from collections.abc import Iterator
 
 _USERS, _LOCK = "compute_nodes", "locks/nova-storage-registry-lock"
+_MARK = "locks/rollcall-keeps-bases"
 _AHEAD_S = 365 * 86_400
 _SKEW_S = 86_400  # No host's clock is so far ahead.
 
@@ -48,6 +54,27 @@ def _keep_users(until: float, enough: float) -> None:
         os.replace(new, _USERS)
 
 
+def _bases_of(folder: str) -> Iterator[str]:
+    """Yields the name of the file that each qcow2 disk in a VM's folder rests on."""
+    for path in glob.glob(os.path.join(glob.escape(folder), "disk*")):
+        with contextlib.suppress(OSError, struct.error), open(path, "rb") as disk:
+            magic, place, size = struct.unpack(">4s4xQI", disk.read(20))
+            if magic == b"QFI\xfb" and place < 1 << 21:  # A raw disk's guest may write anything here.
+                yield os.path.basename(os.fsdecode(os.pread(disk.fileno(), min(size, 1023), place)))
+
+
+def _touch_bases(images: dict[str, os.stat_result]) -> None:
+    """Does so only where a hold has left its mark."""
+    if not os.path.exists(_MARK) or os.path.getmtime(_MARK) < time.time() - _AHEAD_S:
+        return
+    used = {name for each in os.scandir() if each.is_dir() for name in _bases_of(each.name)}
+    for path, found in images.items():
+        if os.path.basename(path) in used and found.st_mtime < time.time():
+            _become(found.st_uid, found.st_gid)
+            with contextlib.suppress(FileNotFoundError):
+                os.utime(path)
+
+
 def main(pid: str, instances: str, cache: str, kind: str) -> None:
     until, enough = time.time() + _AHEAD_S, time.time() + _AHEAD_S / 2
     with open(f"/proc/{pid}/status") as status:
@@ -60,10 +87,13 @@ def main(pid: str, instances: str, cache: str, kind: str) -> None:
         images = {each.path: each.stat() for each in os.scandir(cache) if each.is_file()}
     except FileNotFoundError:
         return
-    if kind == "renew" and all(at < time.time() + _SKEW_S for at in _users().values()):
-        return
-    if kind == "local" and len(_users()) < 2:  # A host may itself serve its folder to others.
-        return
+    is_alone = kind == "local" and len(_users()) < 2  # A host may itself serve its folder to others.
+    if is_alone:
+        os.makedirs(os.path.dirname(_MARK), exist_ok=True)
+        with open(_MARK, "w"):
+            os.utime(_MARK)
+    if is_alone or (kind == "renew" and all(at < time.time() + _SKEW_S for at in _users().values())):
+        return _touch_bases(images)
     users = os.stat(_USERS) if os.path.exists(_USERS) and kind != "renew" else None
     for path, found in images.items():
         if found.st_mtime < enough:
@@ -74,6 +104,7 @@ def main(pid: str, instances: str, cache: str, kind: str) -> None:
         _become(users.st_uid, users.st_gid)
         os.makedirs(os.path.dirname(_LOCK), exist_ok=True)
         _keep_users(until, enough)
+    return None
 
 
 if __name__ == "__main__":
