@@ -63,9 +63,9 @@ def _bases_of(folder: str) -> Iterator[str]:
                 yield os.path.basename(os.fsdecode(os.pread(disk.fileno(), min(size, 1023), place)))
 
 
-def _touch_bases(images: dict[str, os.stat_result]) -> None:
-    """Does so only where a hold has left its mark."""
-    if not os.path.exists(_MARK) or os.path.getmtime(_MARK) < time.time() - _AHEAD_S:
+def _touch_bases(images: dict[str, os.stat_result], begins: bool) -> None:
+    """Does so for a hold, which leaves its mark in nova's folder of locks, or where there is one."""
+    if not begins and os.path.getmtime(_MARK) < time.time() - _AHEAD_S:
         return
     used = {name for each in os.scandir() if each.is_dir() for name in _bases_of(each.name)}
     for path, found in images.items():
@@ -73,6 +73,11 @@ def _touch_bases(images: dict[str, os.stat_result]) -> None:
             _become(found.st_uid, found.st_gid)
             with contextlib.suppress(FileNotFoundError):
                 os.utime(path)
+    if begins:
+        locks = os.stat(os.path.dirname(_MARK))
+        _become(locks.st_uid, locks.st_gid)
+        with open(_MARK, "w"):
+            os.utime(_MARK)
 
 
 def main(pid: str, instances: str, cache: str, kind: str) -> None:
@@ -88,12 +93,10 @@ def main(pid: str, instances: str, cache: str, kind: str) -> None:
     except FileNotFoundError:
         return
     is_alone = kind == "local" and len(_users()) < 2  # A host may itself serve its folder to others.
-    if is_alone:
-        os.makedirs(os.path.dirname(_MARK), exist_ok=True)
-        with open(_MARK, "w"):
-            os.utime(_MARK)
     if is_alone or (kind == "renew" and all(at < time.time() + _SKEW_S for at in _users().values())):
-        return _touch_bases(images)
+        with contextlib.suppress(OSError):  # A full disk must not keep the host held.
+            _touch_bases(images, begins=is_alone)
+        return
     users = os.stat(_USERS) if os.path.exists(_USERS) and kind != "renew" else None
     for path, found in images.items():
         if found.st_mtime < enough:
@@ -104,7 +107,6 @@ def main(pid: str, instances: str, cache: str, kind: str) -> None:
         _become(users.st_uid, users.st_gid)
         os.makedirs(os.path.dirname(_LOCK), exist_ok=True)
         _keep_users(until, enough)
-    return None
 
 
 if __name__ == "__main__":
