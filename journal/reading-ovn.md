@@ -84,3 +84,12 @@ direction, and a new migration shows by QEMU's connection.
 ## While no relay answers
 
 A hypervisor is blind while it waits for the first answer, for 5 minutes if no relay is reading. After that it is unsure of its ports while none answers.
+
+## Describing while the server writes
+
+At Larkspur's size the first reading took 55 s to fetch the ports, which the server's one thread limits, and then 38 s to describe the switches. The whole recovery waits for it.
+Ports are now fetched switch by switch, and each switch is described as soon as its own have come, while the server writes the next portion. A later change drops that description, as it always did.
+This is sound only while no row but its switch leads to a port, so the agent checks the schema for that.
+
+At a tenth, in turn on two busy cores, the reading took 5.45 and 5.65 s, against 7.57 and 7.28. The rows were the same.
+Describing in forks was not tried: the agent has threads, and the rows would have to be sent back.

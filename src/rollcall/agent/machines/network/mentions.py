@@ -36,6 +36,11 @@ def loose_tables(schema: Any) -> set[str]:
     return columns_in(schema).keys() - referred - {"Logical_Switch", "Logical_Router"}
 
 
+def tables_that_lead_to(target: str, schema: Any) -> set[str]:
+    """Returns those that may name an address, and refer to rows of the `target`."""
+    return {name for name in columns_in(schema) if f"'refTable': '{target}'" in repr(schema["tables"][name])}
+
+
 def texts_of(record: Record, columns: Iterable[str]) -> Iterator[str]:
     """With the UUIDs of the rows that it refers to."""
     for value in filter(None, map(record.get, columns)):

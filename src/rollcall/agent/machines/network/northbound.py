@@ -3,7 +3,7 @@
 import ipaddress
 import re
 import time
-from collections.abc import Collection, Hashable, Iterator
+from collections.abc import Callable, Collection, Hashable, Iterator
 from itertools import groupby
 from typing import Any
 
@@ -48,7 +48,9 @@ class Mirror:
         self.tables: dict[str, dict[str, Record]] = {table: {} for table in _COLUMNS}
         self.changed: set[Hashable] = set()
         self.consulted: set[Hashable] = set()
-        self._wanted: set[str] = set()  # Ports that a switch lists, and that have not been fetched.
+        self._wanted: dict[str, None] = {}  # Ports that a switch lists, and that have not been fetched. Last first.
+        self._partial: list[str] = []  # Their switches, in the same order.
+        self._are_ports_private = False  # No row but its switch leads to a port.
         self._router_ports: dict[str, Record] = {}  # By name.
         self._router_of: dict[str, str] = {}
         self._marks = 0
@@ -61,6 +63,7 @@ class Mirror:
     def _monitor(self, schema: Any) -> None:
         """The ports that exist already are fetched in portions. Each later change brings its whole row."""
         self._naming, self._loose = mentions.columns_in(schema), mentions.loose_tables(schema)
+        self._are_ports_private = mentions.tables_that_lead_to(_PORTS, schema) == {"Logical_Switch"}
         for table in self._naming.keys() | _COLUMNS.keys():
             self._columns[table] = sorted({*self._naming.get(table, ()), *_COLUMNS.get(table, ())})
             self.tables.setdefault(table, {})
@@ -69,18 +72,31 @@ class Mirror:
         }
         self.session.ask("monitor", [self.session.schema, None, tables], self._update)
 
-    def catch_up(self, deadline: float) -> None:
+    def catch_up(self, deadline: float, on_whole: Callable[[list[str]], None] = lambda switches: None) -> None:
+        """Fetches what it lacks. While the server writes a portion, `on_whole` gets the switches that lack nothing."""
         self.session.catch_up(deadline)
         while self._wanted:
             if time.monotonic() > deadline:
                 done = len(self.tables[_PORTS])
                 raise Blind(f"still reading OVN's ports, at {done:,} of {done + len(self._wanted):,}")
-            portion = [self._wanted.pop() for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
+            portion = [self._wanted.popitem()[0] for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
             queries = [select(_PORTS, *self._columns[_PORTS], _uuid=["uuid", port]) for port in portion]
             self.session.select(queries, self._fetched)
             self.session.wait(deadline + 1, but=1)  # The server writes this portion while we take in the last.
+            if self._are_ports_private:
+                on_whole(list(self._newly_whole()))
             if not self._wanted:
                 self.session.wait(deadline + 1)
+        self._partial.clear()
+
+    def _newly_whole(self) -> Iterator[str]:
+        while self._partial:
+            switch = self.tables["Logical_Switch"].get(self._partial[-1])
+            if switch and not all(port in self.tables[_PORTS] for port in members(switch["ports"])):
+                return
+            uuid = self._partial.pop()
+            if switch:
+                yield uuid
 
     @property
     def digest(self) -> str:
@@ -114,7 +130,9 @@ class Mirror:
             ids = record["external_ids"]
             record["external_ids"] = {key: ids[key] for key in _PORT_IDS if key in ids}
         elif table == "Logical_Switch":
-            self._wanted.update(port for port in members(record["ports"]) if port not in self.tables[_PORTS])
+            if lacking := [port for port in members(record["ports"]) if port not in self.tables[_PORTS]]:
+                self._wanted |= dict.fromkeys(lacking)
+                self._partial.append(uuid)
         elif table == "Logical_Router":
             self.changed.update(members(record["ports"]))
         elif table == "Logical_Router_Port":

@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Hashable
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain
 
 from rollcall.agent.machines import containers, settings
@@ -55,8 +56,8 @@ class Northbound(Source):
             self._relay.keep_running()
         deadline = time.monotonic() + self._described.timeout_s * _SHARE_OF_TIME
         mirror = self._current(deadline)
-        if mirror.changed or self._whole is None:
-            self._whole = None
+        self._forget_what_changed(mirror)
+        if self._whole is None:
             self._whole = self._describe(mirror, deadline)
         self._subnets = self._whole.subnets
         reading = Reading(self._host, self._whole.tables | {"links": list(self._whole.tables.get("links", ()))})
@@ -73,12 +74,20 @@ class Northbound(Source):
         if self._mirror is None or not self._mirror.session.is_open:
             self._mirror, self._switches, self._whole = None, {}, None
             self._mirror = Mirror(self._described.northbound, self._described.timeout_s)
-        self._mirror.catch_up(deadline)
+        self._mirror.catch_up(deadline, partial(self._describe_early, self._mirror))
         return self._mirror
 
+    def _forget_what_changed(self, mirror: Mirror) -> None:
+        if changed := mirror.changed:
+            mirror.changed, self._whole = set(), None
+            self._switches = {uuid: each for uuid, each in self._switches.items() if each.made_from.isdisjoint(changed)}
+
+    def _describe_early(self, mirror: Mirror, switches: list[str]) -> None:
+        self._forget_what_changed(mirror)
+        for uuid in switches:
+            self._switches[uuid] = self._describe_switch(mirror, mirror.tables["Logical_Switch"][uuid])
+
     def _describe(self, mirror: Mirror, deadline: float) -> Reading:
-        changed, mirror.changed = mirror.changed, set()
-        self._switches = {uuid: each for uuid, each in self._switches.items() if each.made_from.isdisjoint(changed)}
         switches = mirror.tables["Logical_Switch"]
         for done, uuid in enumerate(switches.keys() - self._switches.keys()):
             if done and time.monotonic() > deadline:
