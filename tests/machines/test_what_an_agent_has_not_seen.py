@@ -13,6 +13,7 @@ import pytest
 from rollcall.agent.machines import legacy, processes
 from rollcall.agent.machines.daemons import restarting, shell, supervisors
 from rollcall.agent.machines.legacy import Legacy
+from rollcall.model.machine import ActionFailed
 from tests.outsider.cloud import until
 
 # Each says when its daemon has ended, and starts it again at a line of input.
@@ -163,3 +164,15 @@ def test_but_only_for_minutes(start, daemon, tmp_path, monkeypatch):
     assert Legacy([daemon.name], tmp_path).last_hold()
     monkeypatch.setattr(legacy, "WAKE_WITHIN_S", 0)
     assert not Legacy([daemon.name], tmp_path).last_hold()
+
+
+@pytest.mark.parametrize(("command", "is_sure"), [(SHELL, True), (OTHER, False)], ids=["a loop", "any parent"])
+def test_a_hold_fails_only_for_a_daemon_that_is_sure_to_return(start, daemon, monkeypatch, command, is_sure):
+    """One may have been stopped for good. Its host is still not fenced until that is known."""
+    supervisor, _ = start(*command, sys.executable, daemon)
+    (found := Legacy([daemon.name])).survey()
+    pause(supervisor)
+    monkeypatch.setattr(legacy, "_AWAIT_START_S", 0)
+    with pytest.raises(ActionFailed, match="about to start") if is_sure else contextlib.nullcontext():
+        found.hold()
+    assert found.survey().free == [daemon.name]

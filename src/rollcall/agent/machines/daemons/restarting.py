@@ -20,6 +20,7 @@ _NEW_PER_SCAN = 100  # Services whose commands are read, so that systemd answers
 class Restarting:
     def __init__(self, names: Collection[str], recollection: Recollection) -> None:
         self._names, self._recollection, self._supervisors = names, recollection, Supervisors(names)
+        self.sure: dict[str, str] = {}  # Those of the last found that a supervisor's word or files say it will start.
         self._homes: dict[str, set[str]] = {}  # The daemons that each service has been seen to run.
         self._launches: dict[str, set[str]] = {}  # Those that the commands of each listed service name.
         self._seen: dict[Life, float] = dict.fromkeys(recollection.kept.lives, time.monotonic())
@@ -30,7 +31,8 @@ class Restarting:
             return {}
         intents = self._supervisors.intents(everyone, set(self._names).difference(running.values()))
         told = {each.daemon: _described(each.supervisor) for each in intents if each.is_due}
-        return self._lately_ended(running, intents) | told | self._under_systemd(running)
+        self.sure = told | self._under_systemd(running)
+        return self._lately_ended(running, intents) | self.sure
 
     def forget_ends(self) -> None:
         """Keeps an end that the agent itself has caused from passing for a pause."""
