@@ -43,6 +43,20 @@ These are sums, not runs. Only the 70 s are measured.
 **The forecast comes before the release,** so a wrong record now costs no guest at all, and keeps only its own host held. It is repeated every five seconds of the watch.
 That takes the place of the tester's third condition, since nova's own stop is a task with no customer's request. A harm must be seen twice, because the store may trail a guest's own shutdown by a second or two.
 
+## On real OpenStack
+
+tests/real/cloud/planted_harms.py plants each harm after a verified repair, with nova's default intervals and its optional tasks on. These are single runs, two clouds at once on four busy cores.
+
+| | Zed, Open vSwitch | 2026.2, OVN |
+| --- | --- | --- |
+| Twelve wrong records of nova's and cinder's | No such host was released | The same |
+| Two planted just after the release | Stopped 10 and 11 s after it | Stopped |
+| A wrong MTU for the DHCP agent | Stopped in its batch | No such agent |
+| Seconds until an empty hypervisor, the first and the second were in service | 53, 122, 226 | 20, 105, 209 |
+
+In one run nova came first, and destroyed the "deleted" guest 10 s after the release. So a record that goes wrong during a watch can still cost that batch's guests, as before.
+The first harm planted for the DHCP agent was none: with DHCP turned off for every subnet, Zed's agent leaves dnsmasq running. Its counts then never matched, and the batch rightly fell back on the clock.
+
 ## Lanes
 
 The first idea was one batch with a slice of each role, which needs no new state. But nothing in any database shows that neutron's maintenance worker has done its first round, so its 660 s would have delayed the first hypervisor.
