@@ -15,11 +15,14 @@ No real dump is like that, and the benchmark is corrected. **That is no gain of 
 | Change | Before, s | After, s |
 | --- | --- | --- |
 | `verify` applies each database at once, selects only the wanted columns, reads OVN's copy meanwhile, and forks its checks. From the script to the verdict, twice | 31.5, 33.5 | 17.0, 17.9 |
-| Volumes, the cards' order and nova's copies of the ports are repaired in forks. All of the writing | 28.8, 30.9 | 25.5 |
-| Arrow reads the export, and its rows share their equal values. The reading alone, twice | 2.1, 2.0 | 1.7, 1.4 |
-| A VM's disks, a flavor and a subnet's part of a copy are made once. Locks are sought only in batches that mention them. The rules alone | 12.3 | 10.7 |
-| A dump's lines are counted once, with numpy, and `convert` makes its tables in forks. All of `convert` | 6.7 | 4.4 |
+| Volumes, the cards' order and nova's copies of the ports are repaired in forks. All of the writing, in turns | 30.8, 30.7, 23.4 | 23.6, 24.3, 21.6 |
+| Arrow reads the export, and its rows share their equal values. Likewise. The reading alone fell from 2.1 and 2.0 s to 1.7 and 1.4 | 23.6, 24.3, 21.6 | 26.1, 22.7, 18.9 |
+| A dump's lines are counted once, with numpy. Likewise | 26.1, 22.7, 18.9 | 22.6, 21.9, 18.9 |
+| A VM's disks, a flavor and a subnet's part of a copy are made once. Locks are sought only in batches that mention them. Likewise | 22.6, 21.9, 18.9 | 23.7, 17.5, 20.5 |
+| `convert` makes its tables in forks. All of it, once, with the counting above | 6.7 | 4.4 |
 | The scratch server loads on up to 16 connections, not 8 | Not timed by itself | |
+
+Only the first two gains stand clear of that machine's noise. The peak of memory, with the scratch server, rose from 2.8 to 3.5 GiB with the first. On 2 cores a tenth is verified in 39 s.
 
 With seeds 7101, 7102 and 7103, of which two have dark hosts, all ten files were the same byte for byte as before this work, with `verified.sql` and the signed verdict. So were `convert`'s tables for the one seed that was tried.
 
