@@ -10,10 +10,12 @@
 | 1665 | The isolated port had left the group that got the rule. That group had only the usual rule for egress, so no flow told |
 | 3342, 3951 | The rule named a group of which a member had been deleted |
 | 3573 | No newer rule. A running port had left the default group for one that admits anyone, and both answering hosts still listed it. The first repair kept it there, and the second took the dark host's true list for one that had forgotten a member |
+| 7626 | Found after the other fixes. A deleted rule stayed for a dark port, and a tenant then put a running port in its group. The dark port's list of another group passed for this one's, with a member forgotten |
 
 **Fix.** groups/newer_rules.py asks for proof of each membership on which such a gain rests, the port's own and its new peers'. Otherwise the port is kept out of the group, keeps exactly its flows, and gets a line that puts it back.
 Proof is an isolated host's list, or a flow from an older rule that no other group of the project has. What was made since the first repair needs none.
 For 3573, a listed port now leaves a group if it has no trace of a list that another member has, even where a wider rule hides the lack.
+For 7626, an isolated host's list counts as forgetful only if it has no port that the whole list lacks, as for any other host.
 
 | Option | Outcome |
 | --- | --- |
@@ -24,4 +26,4 @@ For 3573, a listed port now leaves a group if it has no trace of a list that ano
 
 **What remains** is what [no host can show](../../docs/security-groups.md#what-no-host-can-show) of any port: a move to a newer group with the very same rule.
 
-**Tests.** Those four seeds in tests/openstack/test_random_groups.py. Each failed before its fix.
+**Tests.** Those five seeds in tests/openstack/test_random_groups.py. Each failed before its fix.

@@ -15,7 +15,7 @@ from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
 SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
 FOUND = (301, 355, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fault.
-FOUND_IN_A_SECOND = (507, 1665, 3342, 3573, 3951)
+FOUND_IN_A_SECOND = (507, 1665, 3342, 3573, 3951, 7626)
 
 
 class Incident:

@@ -170,7 +170,7 @@ class Model:
         taken = [Flow(traffic, Peers(peers)) for traffic, peers in others]  # The port's lists of other groups.
         if not any(
             flow.traffic in whole
-            and (view.is_behind or not self._held(view, flow.peers.listed - whole[flow.traffic]))
+            and not self._held(view, flow.peers.listed - whole[flow.traffic])
             and not any(it.peers.listed == flow.peers.listed and it.traffic.is_part_of([flow.traffic]) for it in taken)
             for flow in self._own_lists(view, gain.rule)
         ):
