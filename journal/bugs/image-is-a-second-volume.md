@@ -25,6 +25,7 @@ Making them one volume with two names was tried first, and lost the attachment o
 **Two rows with one `backend_id`** become one volume, but only the backup's rows under the id that it goes by were read. So the other's owner and attachment vanished, and a stopped VM's disk went to another project.
 A developer (a model) saw that by reading. The backup now answers for all of a volume's ids, as reports always did. The attachment stays, and a volume with two owners goes to neither until the operator names one.
 
-**Cost.** A census judges each volume with two names singly, as it does those with a `backend_id`. With 30,000, a census took 3.4 s against 0.01 s, in one run on shared cores. A backup with no path costs one look at its distinct attributes.
+**Cost.** A census first judged each volume with two names singly: 3.4 s for 30,000, against 0.01 s. Now one that has a single row under all its ids, and no trouble, counts as a plain claim
+(queries/two_ids.py), which [takes a tenth of the time](../the-rebuild-in-0.7.0.md). Joining them and judging them once still take 3 s. A backup with no path costs one look at its distinct attributes.
 
 **Tests.** tests/ledger/test_stored_by_path.py and test_volume_owners.py. Twelve cases failed before. test_promised_volumes.py now names the owner in its first request.
