@@ -26,8 +26,10 @@ cloud, and must not grow in the large one. Budgets are about a third above what 
 | Reading an address | 448; 448 | **1,166; 5,600**, and 960; 8,160 cells |
 | Drafting a plan | 404; 932 | 301; 541 |
 
-A plan and a provision look at each host once, at 4 and 9 lines a host. The gate allows that and no more. The three cases of the open bug are
-strict expected failures.
+A plan looks at each host once, at 4 lines a host, and the gate allows that and no more. A provision did too, at 9, which the gate allowed
+although it was [a third of the leader's planning in a storm](the-rebuild-in-0.7.0.md). It may now grow by 2, or by 7 where subnets may be anywhere.
+The three cases of the read were strict expected failures until it was mended. The gate has since gained a sixth predicament, and counts `status`,
+an answer and a look at a waiting request. It fails if that request does not sleep, or if hypervisors are counted anew for each check.
 
 ## Benchmarks that rot
 

@@ -31,7 +31,7 @@ BUDGETS = {
     "plan": Work(550, 20, 25),
 }
 # These look at each host once, so each further host may add so much. No request may look at each row.
-FOR_EACH_HOST = {"provision": Work(4, 0, 0.1), "plan": Work(5, 0, 0), "status": Work(1, 0, 0)}
+FOR_EACH_HOST = {"provision": Work(2, 0, 0.1), "plan": Work(5, 0, 0), "status": Work(1, 0, 0)}
 # A subnet whose ports show no network may overlap any, so a grant needs the proof of each.
 FOR_EACH_HOST["undescribed", "provision"] = Work(7, 0, 0.1)
 
