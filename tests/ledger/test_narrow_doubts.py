@@ -134,9 +134,12 @@ def test_a_missing_volume_blocks_only_itself():
     assert desk.read("volume", "used") == "unknown unconfirmed" and is_to_abandon(desk, "st1")
 
 
-@pytest.mark.parametrize("host", ["hv1", "hv2"])
-def test_a_host_that_went_unwatched_holds_up_no_volume_that_lay_unexported(host):
+@pytest.mark.parametrize(("host", "has_rebooted"), [("hv1", False), ("hv2", False), ("hv1", True)])
+def test_a_host_that_went_unwatched_holds_up_no_volume_that_lay_unexported(host, has_rebooted):
     desk = cloud()
+    if has_rebooted:
+        reboot(desk, "st1", EXPORT)
+        desk.roll_call()
     desk.report("hv2", holding=UNSURE)
     desk.restart()
     request = desk.ask("new", volume="free", host=host)

@@ -13,6 +13,7 @@ from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow, may_
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.shelves import PARENT_COLUMN
+from rollcall.replica.facts.fleet.state import TRACES
 from rollcall.replica.facts.fleet.topology import unsure_of
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.facts.rows.reported import CURRENT
@@ -123,7 +124,8 @@ def hosts_resting_on(world: World, volume: str) -> list[str]:
 def _unexported_since(world: World, volume: VolumeRow, own_client: str) -> float:
     """Returns the log position since which its node has watched it without a break, and seen no other export."""
     node = world.topology.agent(volume.host)
-    if may_hide_clients(volume) or not (node and node.reachable) or volume.host in world.topology.unsure:
+    doubts = set(world.topology.unsure.get(volume.host, ())) - {TRACES}  # Those exports are held by name.
+    if may_hide_clients(volume) or not (node and node.reachable) or doubts:
         return inf
     exports = world.claims.find("exports", (volume.volume,))
     if any(not each.ending and each.row.client != own_client for each in exports):
