@@ -1,0 +1,106 @@
+"""Parking and the statuses, on a real database with no neutron. ../cloud/test_parked_start.py has one."""
+
+import threading
+
+import pytest
+
+from rollcall.backup.openstack.schema import DECOYS_HOST
+from rollcall.database.mysql.scratch import scratch_server
+from rollcall.model.errors import Unavailable
+from rollcall.model.views import PortStates
+from rollcall.openstack.live import parking
+from rollcall.openstack.live.databases import LiveDatabases
+from rollcall.openstack.live.statuses import Statuses
+from tests.openstack.tenants import DUMP, IDS
+from tests.real.lab.nodes import wait_for
+
+STEADY, RENEWED = IDS["steady"], "updated_at > UTC_TIMESTAMP() - INTERVAL 1 HOUR"
+LONG_AGO = "UPDATE neutron.ovn_hash_ring SET updated_at = '2020-01-01'"
+
+
+@pytest.fixture(scope="module")
+def server():
+    with scratch_server() as server:
+        server.restore(DUMP)
+        yield server
+
+
+@pytest.fixture
+def large(server, monkeypatch):
+    for name, value in {"FEWEST_PORTS": 1, "PORTS_PER_DECOY": 1, "CACHE_S": 0, "PASS_S": 0, "_RENEWAL_S": 0}.items():
+        monkeypatch.setattr(parking, name, value)
+    server.execute([f"{LONG_AGO}; UPDATE nova.services SET last_seen_up = '2020-01-01'"], "the night")
+
+
+def count(server, condition="TRUE"):
+    return len(server.select(["node_uuid"], f"neutron.ovn_hash_ring WHERE hostname = '{DECOYS_HOST}' AND {condition}"))
+
+
+def status(server):
+    return server.select(["status"], f"neutron.ports WHERE id = '{STEADY}'")[0][0]
+
+
+def steady(is_up):
+    return lambda: PortStates(up=[STEADY] * is_up, down=[STEADY] * (not is_up))
+
+
+def test_the_decoys_are_renewed_until_neutron_answers_and_no_host_opens_before(server, large):
+    answers, said = threading.Event(), []
+    parked = parking.Parking(LiveDatabases(server), answers.is_set)
+    with parked.attending(steady(False), said.append) as finish:
+        assert (decoys := count(server))
+        server.execute([LONG_AGO], "time")
+        wait_for("their renewal", lambda: count(server, RENEWED) == decoys)
+        assert parked.why()
+        answers.set()
+        finish()
+        assert not parked.why() and not count(server) and status(server) == "DOWN"
+
+
+def test_an_interruption_leaves_none_and_says_what_is_undone(server, large):
+    said = []
+    with (
+        pytest.raises(KeyboardInterrupt),
+        parking.Parking(LiveDatabases(server), bool).attending(steady(True), said.append),
+    ):
+        raise KeyboardInterrupt
+    assert not count(server) and "not checked" in said[-1]
+
+
+def test_a_cloud_in_use_is_not_parked_and_loses_a_dead_commands_decoys(server, large):
+    left = f"INSERT INTO neutron.ovn_hash_ring VALUES ('x', 'mechanism_driver', '{DECOYS_HOST}', NOW(), NOW());"
+    server.execute([left, "UPDATE nova.services SET last_seen_up = '2100-01-01'"], "a heartbeat")
+    with parking.Parking(LiveDatabases(server), bool).attending(steady(True), print) as finish:
+        assert count(server) <= 1
+        finish()
+        assert not count(server) and status(server) == "ACTIVE"
+
+
+def test_a_small_cloud_is_left_to_neutron(server):
+    parked = parking.Parking(LiveDatabases(server), bool)
+    with parked.attending(steady(True), print):
+        assert not count(server) and not parked.why()
+
+
+def test_no_status_is_written_over_a_change_of_neutrons(server, monkeypatch):
+    server.execute([f"UPDATE neutron.ports SET status = 'ACTIVE' WHERE id = '{STEADY}'"], "a start")
+    edit = ["UPDATE neutron.standardattributes SET revision_number = revision_number + 1"]
+    statuses = Statuses(LiveDatabases(server), steady(False), print)
+    assert statuses.correct() == 0
+    server.execute(edit, "an edit")
+    assert statuses.correct() == 0
+    write = statuses._write
+    monkeypatch.setattr(statuses, "_write", lambda lags: (server.execute(edit, "an edit"), write(lags)))
+    assert statuses.correct() == 1 and status(server) == "ACTIVE"
+    with pytest.raises(Unavailable):
+        Statuses(LiveDatabases(server), lambda: PortStates(up=[], down=[]), print).correct()
+
+
+def test_a_port_that_came_up_unheard_names_its_floating_ip(server):
+    ((port, address),) = server.select(
+        ["fixed_port_id", "floating_ip_address"], "neutron.floatingips WHERE fixed_port_id IS NOT NULL LIMIT 1"
+    )
+    server.execute([f"UPDATE neutron.ports SET status = 'DOWN' WHERE id = '{port}'"], "a stop")
+    said = []
+    statuses = Statuses(LiveDatabases(server), lambda: PortStates(up=[port], down=[]), said.append)
+    assert [statuses.correct() for _ in range(3)] == [0, 1, 0] and f"--port {port} {address}" in said[0]
