@@ -147,16 +147,16 @@ def merge(
 ) -> None:
     """Write SQL that gives a recovered OpenStack the names, keys, locks and quotas that its binary logs have."""
     from rollcall.export.staging import staged_file
-    from rollcall.openstack.repair.replayed import HEADING, merge
+    from rollcall.openstack.repair.replayed import TITLE, merge
 
-    statements = merge(files, replayed)
-    with staged_file(out, HEADING[0].encode()) as staged:
+    merged = merge(files, replayed)
+    with staged_file(out, TITLE.encode()) as staged:
         staged.touch(0o600)
-        staged.write_text("".join(f"{line}\n" for line in (*HEADING, *statements)), "utf-8")
+        staged.write_text("".join(f"{line}\n" for line in merged.script()), "utf-8")
     if as_json:
-        print_json({"out": str(out), "statements": len(statements)})
+        print_json({"out": str(out), "changes": len(merged.changes)})
     else:
-        say(f"Wrote {len(statements):,} statements. Apply them with `mariadb < {out}`, while the cloud is in use.")
+        say(f"Wrote {len(merged.changes):,} changes. Apply them with `mariadb < {out}`, while the cloud is in use.")
 
 
 def _pair(text: str) -> tuple[str, str]:

@@ -30,14 +30,19 @@ UPDATE nova.instance_extra JOIN nova.instances ON uuid = instance_uuid
     SET keypairs = 'its' WHERE display_name = 'pioneer';
 UPDATE nova.instances SET display_name = 'o''b\\ é' WHERE display_name IN ('steady', 'mover');
 UPDATE cinder.volumes SET display_name = 'newer' WHERE display_name LIKE 'recovered-%';
+UPDATE cinder.volumes SET project_id = IF(display_name = 'newer', 'its', 'another'), user_id = 'u';
 UPDATE neutron.networks SET name = 'named';
 INSERT INTO neutron.quotas VALUES ('q', 'p', 'port', 7);
 INSERT INTO cinder.quotas (project_id, resource, hard_limit, deleted) VALUES ('p', 'volumes', 8, 0), ('p', 'x', 1, 1);
 INSERT INTO nova_api.quotas (project_id, resource, hard_limit) VALUES ('p', 'cores', -1);"""
 SINCE = f"""{KEYS} ('u', 'taken', 'mine'); UPDATE nova_api.key_pairs SET public_key = 'mine' WHERE name = 'made again';
+UPDATE cinder.volumes SET project_id = NULL, user_id = NULL WHERE display_name LIKE 'recovered-%';
 UPDATE nova.instances SET display_name = 'Mover' WHERE display_name = 'mover';
 UPDATE nova.instances SET deleted = id WHERE display_name = 'diskless';"""
+UNDONE = """DELETE FROM nova_api.key_pairs WHERE name = 'new';
+UPDATE nova.instances SET locked = 0, locked_by = NULL WHERE display_name = 'pioneer';"""
 EXPECTED = {
+    "project_id, user_id FROM cinder.volumes WHERE project_id IN ('its', 'another')": {("its", "u")},
     "name, public_key FROM nova_api.key_pairs": {
         ("rotated", "B"),
         ("made again", "mine"),
@@ -75,11 +80,15 @@ def test_it_brings_back_what_was_logged_and_keeps_what_customers_have_set_since(
         live.execute([repair, SINCE], "the recovery")
         done = CliRunner().invoke(app, ["merge", str(dump), "--replayed", str(replayed), "--out", str(out)])
         assert not done.exception and out.stat().st_mode & 0o777 == 0o600
-        for _ in range(2):
-            live.execute([out.read_text()], "the merge")
-            for query, rows in EXPECTED.items():
-                columns, _, source = query.partition(" FROM ")
-                assert {tuple(json.loads(row)) for (row,) in live.select([f"JSON_ARRAY({columns})"], source)} == rows
-    assert merge([dump], [dump]) == []
+        live.execute([out.read_text().rpartition("COMMIT;")[0]], "a merge that is cut off")
+        live.execute([out.read_text()], "the merge")
+        for query, rows in EXPECTED.items():
+            columns, _, source = query.partition(" FROM ")
+            assert {tuple(json.loads(row)) for (row,) in live.select([f"JSON_ARRAY({columns})"], source)} == rows
+        live.execute([UNDONE], "second thoughts")
+        before = live.dump("--skip-dump-date").read_bytes()
+        live.execute([out.read_text()], "the merge again")
+        assert live.dump("--skip-dump-date").read_bytes() == before
+    assert merge([dump], [dump]).changes == []
     with pytest.raises(BadInput, match="older"):
         merge([replayed], [dump])

@@ -10,11 +10,13 @@ import sys
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from rollcall.database.mysql import aside, parts, restoring
+from rollcall.database.mysql import aside, confined, parts, restoring
+from rollcall.database.mysql.client import Server
 from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.repair.steps import write_repair
 from rollcall.openstack.verify import side_by_side, steps
+from tests.maps.servers import installed
 from tests.openstack import samples, tenants
 
 AWKWARD = r"""
@@ -311,3 +313,12 @@ def test_half_a_repair_never_gets_the_true_names(server, repair, repaired, tmp_p
     assert not re.search(rb"^USE `(?!rollcall_aside_)", dumped(server), re.MULTILINE)
     server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
     assert not command(server, tenants.DUMP, "--repair", repair).returncode and timeless(server) == repaired
+
+
+def test_a_mysql_that_requires_primary_keys_takes_a_table_that_has_none(tmp_path):
+    dump = small_dump(tmp_path, "CREATE TABLE `t` (n INT);\nINSERT INTO `t` VALUES (7);\n")
+    with installed("mysql"), confined.empty_database(confined.mysql(), "unused") as (made, _):
+        root = Server(["--no-defaults", f"--socket={made.environment['MYSQL_UNIX_PORT']}", "-uroot"], "MySQL")
+        root.execute(["SET GLOBAL sql_require_primary_key = ON"], "a setting")
+        restoring.restore([dump], root, 2)
+        assert root.execute(["SELECT * FROM monday.t"], "a query").split() == ["n", "7"]

@@ -4,6 +4,7 @@ It merges three versions: the dump, the dump with the logs replayed, and the liv
 the last still has what the repair left, so whatever a customer has set since stays. See journal/binary-logs.md.
 """
 
+import hashlib
 import json
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -17,7 +18,9 @@ from rollcall.model.errors import BadInput
 from rollcall.openstack.repair.nova.flavors import no_key_pairs
 from rollcall.openstack.repair.sql import NOW, SESSION, Raw, condition, literal, name, one_line
 
-HEADING = ("-- Rollcall's merge of replayed binary logs", "-- It may hold secrets, in servers' user data.", *SESSION)
+TITLE = "-- Rollcall's merge of replayed binary logs"
+_PER_COMMIT = 100  # The services wait for the rows of a transaction.
+_ONLY_FILLED = ("locked_by", "project_id", "user_id")  # One that is there may be the repair's, or an operator's.
 _Row = dict[str, str]
 
 
@@ -53,7 +56,7 @@ _COLUMNS = (
     ),
     _Table("nova", "instance_extra", "instance_uuid", "keypairs", is_soft=True),
     *(
-        _Table("cinder", each, "id", "display_name display_description", is_soft=True)
+        _Table("cinder", each, "id", "display_name display_description project_id user_id", is_soft=True)
         for each in ("volumes", "snapshots")
     ),
     *(_Table("neutron", each, "id", "name") for each in ("networks", "subnets", "ports", "routers", "securitygroups")),
@@ -81,10 +84,31 @@ def _kinds() -> dict[str, type[schema.Record]]:
     return kinds
 
 
-def merge(dumps: list[Path], replayed: list[Path]) -> list[str]:
-    """Returns the statements. Each stands alone, so an interrupted script can be applied again."""
+@dataclass(frozen=True)
+class Merge:
+    database: str  # In which the script notes what it has tried.
+    changes: list[str]  # Statements that end in their conditions.
+
+    def script(self) -> Iterator[str]:
+        """Yields its lines. Each change is tried only once, so a second run undoes nothing that was done since."""
+        yield from (TITLE, "-- It may hold secrets, in servers' user data.", *SESSION)
+        tried = f"{name(self.database)}.rollcall_merged"
+        yield from (f"CREATE TABLE IF NOT EXISTS {tried} (digest CHAR(32) PRIMARY KEY);", "SET autocommit = 0;")
+        for count, change in enumerate(self.changes, 1):
+            digest = hashlib.sha256(change.encode()).hexdigest()[:32]
+            yield f"INSERT IGNORE INTO {tried} VALUES ('{digest}'); SET @is_new = ROW_COUNT(); {change} AND @is_new;"
+            if count % _PER_COMMIT == 0 or count == len(self.changes):
+                yield "COMMIT;"
+
+
+def merge(dumps: list[Path], replayed: list[Path]) -> Merge:
+    """Returns what the replayed dumps have and the others lack."""
     kinds = _kinds()
     before, after = (Databases(files, kinds.values()) for files in (dumps, replayed))
+    if not before.one("nova_api").name:
+        raise BadInput(
+            "the dump has no database nova_api", next_step="Give the dumps that the repair was written from."
+        )
     if _latest(after) < _latest(before):
         raise BadInput("the replayed dump is older than the dump", next_step="Give the newer one as --replayed.")
     lines: list[str] = []
@@ -95,7 +119,7 @@ def merge(dumps: list[Path], replayed: list[Path]) -> list[str]:
         for database in sorted(olds):
             old, new = (each.rows(side[database], kinds[each.table]) for side in (olds, news))
             lines += (_set_columns if each in _COLUMNS else _set_rows)(each, name(database), old, new)
-    return lines
+    return Merge(before.one("nova_api").name, lines)
 
 
 def _latest(databases: Databases) -> str:
@@ -117,12 +141,10 @@ def _set_columns(
             left = (old[key][column],) if key in old else stand_ins
             if value in left or (table.table, value) == ("securitygroups", "default"):  # neutron reserves that name.
                 continue
-            change = f"{name(column)} = {literal(value)}"
-            if column == "locked_by":  # No lock is lifted or weakened: it may be the repair's, or an operator's.
-                if not value:
-                    continue
-                change, left = f"locked = 1, {change}", ("",)
-            yield f"UPDATE {database}.{table.table} SET {change} WHERE {table.finding(key)} AND {_is(column, *left)};"
+            change = "locked = 1, " * (column == "locked_by") + f"{name(column)} = {literal(value)}"
+            is_unchanged = _is(column, "") if column in _ONLY_FILLED else _is(column, *left)
+            if value or column not in _ONLY_FILLED:
+                yield f"UPDATE {database}.{table.table} SET {change} WHERE {table.finding(key)} AND {is_unchanged}"
 
 
 def _set_rows(
@@ -132,10 +154,10 @@ def _set_rows(
     for key, row in old.items():  # First, since the server may take a new key for an old one in other letters.
         unchanged = " AND ".join([table.finding(key), *(_is(*each) for each in row.items())])
         if key not in new:
-            yield f"DELETE FROM {target} WHERE {unchanged};"
+            yield f"DELETE FROM {target} WHERE {unchanged}"
         elif new[key] != row:
             changes = ", ".join(f"{name(column)} = {literal(value)}" for column, value in new[key].items())
-            yield f"UPDATE {target} SET {changes} WHERE {unchanged};"
+            yield f"UPDATE {target} SET {changes} WHERE {unchanged}"
     for key in sorted(new.keys() - old.keys()):
         values = [*zip(table.key.split(), key, strict=True), *new[key].items(), *table.fresh]
         values += [("deleted", "0")] * table.is_soft
@@ -146,4 +168,4 @@ def _set_rows(
             tests.append(
                 f"EXISTS (SELECT 1 FROM {database}.{owners} WHERE {column} = {literal(key[0])} AND NOT deleted)"
             )
-        yield f"INSERT INTO {target} ({columns}) SELECT {literals} FROM DUAL WHERE {' AND '.join(tests)};"
+        yield f"INSERT INTO {target} ({columns}) SELECT {literals} FROM DUAL WHERE {' AND '.join(tests)}"
