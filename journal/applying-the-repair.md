@@ -34,4 +34,4 @@ That needs MySQL 8.0.30, and the right to set a session's variables.
 
 ## Measured
 
-RESULTS
+In the benchmark at a tenth, on 4 busy cores, the whole command took 5.0 s, in one run.

@@ -51,6 +51,7 @@ So a worker that entered the ring later is given three quarters of the first one
 **The minute after that is on the first VM's path, and is neutron's own.** Letting go at the end of the northbound read would hide it, but that moment shows only in neutron's log and sockets.
 Opening hosts sooner is wrong: a port whose `up` is lost keeps its build waiting for five minutes, and then fails it. The lab showed that on 2026.2.
 The first version put the wait where the hand-back asks whether the control plane has started, which a watch by the clock does not ask once it is under way. It now has a question of its own, `unready`.
+That at first held back every host from the command's start. But by the clock no batch begins while a host is to be opened, so a neutron that was held would never have been released. It now holds them only while a worker runs.
 
 ## The events that are lost
 
@@ -70,4 +71,15 @@ Not put right: `neutron:host_id` in OVN, nova's cached `active`, and a stale MAC
 
 ## Measured
 
-RESULTS
+A tenth of Larkspur, with 31,717 ports, on 4 busy cores, with two API workers and the maintenance worker, in one run. nova waited for `vif-plugged`, and a stand-in set OVN's `up` once the tap was there.
+
+| | |
+| --- | --- |
+| Ports swept | 154 |
+| From neutron's start to its first answer | 106 s |
+| From there to the first open host | 63 s |
+| `server create`, with its port `ACTIVE` | 19 s |
+| From the loss | 314 s |
+
+No unparked run was made beside it. The tester's, with eight workers, swept 46 ports a second, and its new port was not `ACTIVE` within 100 s.
+tests/real/cloud/test_parked_start.py has ovn-northd and ovn-controller, and has passed on Zed and 2026.2. No run had distributed floating IPs, or several hosts of neutron's server.

@@ -77,7 +77,7 @@ class ControlPlane(Protocol):
         """Returns why a daemon that started now would find no control plane."""
 
     def unready(self) -> list[str]:
-        """Returns, at once, why a build would fail on any host although the control plane has started."""
+        """Returns why a build would fail on any host, although the control plane runs. It is quick."""
 
     def foresee(self, duties: Duties, batch: Proposal, store: Client) -> Forecast:
         """Returns what its records would make these daemons do to the guests that the store knows."""

@@ -15,6 +15,7 @@ from tests.openstack.tenants import DUMP, IDS
 from tests.real.lab.nodes import wait_for
 
 STEADY, RENEWED = IDS["steady"], "updated_at > UTC_TIMESTAMP() - INTERVAL 1 HOUR"
+WORKER = "INSERT INTO neutron.ovn_hash_ring VALUES ('worker', 'mechanism_driver', 'controller', NOW(), '2100-01-01')"
 LONG_AGO = "UPDATE neutron.ovn_hash_ring SET updated_at = '2020-01-01'"
 
 
@@ -51,6 +52,8 @@ def test_the_decoys_are_renewed_until_neutron_answers_and_no_host_opens_before(s
         assert (decoys := count(server))
         server.execute([LONG_AGO], "time")
         wait_for("their renewal", lambda: count(server, RENEWED) == decoys)
+        assert not parked.why()  # A server that is held may be released only once other hosts are open.
+        server.execute([WORKER], "a start")
         assert parked.why()
         answers.set()
         finish()

@@ -54,11 +54,16 @@ class Parking:
     def __init__(self, databases: LiveDatabases, answers: Callable[[], bool]) -> None:
         """`answers` returns whether neutron's API does, and may be slow."""
         self._databases, self._answers = databases, answers
-        self._is_deaf, self._stop = False, threading.Event()
+        self._is_deaf, self._is_parked, self._stop = False, False, threading.Event()
 
     def why(self) -> list[str]:
-        """Returns why a new port would not become active now."""
-        return ["neutron follows OVN only a minute after its workers have started"] * self._is_deaf
+        """Returns why a neutron that runs would miss a new port. One that is held may be waiting for other hosts."""
+        is_deaf = self._is_deaf and (not self._is_parked or bool(self._workers()))
+        return ["neutron follows OVN only a minute after its workers have started"] * is_deaf
+
+    def _workers(self) -> list[str]:
+        source = f"ovn_hash_ring WHERE NOT {_OURS} AND {_IS_ALIVE}"
+        return [worker for (worker,) in self._databases.select("neutron", ["CONCAT(node_uuid, created_at)"], source)]
 
     @contextmanager
     def attending(self, read_ovn: Callable[[], PortStates], say: Callable[[str], None]) -> Iterator[Callable[[], None]]:
@@ -71,9 +76,10 @@ class Parking:
         self._is_deaf, statuses = True, Statuses(self._databases, read_ovn, say)
         with ThreadPoolExecutor(2) as pool:
             try:
-                if is_parked := not self._is_in_use():
+                if not self._is_in_use():
                     self._park(decoys)
-                attended = pool.submit(self._attend, pool, is_parked, statuses, say)
+                    self._is_parked = True
+                attended = pool.submit(self._attend, pool, statuses, say)
 
                 def finish() -> None:
                     if not attended.done():
@@ -108,11 +114,10 @@ class Parking:
             f"REPLACE INTO ovn_hash_ring (node_uuid, group_name, hostname, created_at, updated_at) VALUES {rows};"
         )
 
-    def _attend(
-        self, pool: ThreadPoolExecutor, is_parked: bool, statuses: Statuses, say: Callable[[str], None]
-    ) -> None:
-        if is_parked:
+    def _attend(self, pool: ThreadPoolExecutor, statuses: Statuses, say: Callable[[str], None]) -> None:
+        if self._is_parked:
             self._keep_parked(pool)
+            self._is_parked = False
         while not self._stop.is_set():
             with suppress(RollcallError):  # The hand-back's other calls say why the server does not answer.
                 self.unpark()
@@ -137,9 +142,7 @@ class Parking:
                 if (now := time.monotonic()) > renewed + _RENEWAL_S:
                     self._renew()
                     renewed = now
-                source = f"ovn_hash_ring WHERE NOT {_OURS} AND {_IS_ALIVE}"
-                workers = self._databases.select("neutron", ["CONCAT(node_uuid, created_at)"], source)
-                if start.has_ended([worker for (worker,) in workers], answers, now):
+                if start.has_ended(self._workers(), answers, now):
                     return
 
     def _renew(self) -> None:
