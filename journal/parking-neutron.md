@@ -82,4 +82,5 @@ A tenth of Larkspur, with 31,717 ports, on 4 busy cores, with two API workers an
 | From the loss | 314 s |
 
 No unparked run was made beside it. The tester's, with eight workers, swept 46 ports a second, and its new port was not `ACTIVE` within 100 s.
-tests/real/cloud/test_parked_start.py has ovn-northd and ovn-controller, and has passed on Zed and 2026.2. No run had distributed floating IPs, or several hosts of neutron's server.
+tests/real/cloud/test_parked_start.py has ovn-northd and ovn-controller, and has passed on Zed and 2026.2. In one run on 2025.1 the command was killed while it parked, and neutron was then started. It missed a port's changes for 144 s after the kill, and followed at 152 s, with the decoys still in the table. The next hand-back removed them, and put the statuses right.
+No run had distributed floating IPs, or several hosts of neutron's server.

@@ -49,7 +49,8 @@ def test_the_decoys_are_renewed_until_neutron_answers_and_no_host_opens_before(s
     answers, said = threading.Event(), []
     parked = parking.Parking(LiveDatabases(server), answers.is_set)
     with parked.attending(steady(False), said.append) as finish:
-        assert (decoys := count(server))
+        decoys = count(server)
+        assert decoys
         server.execute([LONG_AGO], "time")
         wait_for("their renewal", lambda: count(server, RENEWED) == decoys)
         assert not parked.why()  # A server that is held may be released only once other hosts are open.
