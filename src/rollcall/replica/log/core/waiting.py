@@ -1,5 +1,6 @@
 """Says in plain words why a replica is not serving."""
 
+from rollcall.model.commands import command
 from rollcall.replica.log.core import overrides, quorum
 from rollcall.replica.log.core.disk import HUNG
 from rollcall.replica.log.core.member import Member
@@ -131,7 +132,8 @@ def _way_out(member: Member, present: dict[int, Standing]) -> str:
     harmless = len(absent) == 1 and member.cold_quorum(present | dict.fromkeys(absent, Standing.EMPTY), False)
     replace = (
         "If its disk is lost, start it with an empty one. If its machine is, give another its address, and start there "
-        f"the folder from `rollcall enroll replica {min(absent)} --out DIR`. That is safe, and needs no override. "
+        f"the folder from `{command('enroll', 'replica', str(min(absent)), '--out', 'DIR')}`. "
+        "That is safe, and needs no override. "
         if harmless
         else ""
     )
