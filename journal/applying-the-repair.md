@@ -34,4 +34,11 @@ That needs MySQL 8.0.30, and the right to set a session's variables.
 
 ## Measured
 
-In the benchmark at a tenth, on 4 busy cores, the whole command took 5.0 s, in one run.
+A tenth of Larkspur, already loaded aside, in turns, on 4 cores that other tests shared. All six runs left the same checksums in 442 tables.
+
+| | Seconds |
+| --- | --- |
+| Rename, then one transaction | 9.1, 9.4, 8.7 |
+| Side by side, then rename | 7.5, 6.7, 6.5 |
+
+That is far less than the tester's gain of 3.5 times, which was at full size on 8 cores. Ours has not been measured there.
