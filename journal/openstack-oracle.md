@@ -226,6 +226,38 @@ Up to five labs ran at a time on six cores, and whole seeds took 463 to 1,411 s.
 
 So five of twelve were clean, one of them under Open vSwitch. Each failure has had a fix, but no failed seed has been run to its end since. No seed drew a loss in a boot, an attachment or a reboot.
 
+## The same seeds again, on newer code
+
+A second reader (a model) first read the two excuses that had been added after failures.
+
+| Excuse | Verdict |
+| --- | --- |
+| A rule that the first report withholds counts as stated after the second | Right. It covers only that rule's id, and a running port's loss still fails |
+| A running port may pass what its flows passed before the loss | Right. No repair can tell a stale flow from a true one |
+| A resting port may send anything | **Too wide.** Now it may send only what its groups let it in the dump or in the lost database |
+| A dark host's ports, locked VMs, and groups' rules for egress and for their own members are not judged | **Too wide** under OVN, which has them all. Nothing is exempt there now |
+
+Seeds from 4009 on ran with the stricter check, and the saved listings of 4002 to 4008 pass it.
+
+Three seeds and often one other lab ran at a time on five cores, and each seed took the main branch of its moment. They had all been drawn before, so none is fresh.
+
+| Seed and cloud | Code | Seconds | Verdict |
+| --- | --- | --- | --- |
+| 4002 2026.1-ovs, dark | ab3dd61f | 816 | Clean |
+| 4003 2026.1-ovn | ab3dd61f | 647 | Clean |
+| 4004 2025.2-ovs-cells, in a stop | ab3dd61f | 1,216 | Clean |
+| 4005 2025.2-ovn-cells, dark | 7815a699 | 1,100 | Clean |
+| 4006 2025.1-ovs-cells | 0bd73b51 | 1,329 | Clean |
+| 4007 2025.1-ovn, in a stop | 146f5abd | 876 | Clean |
+| 4008 zed-ovs, dark | 15cc03ea | 1,212 | **Fails.** [The second hand-back stopped](bugs/watch-stops-at-a-repaired-firewall.md) at a rule that had only changed its form |
+| 4009 zed-ovn | c293e460 | 695 | **Fails.** The second hold was refused. The agent took the lab's own process for a supervisor that was about to start neutron's server again |
+| 4010 2026.2-ovs, in a stop | c293e460 | 1,168 | Clean |
+| 4011 2026.2-ovn, dark | f47ed4ef, before a rebase | 1,267 | Clean, with no range withheld for the dark host's sake |
+| 4012 2026.1-ovs | 244aa9e1 | 1,259 | Clean |
+
+Both failures were needless refusals of the product's, and neither a wrong repair. For 4009, a hold no longer fails for a daemon that has only ended, and the lab gives neutron's server a parent that ends with it.
+So nine of eleven were clean, on seven commits. Twelve in a row on one commit has not been shown.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
