@@ -1,0 +1,9 @@
+# What a tenant revokes between two repairs stays on an isolated port
+
+**Open.** Under Open vSwitch, with a dark host. Found by an independent tester (a model), once, on 2026.2.
+
+**How it showed.** Between the repairs a customer took a VM out of the default group. After the second, the ports of the host that had been dark still admitted its address, in a `recovered-…` group. The report named them.
+
+**Cause.** A running port ends with what its host passes. The second repair cannot tell a rule or member that the first one's dump lacked from one that a tenant has removed since, because it does not know what the first one wrote.
+
+In the same run a VM that had migrated to the dark host left its default group. Its old host had forgotten it, so the first repair kept it out, and all other hosts then lacked it. It kept its traffic, and was named.
