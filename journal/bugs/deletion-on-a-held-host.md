@@ -1,6 +1,6 @@
 # Deleting a server on a held host gave its volume to two guests
 
-**Found by** an independent tester (a model), on real OpenStack 2025.1. Fixed.
+**Found by** an independent tester (a model), on real OpenStack 2025.1. Fixed but for what remains, below.
 
 **How it showed.** During a hand-back a customer deleted a server whose host was still held, and attached its volume to another. Two running guests then had one image, and the watch knew a cause for each change.
 
@@ -19,6 +19,6 @@ The watch's heartbeat is `report_count`, which only the daemon writes.
 
 **Cost.** A customer's other requests for such a VM fail instead of waiting, and so does a lock of the customer's own, silently.
 
-**What remains.** An administrator, or an owner who has unlocked the VM, can still delete it while no command runs.
+**What remains.** An administrator, or an owner who has unlocked the VM, can still delete it while no command runs. The tester has shown that, on a host that was left held.
 
 **Tests.** tests/real/machines/test_openstacks_word.py, and both users on real nova in tests/real/cloud/planted_harms.py.
