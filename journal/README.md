@@ -40,7 +40,9 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [one-request-one-outcome](one-request-one-outcome.md) | What does a repeated request id mean? |
 | [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
+| [narrow-doubts](narrow-doubts.md) | What may a failed scan, a silent host or a rebooted registrar close? |
 | **The ledger** | |
+| [the-rebuild-in-0.7.0](the-rebuild-in-0.7.0.md) | What stalled the storm, and what is left? |
 | [switches](switches.md) | How does an old entry keep its meaning? |
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
 | [pending-actions](pending-actions.md) | How is no action forgotten that may yet take effect? |
@@ -81,6 +83,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [spreading](spreading.md) | How does bulk reach every replica without crossing the leader's link? |
 | [pacing](pacing.md) | How fast may the stores be fed, and when is one slow? |
 | [log-or-etcd](log-or-etcd.md) | Our own log, or etcd? |
+| [resuming](resuming.md) | When may a restarted replica count without a quorum to readmit it? |
 | **Agents, gateways and clients** | |
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
 | [lease-lane](lease-lane.md) | How is a lease renewed when the store is busy? |
@@ -104,6 +107,9 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [request-latency](request-latency.md) | Where does a read or a provision wait, under load and across a leader kill? |
 | [supervisor](supervisor.md) | How are a replica's processes started and cleaned up? |
 | **The operator** | |
+| [one-guided-command](one-guided-command.md) | How does one command run the night, and keep no state? |
+| [one-playbook](one-playbook.md) | How is everything installed, upgraded and removed? |
+| [watching-by-evidence](watching-by-evidence.md) | When has a batch been watched for long enough? |
 | [handing-back-a-live-cloud](handing-back-a-live-cloud.md) | How is a cloud handed back while customers use it? |
 | [maps](maps.md) | How is any schema repaired? |
 | [standby](standby.md) | What may a standby forget, what is drift, and how does it foretell a rebuild? |
@@ -120,6 +126,11 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [reading-backups](reading-backups.md) | How are CSV backups read quickly and exactly? |
 | [export-formats](export-formats.md) | How is one archive streamed, and how does it become every export? |
 | **Real systems** | |
+| [parking-neutron](parking-neutron.md) | How is neutron kept from sweeping every port? |
+| [applying-the-repair](applying-the-repair.md) | How are the databases repaired side by side? |
+| [repair-side-by-side](repair-side-by-side.md) | How does the repair use many cores? |
+| [binary-logs](binary-logs.md) | How can binary logs wait until later? |
+| [ranges-under-ovn](ranges-under-ovn.md) | Which ranges must be withheld under OVN? |
 | [security-groups](security-groups.md) | How does the repair get Open vSwitch's groups right, when no host knows a group? |
 | [report-as-data](report-as-data.md) | How does a program learn what a repair doubts? |
 | [whole-readings](whole-readings.md) | How does a repair avoid readings from before the hold? |
@@ -147,6 +158,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [containers](containers.md) | How does an agent read a cloud that runs in containers? |
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
+| [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and what is the limit? |
 | [gate-on-work](gate-on-work.md) | What stops a fix from slowing the store unnoticed? |
 | [invariants](invariants.md) | How can the simulator object when a rule for lost history is missing? |
 | [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |

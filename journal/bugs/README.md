@@ -252,6 +252,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## One address or resource went by several names
 
+- [a-stray-that-returns-is-missed](a-stray-that-returns-is-missed.md)
 - [added-subnet-reaches-another-rack](added-subnet-reaches-another-rack.md)
 - [address-misses-its-subnet](address-misses-its-subnet.md)
 - [address-spellings](address-spellings.md)
@@ -305,6 +306,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [subnet-made-again-loses-its-addresses](subnet-made-again-loses-its-addresses.md)
 - [subnet-without-a-network](subnet-without-a-network.md)
 - [taken-address-reads-absent](taken-address-reads-absent.md)
+- [trace-under-a-second-id](trace-under-a-second-id.md)
 - [true-port-hides-a-lookalike](true-port-hides-a-lookalike.md)
 - [twin-guests-read-as-one](twin-guests-read-as-one.md)
 - [twin-macs](twin-macs.md)
@@ -459,8 +461,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [deleted-members-range-returns](deleted-members-range-returns.md)
 - [deleted-rule-for-an-empty-group-returns](deleted-rule-for-an-empty-group-returns.md)
 - [detached-volume-returns](detached-volume-returns.md)
-- [dhcp-comes-back](dhcp-comes-back.md)
 - [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
+- [dhcp-comes-back](dhcp-comes-back.md)
 - [ephemeral-disk-loses-its-base](ephemeral-disk-loses-its-base.md)
 - [every-host-forgot-a-member](every-host-forgot-a-member.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
@@ -532,6 +534,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resized-vm-keeps-numa](resized-vm-keeps-numa.md)
 - [resized-vms-extra-specs-are-not-named](resized-vms-extra-specs-are-not-named.md)
 - [restarted-neutron-agent](restarted-neutron-agent.md)
+- [revocation-misses-an-isolated-port](revocation-misses-an-isolated-port.md)
+- [revoked-passwords-return](revoked-passwords-return.md)
 - [revoked-share-returns](revoked-share-returns.md)
 - [routed-gateway-from-another-segment](routed-gateway-from-another-segment.md)
 - [routed-subnets-lose-dhcp](routed-subnets-lose-dhcp.md)
@@ -694,7 +698,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [clone-takes-commands](clone-takes-commands.md)
 - [create-outlives-a-transfer](create-outlives-a-transfer.md)
 - [create-outlives-readmit](create-outlives-readmit.md)
+- [customers-edits-stop-the-hand-back](customers-edits-stop-the-hand-back.md)
 - [decision-id-taken-over](decision-id-taken-over.md)
+- [deletion-on-a-held-host](deletion-on-a-held-host.md)
 - [detach-removes-its-own-ground](detach-removes-its-own-ground.md)
 - [device-leaves-late](device-leaves-late.md)
 - [diff-order-after-compaction](diff-order-after-compaction.md)
@@ -715,6 +721,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [history-that-is-gone](history-that-is-gone.md)
 - [keys-cannot-be-withdrawn](keys-cannot-be-withdrawn.md)
 - [lagging-replica-calls-part-saved](lagging-replica-calls-part-saved.md)
+- [lapsed-request-still-holds-its-vm-id](lapsed-request-still-holds-its-vm-id.md)
 - [last-copy-removed](last-copy-removed.md)
 - [late-attest-of-a-rack](late-attest-of-a-rack.md)
 - [late-hand-back-makes-a-vm](late-hand-back-makes-a-vm.md)
@@ -743,6 +750,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [provision-after-the-repair](provision-after-the-repair.md)
 - [queued-create-outlives-its-grant](queued-create-outlives-its-grant.md)
 - [queued-step-outlives-its-proof](queued-step-outlives-its-proof.md)
+- [reboot-excuses-a-wrong-record](reboot-excuses-a-wrong-record.md)
 - [recast-claim-splits-replicas](recast-claim-splits-replicas.md)
 - [refused-cancel-frees-a-reservation](refused-cancel-frees-a-reservation.md)
 - [refused-cancel-lands-late](refused-cancel-lands-late.md)
@@ -835,11 +843,13 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [doctor-gives-up-on-a-lagging-replica](doctor-gives-up-on-a-lagging-replica.md)
 - [elections-renew-dead-leases](elections-renew-dead-leases.md)
 - [failed-snapshot-is-not-retried](failed-snapshot-is-not-retried.md)
+- [far-replica-stalls-reads](far-replica-stalls-reads.md)
 - [full-disk-loses-revocation](full-disk-loses-revocation.md)
 - [full-disk-misses-newcomers](full-disk-misses-newcomers.md)
 - [full-laggard-blocks-cold-start](full-laggard-blocks-cold-start.md)
 - [given-up-history-won](given-up-history-won.md)
 - [giving-up-a-move](giving-up-a-move.md)
+- [hung-gateway-keeps-agents-waiting](hung-gateway-keeps-agents-waiting.md)
 - [hung-log-says-working](hung-log-says-working.md)
 - [hung-longest-log-blocks-rejoin](hung-longest-log-blocks-rejoin.md)
 - [hung-stderr-hangs-its-process](hung-stderr-hangs-its-process.md)
@@ -907,6 +917,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [many-subnets-without-a-network](many-subnets-without-a-network.md)
 - [match-all-never-ends](match-all-never-ends.md)
 - [much-used-volume](much-used-volume.md)
+- [one-caller-takes-too-much](one-caller-takes-too-much.md)
 - [subnet-ids-are-kept](subnet-ids-are-kept.md)
 - [undescribed-subnets-are-spelt-again](undescribed-subnets-are-spelt-again.md)
 - [wide-rows](wide-rows.md)
