@@ -38,7 +38,7 @@ But most do tell, and without any earlier sighting, which matters because the ag
 
 The last row is the option that was dropped above, now only where nothing can be asked. So stopping a daemon under Podman or a supervisor of the site's own costs 70 s.
 At first a hold also failed during that time, which broke a lab that stops neutron's server and then holds. It now fails only on a supervisor's own word.
-Such a supervisor shows nothing before the agent has once seen its daemon. Name it in `legacy`, and it is held too.
+Such a supervisor shows nothing before the agent has once seen its daemon. Name it in `legacy`, and it is held too. That case is an expected failure.
 tests/machines/test_what_an_agent_has_not_seen.py has real shells, and stand-ins for the rest. supervisord and runit were also tried by hand, and Docker, daemontools, s6 and cron were not.
 
 The hand-back does not take such a daemon for started.

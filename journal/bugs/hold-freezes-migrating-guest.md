@@ -35,7 +35,7 @@ A guest that is only `migrating-in` counts too, since its source may have finish
 Now the machine's side writes the processes to daemons-1.json before it signals them. The store sends the order to the host's present agent. One that has not yet acted on daemons takes it once,
 with an earlier boot's approval of a hold on this host in this generation, and the record must be under 15 minutes old. Waking at every start, with no order, would have ended good holds too.
 
-**What remains.** An agent that stays cut off for a minute, or has lost its `state`, wakes nothing. The plan then fails, and says to send SIGCONT. A migration between two silent hosts is not seen.
+**What remains.** An agent that stays cut off for a minute, or has lost its `state`, wakes nothing. The plan then fails, and says to send SIGCONT. tests/ledger/test_hold_beside_a_migration.py has the first as an expected failure. A migration between two silent hosts is not seen.
 A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

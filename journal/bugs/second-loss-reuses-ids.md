@@ -16,4 +16,4 @@ a database that was lost again before its hand-back, and so in the same generati
 **Cost.** Each export that is tried again uses 100,000 ids. A narrow column gives a sixteenth of its room for that, and not a quarter, so twenty tries leave it a fifth. Two exports never have the same stamp, so hand back with the folder that was applied.
 If the store and the file are both lost, no record of the first repair is left anywhere.
 
-**Test.** tests/maps/test_second_loss.py. The three holes' cases failed before.
+**Test.** tests/maps/test_second_loss.py. The three holes' cases failed before. The loss of both records is an expected failure.

@@ -26,4 +26,4 @@ A script in a session of its own is taken for a service, and OpenStack's scripts
 
 Counting every nameless orphan lost. Nothing would tie it to the cloud, and no name in `legacy` could lift the doubt. For that reason one with no mark, which no agent saw with its daemon, is taken for what it looks like: another program.
 
-**Tests.** tests/machines/test_workers.py. Five cases failed before the first fix, and those of orphans before the second.
+**Tests.** tests/machines/test_workers.py. Five cases failed before the first fix, and those of orphans before the second. The orphan with no mark is an expected failure.

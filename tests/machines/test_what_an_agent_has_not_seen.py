@@ -176,3 +176,9 @@ def test_a_hold_fails_only_for_a_daemon_that_is_sure_to_return(start, daemon, mo
     with pytest.raises(ActionFailed, match="about to start") if is_sure else contextlib.nullcontext():
         found.hold()
     assert found.survey().free == [daemon.name]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/daemons-under-a-real-systemd.md")
+def test_a_sites_own_supervisor_counts_before_the_agent_has_seen_its_daemon(start, daemon):
+    pause(start(*OTHER, sys.executable, daemon)[0])
+    assert Legacy([daemon.name]).survey().free == [daemon.name]

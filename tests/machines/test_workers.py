@@ -13,6 +13,7 @@ from rollcall.agent.machines import legacy, processes
 
 WAITS = "import os, sys; print(os.getpid(), flush=True); sys.stdin.read()"
 NAMELESS, SCRIPT = f"[sys.executable, '-c', {WAITS!r}]", "[sys.executable, 'child.py']"
+UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/workers-without-the-name.md")
 
 
 @pytest.fixture
@@ -102,7 +103,7 @@ def test_a_worker_that_has_outlived_its_daemon_still_counts(start, tmp_path, chi
         (f"{NAMELESS}, env={{'_': __file__}}", True),
         (f"[sys.executable, '-c', {WAITS!r} + '#' + repr(dict(main_path=__file__))]", True),
         (f"{SCRIPT}, env={{'_': __file__}}", False),
-        (NAMELESS, False),
+        pytest.param(NAMELESS, True, marks=UNMARKED),
     ],
     ids=["supervisord", "a shell", "a fork server", "a service", "no mark"],
 )

@@ -8,9 +8,12 @@ from examples.panel import story
 from examples.panel.panel import Panel
 from rollcall.maps import leaps
 from rollcall.maps.cloud import Reading
-from rollcall.maps.mapfile import Map
+from rollcall.maps.imagined import as_it_reads
+from rollcall.maps.mapfile import Map, read_map
 from rollcall.maps.numbering import number
 from rollcall.maps.plan import Plan
+from rollcall.maps.reading import restored
+from rollcall.maps.repair import Site, repair
 from rollcall.model.errors import BadInput
 from tests.maps import hosting, servers
 from tests.outsider.cloud import Cloud, until
@@ -43,6 +46,17 @@ def test_a_second_repair_of_the_same_dump_leaps_past_the_first(tmp_path, case):
                 server = story.create(repaired, 31, "hv1", "fresh")
                 ids.append((server, repaired.add_volume(server, 1)))
     assert all(second >= first + 100_000 for first, second in zip(*ids, strict=True)), ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/second-loss-reuses-ids.md")
+def test_also_if_the_store_and_the_file_are_both_lost(tmp_path):
+    story.first_day(Panel(f"sqlite:///{(dump := tmp_path / 'dump')}"))
+    map, leapt = read_map(hosting.map_for("sqlite", tmp_path)), []
+    for _ in range(2):
+        with restored(map, dump) as scratch:
+            site = Site.of(map, dump, scratch)
+            leapt.append(repair(site, as_it_reads(site.dump)).reached["read vms"])
+    assert leapt[1] > leapt[0]
 
 
 def test_a_counter_that_only_the_map_knows_leaps_further_too():
