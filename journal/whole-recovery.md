@@ -170,7 +170,7 @@ Three wrong assumptions of ours showed on the way:
 - The check expected every stopped VM on a host that answers to be restored. Beside a dark host, one that has stopped since the dump may run there, and the repair rightly locks it.
 - `openstack server create --wait` exits with 0 when the build fails. The first run therefore seemed to reach a VM, and failed only at a later `stop`. The benchmark now reads the server's status.
 - We suspected that the hand-back had left the host out of the scheduler. In fact neutron had no address: with one dark host and no registrar, the repair withholds every range.
-  The benchmark now declares OVN the registrar. **A site that does not is left with no address in any existing subnet until the dark host is back or attested.**
+  The benchmark now declares OVN the registrar. The repair has [since stopped withholding those ranges](ranges-under-ovn.md).
 
 One run with 4 simulated hypervisors, one of them dark, `--watch 20` and one API worker, on a busy machine, reached the first VM after 258 s and the last host after 350.
 A customer meanwhile created, stopped and deleted 5 more servers, and the databases agreed with the estate. That shows only that the benchmark works. It has not run at full size or with the default watch.

@@ -184,7 +184,7 @@ class Checklist:
             "storage": {"sources": [{"type": "rbd", "pool": "{host}"}]},
             "switch": {"sources": [{"type": "daemons"}]},
             "hosts": {
-                # Without a registrar, one dark host would have every range withheld.
+                # As a registrar, it keeps subnets open to Rollcall's own provisions beside a dark host.
                 "ovn": {"sources": [{"type": "ovn", "relay": relay, "registrar": True}]},
                 "ceph1": {"sources": [{"type": "rbd", "pool": "volumes"}]},
             },
