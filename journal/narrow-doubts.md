@@ -47,3 +47,20 @@ nobody wants a seal; a seal that waits for a subnet's next whole roll call; and 
 ## Measured
 
 `python -m benchmarks.everyday` counts the provisions that each fault refuses although it could not touch them.
+One `seal --all` comes first, and 3 provisions a second arrive at random, a quarter of them with a volume.
+Each figure is from one run, on three cores that ran other tests too.
+
+| Fault, in this order on one cloud | Before, `--seed 82 --gap 90 --seconds 15` | After, `--seed 82 --seconds 20` |
+| --- | --- | --- |
+| None | 0 of 47 | 0 of 58 |
+| One scan fails | 12 of 34 | 0 of 50 |
+| A registrar reboots without a binding | 11 of 36 | 0 of 57 |
+| A node reboots without an export | 8 of 38 | 0 of 72 |
+| One scan fails that may have used up changes | 9 of 48 | 0 of 67 |
+| A storage node is off | 9 of 55 | 0 of 82 |
+| A hypervisor is off too | 4 of 54 | 0 of 43 |
+
+Every refusal was `volume-unknown`. In the old code the first failed scan's doubt lasted through the later rows, so those do not show what each of the other faults costs by itself.
+The volumes have had no VM before. Requests for a rebooted host's own subnet or volumes are left out, since it takes no command until `epoch renew`.
+
+A worse run came first. With seed 81, the second failed scan refused 10 of 80, because the node's one lost export still made its whole list suspect. That export is held by name, so it no longer does.

@@ -12,6 +12,8 @@
 
 Sending within the lane would have been simpler. But then sixteen stalled readers could shut the operator out of `queue`, whose short answer needs no budget at all.
 
+**Result.** In the tester's script the API process ended at 55 MiB, and at 482 MiB with stalled readers.
+
 ## Large decisions
 
 **How it showed.** An `attest` of 199,000 long names (57 MiB) cost two elections.

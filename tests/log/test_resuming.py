@@ -134,7 +134,7 @@ def test_processes_that_are_stopped_under_load_resume(tmp_path):
                 cluster.kill(stopped)
                 await cluster.start(stopped)
                 await asyncio.wait_for(writing, 60)
-            assert cluster.stores[1].kinds.count("cold") == 1
+            assert cluster.stores[0].kinds.count("cold") == 1  # This store has applied the last writes.
 
     asyncio.run(story())
 
