@@ -33,7 +33,7 @@ from rollcall.replica.control.node import Node
 from rollcall.replica.decide.operator import chores
 from rollcall.replica.decide.planner import Planner, is_settled
 from rollcall.replica.decide.rulings import together
-from rollcall.replica.facts import entries
+from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.ledger import prefetch
 from rollcall.replica.log import frames
@@ -62,7 +62,9 @@ def read_log(folder: Path) -> list[log.Entry]:
 
 
 class Calm:
-    """Leaves out the silences of agents that were starved of processors, and ends a rebuild that was cut short."""
+    """Leaves out the silences of agents that were starved of processors, and ends a rebuild that was cut short.
+
+    What was ruled of provisions rests on those silences, so it is left out too, and the requests wait."""
 
     def __init__(self) -> None:
         self._batches, self._at, self._generation, self._backup = Counter[str](), 0.0, 0, ""
@@ -92,6 +94,9 @@ class Calm:
                 self._generation = contents(order.generation, Generation).number
                 if order.backup != self._backup:
                     self._backup, self._missing = order.backup, set(range(order.parts))
+            case entries.Judged(rulings=rulings) as judged:
+                kept = [each for each in rulings if not any(isinstance(one, effects.OfJobs) for one in each.effects)]
+                content = replace(judged, rulings=kept)
             case entries.BackupPart(number=number):
                 self._missing.discard(number)
         return entries.encode(content, self._at)
