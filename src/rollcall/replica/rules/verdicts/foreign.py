@@ -47,13 +47,18 @@ def _other_hosts(world: World, order: Rebuild) -> list[str]:
 def once_reported(world: World) -> list[str]:
     """The evidence, if the reports have no VM and no subnet in common with the backup. Hosts' names can coincide."""
     state, known, agents = world.state, world.state.map, world.topology.sources
-    if not _is_in_question(world) or world.cover.awaits_reports() or (vms := _unlisted_vms(world)) is None:
+    if not _is_in_question(world) or world.cover.awaits_reports():
         return []
     running, listed = (len(side.columns.keys["vms"]) for side in (world.claims, world.backup))
+    has_hosts = min(len(agents), len(known.backup_hosts)) >= FEWEST_HOSTS
+    other_hosts = has_hosts and agents.keys().isdisjoint(known.backup_hosts)
+    has_vms = min(running - len(state.requests.created), listed) >= FEWEST_VMS  # Our own are in no backup.
+    if not (other_hosts or has_vms) or (vms := _unlisted_vms(world)) is None:
+        return []
     evidence = []
-    if min(len(agents), len(known.backup_hosts)) >= FEWEST_HOSTS and agents.keys().isdisjoint(known.backup_hosts):
+    if other_hosts:
         evidence.append(_apart("hosts", len(known.backup_hosts), list(known.backup_hosts), len(agents), sorted(agents)))
-    if min(running - len(state.requests.created), listed) >= FEWEST_VMS:  # Our own are in no backup.
+    if has_vms:
         old = [row[0] for row in world.backup.columns.rows("vms", slice(_SHOWN))]
         evidence.append(_apart("VMs", listed, old, running, vms))
     return evidence
