@@ -69,7 +69,7 @@ up to 0.2 s. **This rests on reasoning, and its gain was not measured alone.** I
 | A quarter of the rules' work | A first report takes about 95 µs, in some 40 functions. Stamping its rows is a sixth of that, and nothing else over a tenth. We did not build batches with hosts' facts in columns |
 | Indexing | It takes about 1.5 CPU s at 1x. Decompressing is a seventh of the native time, page faults about a fifth, and no kernel of ours a tenth |
 | Half the memory | Not tried. It needs addresses as numbers |
-| 500 provisions a second | The leader spends 3 ms on one in `benchmarks.provision_cost`, on shared cores. It checks each four times: when it is asked, granted, given leave and settled. No function stands out |
+| 500 provisions a second | Not measured in a drill. In `benchmarks.provision_cost` the leader spends 1.3 ms on one, 2.7 times what a follower does. It was 4.5 times while each grant sampled VMs to tell whether that benchmark's backup, which has none, is foreign. It checks each four times: when it is asked, granted, given leave and settled. No function stands out |
 | Plain libvirt | Renaming is Python for each row, at about 6 µs, so a host costs some 7 ms where one of Larkspur's costs 0.1. Renaming by column would end that |
 | Subnets that may be anywhere | If ports show no network and nobody describes their subnets, each grant still asks for the proof of each such subnet. The gate allows that |
 
