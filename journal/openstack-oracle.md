@@ -254,9 +254,11 @@ Three seeds and often one other lab ran at a time on five cores, and each seed t
 | 4010 2026.2-ovs, in a stop | c293e460 | 1,168 | Clean |
 | 4011 2026.2-ovn, dark | f47ed4ef, before a rebase | 1,267 | Clean, with no range withheld for the dark host's sake |
 | 4012 2026.1-ovs | 244aa9e1 | 1,259 | Clean |
+| 4008 again, with its fix | 7bd9ac46 | 1,213 | Clean |
+| 4013 2026.1-ovn, in a deletion | 6c6358f8 | 617 | Clean |
 
 Both failures were needless refusals of the product's, and neither a wrong repair. For 4009, a hold no longer fails for a daemon that has only ended, and the lab gives neutron's server a parent that ends with it.
-So nine of eleven were clean, on seven commits. Twelve in a row on one commit has not been shown.
+So ten of twelve were clean at their first run, on eight commits, and 4009 has not been run again. Twelve in a row on one commit has not been shown.
 
 ## Cost
 
