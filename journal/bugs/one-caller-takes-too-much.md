@@ -12,7 +12,7 @@
 
 Sending within the lane would have been simpler. But then sixteen stalled readers could shut the operator out of `queue`, whose short answer needs no budget at all.
 
-**Result.** In the tester's script the API process ended at 55 MiB, and at 482 MiB with stalled readers.
+**Result.** In the tester's script the API process ended at 55 MiB. With stalled readers it ended at 482 MiB, since the errors of broken connections kept their answers, and at 156 MiB once they no longer did.
 
 ## Large decisions
 
