@@ -7,3 +7,10 @@
 **Cause.** A running port ends with what its host passes. The second repair cannot tell a rule or member that the first one's dump lacked from one that a tenant has removed since, because it does not know what the first one wrote.
 
 In the same run a VM that had migrated to the dark host left its default group. Its old host had forgotten it, so the first repair kept it out, and all other hosts then lacked it. It kept its traffic, and was named.
+
+**How often.** With three random calls between the repairs, 5 of 40 simulated clouds show it. The other tests had let a port keep whatever its flows passed.
+
+**A fix, not built.** The first repair would keep, in a table of its own, the rules and members that it gave each unseen port's groups. The second would take from that port's flows what those admitted and the fresh dump does not.
+`verify` must then read the same table, and the hand-back's watch must expect the loss. Guessing from a group's `updated_at` was rejected: it would also cut off traffic that only the lost database had admitted.
+
+**Test.** The expected failures of tests/openstack/test_random_groups.py.

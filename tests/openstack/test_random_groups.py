@@ -10,6 +10,7 @@ from random import Random
 
 import pytest
 
+from tests.open_bugs import bug
 from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
@@ -96,10 +97,11 @@ def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
     incident.check_what_starts_later(now)
 
 
-@pytest.mark.parametrize("seed", [*(seed for seed in SEEDS if seed % 3 == 0), *FOUND_IN_A_SECOND])
-def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
-    """The other hosts have followed the first repair, and tenants have gone on working."""
-    incident = Incident(seed, tmp_path, calls=12)
+def repair_twice(incident, calls):
+    """The other hosts follow the first repair, and tenants go on working. Then the dark host is back.
+
+    Returns the isolated ports, and what neutron has after the first repair, after those calls, and after the second.
+    """
     first, lost, tenants = incident.repair(), incident.lost, incident.tenants
     isolated = {name: port for name, port in lost.ports.items() if port.host == incident.dark}
     tenants.cloud, tenants.lags = copy.deepcopy(first), False
@@ -109,7 +111,7 @@ def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
         *(name for name in first.ports if not lost.ports.get(name, first.ports[name]).host),
     }
     tenants.pool = [ip for ip in incident.database.pool() if all(ip not in it.ips for it in lost.ports.values())]
-    tenants.work(seed % 4)
+    tenants.work(calls)
     incident.database.follow(first, used := tenants.cloud)
     spare = {name: port for name, port in lost.ports.items() if not port.host}
     incident.machines = Neutron(ports={name: it for name, it in used.ports.items() if it.host} | spare | isolated)
@@ -120,13 +122,28 @@ def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
             incident.flows[name], incident.reports[name] = used.passed(used.rules(port.groups)), used.reported(port)
     incident.database.locked |= {vm_of(name) for name in isolated}
     incident.dark = ""
-    now = incident.repair()
+    return isolated, first, used, incident.repair()
+
+
+@pytest.mark.parametrize("seed", [*(seed for seed in SEEDS if seed % 3 == 0), *FOUND_IN_A_SECOND])
+def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
+    incident = Incident(seed, tmp_path, calls=12)
+    isolated, first, used, now = repair_twice(incident, calls=seed % 4)
+    lost = incident.lost
     meant = with_additions(lost, first, used)
     for name, port in isolated.items():
         for stand_in in (each for each in used.ports.values() if each.ips == port.ips):
             meant.ports[name].groups |= stand_in.groups - lost.groups.keys()
         used.ports[f"{name} then"] = replace(port, groups=port.groups & used.groups.keys())
     incident.check_running_ports(now, lambda name: meant if name in isolated else used)
+
+
+@pytest.mark.parametrize("seed", [0, *(bug(seed, "revocation-misses-an-isolated-port") for seed in (3, 18))])
+def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, tmp_path):
+    isolated, *clouds = repair_twice(Incident(seed, tmp_path, calls=12), calls=3)
+    for name in (name for name, port in isolated.items() if port.is_running and name in clouds[0].ports):
+        first, used, now = (each.passed(each.rules(each.ports[name].groups)) for each in clouds)
+        assert now.isdisjoint(first - used)
 
 
 @pytest.mark.parametrize("seed", SEEDS[::3])
