@@ -67,3 +67,20 @@ Another independent reader (a model) read each change that removed or altered a 
 | ledger/test_moves | As strict. One story has moved to another table, and one lost its destination, with which ledger/test_long_flights has it |
 | openstack/test_holds_set_again dates a newer lock by nova's record of actions | As strict where the dump has that record. The old case, with none, is no longer tested |
 | real/machines/test_verify_both_ways, machines/test_known_gaps, standby/, client/, agent/test_succession, and the other expected failures that became tests | As strict or stricter |
+
+## A third reading, from ab3dd61f to 9b1528d9
+
+An independent reader (a model) read each change by others that removed or altered a line of an existing test. Of those it ran only ledger/test_likeness. Another reader (a model) read this one's changes to the oracle and the watch.
+
+| Change | Verdict |
+| --- | --- |
+| ledger/test_likeness expects no entry for a key with neither a shown row nor a backup's | **Wider than its ground,** which is a volume with two ids. It now holds only for volumes and attachments, and passes |
+| The watch passes a lost rule for a vacant address | **Too wide.** A silent host's guest has an address that no agent reports. No host may be silent now |
+| real/cloud/test_live_hand_back takes `stopped -> paused` as well as `running` | As strict. It is the same VM, the host must still be left held, and the guest must be there |
+| real/machines/test_openstacks_word blanks `last_seen_up` before it compares | As strict. The command now means to write that, another test says for which hosts, and nova's instances are compared as well |
+| maps/test_applying applies a script under forced row security, where it had to stop | Stricter. The hidden row must be locked, and the table must stay forced |
+| maps/test_second_loss has lost "only earlier incidents count" | As strict for the new rule. Each export must leap further, and the furthest leap is still kept. Losing both the store and the file is a new expected failure |
+| machines/test_workers and test_what_an_agent_has_not_seen replace three expected failures | Stricter, but the restarted agent now has its predecessor's folder. One that lost it takes no hold back, and no test says so. Two narrower expected failures remain |
+| work/test_gate | Stricter: 2 lines a host for a provision instead of 10, and 7 in a shape that was expected to fail |
+| outsider/test_suspended_leader_reads_live, standby/test_lost_columns, maps/test_differs, handback/test_control_plane | As strict or stricter. They gain cases, and the old ones stand |
+| agent/test_dialling, ledger/test_cursors and test_invariants, and the labs' helpers | They only follow new interfaces |

@@ -6,7 +6,7 @@
 
 **Cause.** A running port ends with what its host passes. The second repair cannot tell a rule or member that the first one's dump lacked from one that a tenant has removed since, because it does not know what the first one wrote.
 
-In the same run a VM that had migrated to the dark host left its default group. Its old host had forgotten it, so the first repair kept it out, and all other hosts then lacked it. It kept its traffic, and was named.
+In the same run, [a VM left its default group](forgotten-member-stays-out.md).
 
 **How often.** With three random calls between the repairs, 5 of 40 simulated clouds show it. The other tests had let a port keep whatever its flows passed.
 

@@ -201,3 +201,14 @@ def test_a_members_own_rule_may_become_a_place_in_a_list_or_end_if_its_address_i
     desk = watched(guest(), old, port(port="q") | member)
     desk.tell("hv00", new, old)
     assert desk.finish().stage == stage
+
+
+def test_no_address_is_vacant_while_a_host_is_silent():
+    own = "ingress,4,,,,@self+10.0.0.4"
+    old, new = port(firewall=f"ingress,4,,,,10.0.0.9 {own}"), port(firewall=own)
+    desk = Incident(1, dark=["hv99"])
+    desk.tell("hv00", guest() | old | rows(subnets=[{"subnet": "ours", "network": "n", "cidr": "10.0.0.0/24"}]))
+    desk.hand_back(watch_s=70)
+    desk.work_until(lambda progress: progress.watch_left_s)
+    desk.tell("hv00", new, old)
+    assert desk.finish().stage == "stopped"

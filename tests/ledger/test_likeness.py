@@ -142,7 +142,7 @@ def check(world):
         for key in {world.claims.names.own(table, key) for key in keys}:
             verdict = verdicts.judge(world, table, key)
             label = census.ONCE_PROVEN if verdict.proven else census.LABELS.index(verdict[:2])
-            shown = [claim.number for claim in verdict.shown] or [-1] * bool(verdict.backup)
+            shown = [claim.number for claim in verdict.shown] or [-1] * (table not in BY_VOLUME or bool(verdict.backup))
             expected.update((key, number, label) for number in shown)
         for n in range(len(taken.label)) if table in BY_VOLUME else ():
             assert (taken.backup[n] >= 0) == bool(world.backup.find(table, taken.key(world, n)))

@@ -15,7 +15,7 @@ from rollcall.model.actions import LINK_DOWN
 from rollcall.model.machine import STOPPED_BY, UP
 from rollcall.model.made_up import attribute
 from rollcall.model.members import listed_members
-from rollcall.model.tables import Row, first_part, gathered, row_fields
+from rollcall.model.tables import KINDS, Row, first_part, gathered, row_fields
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import among, hash_text
 from rollcall.replica.facts.fleet import ranges
@@ -75,6 +75,8 @@ class Comparer:
         try:
             address = ip_address(peer)
         except ValueError:
+            return False
+        if (hosts := world.cover.anywhere(*KINDS, table="ips")).missing or hosts.attested:
             return False
         if peer not in self._vacant:
             if self._ranges is None:
