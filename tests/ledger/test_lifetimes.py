@@ -64,7 +64,7 @@ OTHERS = {
         "epoch": "ordered last_generation highest_generation secret revoked revocations",
         "standby": "samples",
         "evidence": "lost given_up",
-        "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor",
+        "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor leaps",
         "requests": "created refused created_terms refused_terms spent_ids broken",
         "plans": "runs trimmed",
         "map": "excused",
