@@ -260,6 +260,8 @@ Three seeds and often one other lab ran at a time on five cores, and each seed t
 Both failures were needless refusals of the product's, and neither a wrong repair. For 4009, a hold no longer fails for a daemon that has only ended, and the lab gives neutron's server a parent that ends with it.
 So ten of twelve were clean at their first run, on eight commits, and 4009 has not been run again. Twelve in a row on one commit has not been shown.
 
+Seed 0 on 2026.2 under Open vSwitch was run once beside these, and **fails**: [its second hand-back stops at a lifted stand-in](bugs/watch-stops-at-a-lifted-stand-in.md).
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
