@@ -58,7 +58,7 @@ def build(cloud, seals):
         own = {f"hv-{rack}-{n}": ("hypervisor", {"changes": []} if n else {}) for n in range(2)}
         links = [row("links", f"sw-{rack}", host) for host in own]
         own[f"sw-{rack}"] = "switch", {"subnets": [served], "links": links, "ips": [LEASE] * (number == 1)}
-        own[f"st-{rack}"] = "storage", {"volumes": volumes, "exports": [EXPORT] * (number == 1)}
+        own[f"st-{rack}"] = "storage", {"volumes": volumes, "exports": [EXPORT] * (number == 1), "changes": []}
         machines, racks = machines | own, racks | dict.fromkeys(own, rack)
     cloud.start(*cloud.replicas)
     cloud.add_agents(machines, racks=racks)

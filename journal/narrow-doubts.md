@@ -23,6 +23,10 @@ Less evidence allowed more, so the wider doubt could not be needed.
 A volume is exported before it is attached. The store now keeps the last call that the host answered while it was sure. If the volume's node lists every export, has been heard without a break since before that call, and has shown
 no export of it since, no VM can have taken it away. A host that has never been sure has no such call, so a first rebuild waits as before. The VMs that had the volume earlier are still judged one by one, and stay `unknown` for the gap.
 
+**That argument was wrong in part.** An independent tester (a model) gave a node a `poll_s` of 30 and no `changes`. A whole export fitted between two scans, and the volume was attached twice. So the node must now
+also list its `changes`. A bound on `poll_s` would not do, since an action can delay a scan by 30 s. The same story still gives the volume out while the hypervisor is *silent*, as it did in 0.6.0: the rule
+that this one was derived from has that hole.
+
 ## A reboot that loses a binding or an export
 
 | Option | Verdict |
@@ -38,6 +42,8 @@ An attested host does not count as having answered. It must be the same board, a
 So a row is given up only if its use was seen to end. Otherwise all the lost rows are held by name until `abandon HOST`, and no test had to change.
 
 **A second one.** The leader looked again only at each roll call. A standby has no roster, and `roster confirm` brings no call, so the doubt outlasted the rebuild. It now looks after each decision too.
+
+**A third,** which the same tester found. Any earlier VM's deletion counted as the end of an export's use, even if the volume had been exported anew since. The lost row must now be surely older than that end, and an export must be to that VM's host.
 
 ## A host that is off
 
@@ -61,6 +67,6 @@ Each figure is from one run, on three cores that ran other tests too.
 | A hypervisor is off too | 4 of 54 | 0 of 43 |
 
 Every refusal was `volume-unknown`. In the old code the first failed scan's doubt lasted through the later rows, so those do not show what each of the other faults costs by itself.
-The volumes have had no VM before. Requests for a rebooted host's own subnet or volumes are left out, since it takes no command until `epoch renew`.
+The volumes have had no VM before. The runs predate the demand that nodes list their `changes`, which the benchmark's now do. Requests for a rebooted host's own subnet or volumes are left out, since it takes no command until `epoch renew`.
 
 A worse run came first. With seed 81, the second failed scan refused 10 of 80, because the node's one lost export still made its whole list suspect. That export is held by name, so it no longer does.

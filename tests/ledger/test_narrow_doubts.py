@@ -28,12 +28,13 @@ def start(desk, host, kernel):
     desk.send(gateway.Opened(number, hello, "serial"))
 
 
-def cloud(roster=True, **of_free):
+def cloud(roster=True, tells_changes="true", **of_free):
     desk = Desk(merged(PLAIN, rows(hosts=[host_row(*each) for each in RACKS.items()])), roster=roster)
     held = {"hv1": WEB, "sw1": SERVED | BINDING, "st1": merged(volume("used"), volume("free", **of_free), EXPORT)}
     for host, rack in RACKS.items():
         start(desk, host, "first")
-        desk.report(host, merged(rows(hosts=[host_row(host, rack)]), held.get(host, {})))
+        own = host_row(host, rack) | {"tells_changes": tells_changes * (host == "st1")}
+        desk.report(host, merged(rows(hosts=[own]), held.get(host, {})))
     desk.settle()
     return desk
 
@@ -126,6 +127,23 @@ def test_rows_that_a_vm_may_still_await_are_held_by_name():
     assert [census.LABELS[label][0] for label in census.take(desk.world, "ips").label].count("unknown") == 1
 
 
+@pytest.mark.parametrize(("client", "is_exported_anew"), [("hv1", True), ("hv2", True), ("hv2", False)])
+def test_an_earlier_vms_deletion_explains_no_export_that_was_made_for_another(client, is_exported_anew):
+    desk, awaiting = cloud(), rows(exports=[{"volume": "used", "host": "st1", "client": client}])
+    desk.report("hv1", attached := rows(attachments=[{"volume": "used", "vm": "web", "host": "hv1"}]))
+    if not is_exported_anew:
+        desk.report("st1", awaiting)
+    desk.roll_call()
+    desk.report("hv1", removed=WEB | attached, why="deleted")
+    desk.report("st1", removed=EXPORT, why="deleted")
+    desk.roll_call()
+    if is_exported_anew:
+        desk.report("st1", awaiting)
+    reboot(desk, "st1", awaiting)
+    desk.roll_call()
+    assert (outcome(desk, volume="free"), outcome(desk, volume="used")) == ("created", "volume-unknown")
+
+
 def test_a_missing_volume_blocks_only_itself():
     desk = cloud()
     reboot(desk, "st1", volume("used") | EXPORT)
@@ -168,9 +186,11 @@ def paused(desk):
         desk.send(gateway.Quiet(desk.connections["st1"], is_quiet))
 
 
-@pytest.mark.parametrize("story", [exported_meanwhile, unwatched_too, paused, "open-only"])
+@pytest.mark.parametrize(
+    "story", [exported_meanwhile, unwatched_too, paused, {"exports": "open-only"}, {"tells_changes": ""}]
+)
 def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken(story):
-    desk = cloud() if callable(story) else cloud(exports=story)
+    desk = cloud() if callable(story) else cloud(**story)
     if callable(story):
         story(desk)
     desk.report("hv2", holding=UNSURE)

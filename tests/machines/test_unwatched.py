@@ -251,3 +251,11 @@ def test_a_failed_scan_ends_no_earlier_doubt(watched):
     failed_scans(host, 1)
     host.poll()
     assert host.holding == "unsure"
+
+
+@pytest.mark.parametrize(("scripts", "tells"), [(["once"], True), (["bare"], False), (["once", "bare"], False)])
+def test_a_storage_node_says_whether_all_its_sources_tell_changes(machine, scripts, tells):
+    outputs = {"once": '{"changes": []}', "bare": '{"hosts": [{"tells_changes": true}]}'}
+    sources = ({"type": "exec", "command": ["echo", outputs[name]]} for name in scripts)
+    (row,) = machine(*sources, kind="storage").scan().whole["hosts"]
+    assert ("tells_changes" in row[-1]) == tells

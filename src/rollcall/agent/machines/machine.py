@@ -24,6 +24,7 @@ from rollcall.model.machine import (
     REREADING,
     RESTARTING,
     SCRIPT_HOLDS,
+    TELLS_CHANGES,
     UNHOLDABLE,
     UNWITNESSED,
     ActionFailed,
@@ -301,6 +302,7 @@ class Machine:
         fields[RESTARTING] = " ".join(restarting)
         fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
         fields[MACHINE] = processes.machine()
+        fields[TELLS_CHANGES] = "true" * (described.kind == "storage" and all(each.may_tell_once for each in readings))
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

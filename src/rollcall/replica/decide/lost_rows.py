@@ -81,14 +81,21 @@ def _still_in_doubt(world: World, record: Displaced) -> list[str]:
 
 
 def _was_left_over(world: World, table: str, key: Key) -> bool:
-    """Returns whether the binding's port, or the export's attachment, was seen to end, and no VM may yet bring it."""
-    uses: list[Claim] = (
-        world.claims.find("ports", key[2:]) if table == "ips" else world.claims.find("attachments", key[:1])
-    )
+    """Returns whether the binding's port, or the export's attachment, was seen to end, and no VM may yet bring it.
+
+    A row that may be newer than that end, or an export to another host, may await another VM."""
+    claims = world.claims
+    uses: list[Claim] = claims.find("ports", key[2:]) if table == "ips" else claims.find("attachments", key[:1])
     if not (uses and all(claim.ending for claim in uses)):
         return False
     last = max(uses, key=lambda claim: last_mention([claim]))
+    if not (last.ending and last.ending.why in FREEING):
+        return False
+    if table == "exports" and world.topology.hosts_named(key[2]) != [last.source.host]:
+        return False
+    lost = [claim for claim in claims.find(table, key[: 2 if table == "ips" else 1]) if claim.row[:3] == key]
+    if not lost or any(claims.provenance(table, claim).log_index > last.ending.after for claim in lost):
+        return False
     vms = {claim.row.vm for claim in uses}
     vms |= traces.owners(world, key[2]) if table == "ips" else {r.vm for r in world.backup.find("attachments", key[:1])}
-    is_awaited = any(traces.is_flying(world, vm) or traces.witnesses_of(world, vm) for vm in vms - {""})
-    return bool(last.ending and last.ending.why in FREEING) and not is_awaited
+    return not any(traces.is_flying(world, vm) or traces.witnesses_of(world, vm) for vm in vms - {""})
