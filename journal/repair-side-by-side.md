@@ -3,7 +3,20 @@
 At Larkspur's size `export --verify` took 263 s on an earlier build, and 391 s on the build before this work, while most of 32 cores were idle. The floor is about 60 s.
 py-spy showed no hot spot. One thread did everything in turn, and no function had more than a tenth of it.
 
-Unless a figure says otherwise, it is from one run or profile at a fifth of Larkspur, on 4 cores of a machine with a load of 30 to 130. There the same code varies by a fifth.
+**At half of Larkspur it now takes 82 s instead of 143, and the floor is missed.** At full size one run, of a build with all of this work, took 252 s, so the goal of 3 minutes for the whole recovery is missed too.
+
+| 2,000 hypervisors, seed 7104, in turns | Before (ab3dd61f) | After (eb298147) |
+| --- | --- | --- |
+| The script is written, s | 83.3, 75.3, 64.4 | 54.1, 38.9, 53.5 |
+| It is verified, s | 163.3, 136.3, 142.5 | 81.9, 64.5, 85.6 |
+| CPU, s | 527, 454, 449 | 459, 382, 468 |
+| Memory of all processes and the scratch server, GiB | 6.6, 6.6, 6.6 | 7.2, 7.5, 7.6 |
+
+Those ran as `benchmarks.repair --verify` does, from a saved export, alone on 32 virtual AMD EPYC cores whose host had other tenants. All six wrote the same files.
+In one whole run on that estate, the command took 93 s with its two exports, and the databases were repaired 169 s after the loss.
+**From half to full size the command thus grew 2.7 times, on different machines. That it grows no faster than the cloud is not shown.**
+
+Unless another figure says otherwise, it is from one run or profile at a fifth of Larkspur, on 4 cores of a machine with a load of 30 to 130. There the same code varies by a fifth.
 
 ## The benchmark overstated it
 
@@ -56,3 +69,10 @@ The first export, the rules for VMs and then for neutron, applying the script, t
 - The rules are 10.7 s at a fifth. About 2 s of that builds neutron's objects, which could be done while the VMs are repaired, but not in the process that needs them.
 - Applying takes 5.0 s for nova with nova_api, and 4.1 s for neutron. Of nova's, 1.6 s reorder cards, and 0.9 s compare every request with its flavor.
 - The real server could take the script while it is being verified, since only the rename commits it.
+
+## Wrong guesses
+
+- From the profiles at a fifth we expected about 130 s at full size, and took the rest of the 252 s for waiting on the roll call and the store. At half size the real command took only 7 to 29 s more than one from a saved export. So it is the one thread's own work, and that is still the limit.
+- py-spy without pausing the process kept only 28 of the command's 93 s, so that profile cannot divide the time.
+- Two runs of the same code wrote the script in 39 and 54 s. Fresh pages are dear in a virtual machine, and each fork makes the parent fault on its own again. That is a suspicion, and the next thing to measure.
+- Choosing the suspects was judged by the loops' share alone. Most objects are built only for those loops, so it would gain more than that share.
