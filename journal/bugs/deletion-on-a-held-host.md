@@ -11,14 +11,14 @@ That is nova's way with any dead host. But the hand-back makes thousands of live
 | --- | --- |
 | Date the heartbeat ahead | Impossible. nova takes the absolute age |
 | `disable_terminate` | Dropped. It stops administrators too, but the API answers 204 and does nothing |
-| A lock in the administrator's name | Dropped. A second repair would take it for the site's own, and keep it |
-| **`locked = 2`, with no `locked_by`** | Built. nova refuses a customer with 409. It lasts if the command dies, and marks itself |
-| **Write `last_seen_up` every ten seconds** | Built too. An administrator passes any lock, and an owner may lift this one. Their deletion now waits for the host |
+| `locked = 2`, with no `locked_by` | Built first, since a second repair would take an administrator's lock for the site's own. The tester then unlocked such a VM as its owner, on a host that stayed held, and deleted it |
+| **An administrator's lock, with 2 or 3 in `locked`** | Built. nova refuses a customer with 409. It lasts if the command dies. The number says whose lock was there before, also to a second repair |
+| **Write `last_seen_up` every ten seconds** | Built too. An administrator passes any lock. That deletion now waits for the host |
 
 The watch's heartbeat is `report_count`, which only the daemon writes.
 
 **Cost.** A customer's other requests for such a VM fail instead of waiting, and so does a lock of the customer's own, silently.
 
-**What remains.** An administrator, or an owner who has unlocked the VM, can still delete it while no command runs. The tester has shown that, on a host that was left held.
+**What remains.** An administrator can still override the lock while no command runs.
 
 **Tests.** tests/real/machines/test_openstacks_word.py, and both users on real nova in tests/real/cloud/planted_harms.py.

@@ -207,9 +207,12 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
 
     def use():
         wait_for("a hypervisor to pass", lambda: passed, 900)
+        member, doomed = cloud.api.as_member(), f"/servers/{scene.vms['doomed']}"
+        with pytest.raises(ApiError, match="403"):
+            member.post("compute", f"{doomed}/action", {"unlock": None})
         with pytest.raises(ApiError, match=r"409.*locked"):
-            cloud.api.as_member().call("DELETE", "compute", f"/servers/{scene.vms['doomed']}")
-        cloud.api.call("DELETE", "compute", f"/servers/{scene.vms['doomed']}")
+            member.call("DELETE", "compute", doomed)
+        cloud.api.call("DELETE", "compute", doomed)
         assert scene.volume("kept")["status"] == "in-use" and scene.vms["doomed"] in scene.listed()
         wait_for("the network's daemons to run", lambda: "switch" not in operator.progress().lanes, 900)
         scene.boot("new")

@@ -82,14 +82,16 @@ def test_a_held_hosts_vms_are_locked_and_it_seems_up_until_it_passes(server, pla
     (own,), (moved,) = server.select(["uuid"], "nova.instances WHERE host = 'hv2' AND deleted = 0 LIMIT 2")
     run(server, f"UPDATE nova.instances SET locked = 1, locked_by = 'owner' WHERE uuid = '{own}'")
     plane.close({"hv1": [], "hv2": []})
-    assert not hosts("instances WHERE NOT locked")
+    assert not hosts("instances WHERE NOT (locked AND locked_by <=> 'admin')")
     plane.open({"hv1": []})
     run(server, "UPDATE nova.services SET last_seen_up = NULL")
     plane.keep_closed()
     assert hosts("instances WHERE locked") == hosts("services WHERE last_seen_up IS NOT NULL") == {"hv2"}
     run(server, f"UPDATE nova.instances SET host = 'hv1' WHERE uuid = '{moved}'")
     plane.open({"hv2": []})
-    assert server.select(["uuid"], "nova.instances WHERE locked") == [(own,)]
+    assert server.select(["uuid", "locked_by"], "nova.instances WHERE locked OR locked_by IS NOT NULL") == [
+        (own, "owner")
+    ]
 
 
 def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):

@@ -6,19 +6,22 @@ heartbeats in the host's name make an administrator's request wait. See journal/
 
 from collections.abc import Collection
 
+from rollcall.backup.openstack.schema import LOCKED_BEFORE
 from rollcall.database.mysql import sql
 from rollcall.openstack.live.databases import COMPUTE, LiveDatabases, among
 from rollcall.openstack.live.scheduling import HAS_MARK
 
-_OURS = 2  # nova takes any number for true and writes only 0 or 1, so the lock is its own mark.
+_IS_OURS = among("locked", LOCKED_BEFORE)
+_LOCKING = "locked = IF(locked IS TRUE, 3, 2), locked_by = 'admin'"
+_UNLOCKING = "locked_by = IF(locked = 3, 'owner', NULL), locked = locked_by IS NOT NULL"  # In this order.
 _HOSTS_AT_ONCE, _VMS_AT_ONCE = 100, 3000  # A cluster limits the size of a transaction.
 _COMPUTES = f"deleted = 0 AND `binary` = '{COMPUTE}'"
 
 
 def lock(databases: LiveDatabases, hosts: Collection[str]) -> None:
-    """Locks those of their VMs that nobody has."""
+    """Locks those of their VMs that no administrator has. An owner cannot lift that."""
     parts = _parts("host", hosts, _HOSTS_AT_ONCE)
-    changes = [f"instances SET locked = {_OURS} WHERE deleted = 0 AND locked IS NOT TRUE AND {each}" for each in parts]
+    changes = [f"instances SET {_LOCKING} WHERE deleted = 0 AND NOT locked_by <=> 'admin' AND {each}" for each in parts]
     _update(databases, changes, "locking the held hosts' VMs")
 
 
@@ -27,9 +30,9 @@ def unlock(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
     in_service = f"host IS NULL OR host IN (SELECT host FROM services WHERE {_COMPUTES} AND NOT disabled)"
     where = "TRUE" if hosts is None else f"{among('host', hosts)} OR {in_service}"
     # An update that scanned the table would lock every row, and hold up the customers' requests.
-    vms = [vm for (vm,) in databases.select("nova", ["uuid"], f"instances WHERE locked = {_OURS} AND ({where})")]
+    vms = [vm for (vm,) in databases.select("nova", ["uuid"], f"instances WHERE {_IS_OURS} AND ({where})")]
     parts = _parts("uuid", vms, _VMS_AT_ONCE)
-    changes = [f"instances SET locked = locked_by IS NOT NULL WHERE locked = {_OURS} AND {each}" for each in parts]
+    changes = [f"instances SET {_UNLOCKING} WHERE {_IS_OURS} AND {each}" for each in parts]
     _update(databases, changes, "unlocking the VMs of hosts that have passed")
 
 
