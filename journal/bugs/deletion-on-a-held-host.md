@@ -17,8 +17,8 @@ That is nova's way with any dead host. But the hand-back makes thousands of live
 
 The watch's heartbeat is `report_count`, which only the daemon writes.
 
-**Cost.** A customer's other requests for such a VM fail instead of waiting, and so does a lock of the customer's own, silently.
+**Cost.** A customer's other requests for such a VM fail instead of waiting.
 
-**What remains.** An administrator can still override the lock while no command runs.
+**What remains.** An administrator can still override the lock while no command runs. And nova answers an owner's own `lock` of such a VM with success, but records nothing, so it ends with ours. Each has an expected failure.
 
 **Tests.** tests/real/machines/test_openstacks_word.py, and both users on real nova in tests/real/cloud/planted_harms.py.

@@ -178,6 +178,17 @@ def test_a_reboot_excuses_only_a_vm_that_comes_back_as_it_was(desk, fault, resta
     assert [said[fault] in each for each in stop.evidence] == [True] if fault in said else not stop
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reboot-excuses-a-wrong-record.md")
+def test_nor_one_whose_volume_comes_back_from_another_path(desk):
+    before, after = (
+        rows(attachments=[{"volume": "v", "vm": "on-hv00", "host": "hv00", "source": each}]) for each in "ab"
+    )
+    desk.tell("hv00", before)
+    desk.plane.requested = {"on-hv00"}
+    desk.tell(watching(desk), after, before)
+    assert desk.finish().stop
+
+
 def test_a_resize_may_leave_it_otherwise(desk):
     desk.tell("hv00", before := vm("web", "hv00"))
     desk.plane.requested = desk.plane.meant = {"web"}

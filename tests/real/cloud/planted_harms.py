@@ -64,6 +64,7 @@ HARMS = {
     ),
 }
 TABLES = "nova.instances", "nova.migrations", "cinder.volumes", "cinder.workers"
+REMAINS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deletion-on-a-held-host.md")
 WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
 
 
@@ -213,6 +214,7 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
         with pytest.raises(ApiError, match=r"409.*locked"):
             member.call("DELETE", "compute", doomed)
         cloud.api.call("DELETE", "compute", doomed)
+        member.post("compute", f"/servers/{scene.vms['other']}/action", {"lock": None})
         assert scene.volume("kept")["status"] == "in-use" and scene.vms["doomed"] in scene.listed()
         wait_for("the network's daemons to run", lambda: "switch" not in operator.progress().lanes, 900)
         scene.boot("new")
@@ -227,3 +229,16 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
     assert any(each >= {EMPTY, "hypervisor", "storage"} for each in lanes)
     assert cloud.database.rows("host", "FROM nova.instances WHERE locked") == [["hv4"]]
     assert passed["hv3"] < passed["hv1"] < passed["hv2"] < 660
+
+
+@REMAINS
+def test_a_lock_that_an_owner_set_while_the_host_was_held_stays(scene):
+    assert scene.server("other")["locked"]
+
+
+@REMAINS
+def test_an_administrators_deletion_waits_for_a_held_host_while_no_command_runs(cloud, scene):
+    wait_for("hv4 to seem down", lambda: cloud.api.get("compute", "/os-services?host=hv4")[0]["state"] == "down")
+    with contextlib.suppress(ApiError):
+        cloud.api.call("DELETE", "compute", f"/servers/{scene.vms['shrunk']}")
+    assert scene.vms["shrunk"] in scene.listed()
