@@ -6,6 +6,7 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import census, queue
 from tests.ledger.desk import Desk, host_row, rows, vm
+from tests.open_bugs import bug
 from tests.sim.truth import merged
 
 IP = "10.0.0.5"
@@ -196,3 +197,20 @@ def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken
     desk.report("hv2", holding=UNSURE)
     desk.roll_call()
     assert outcome(desk, volume="free", host="hv1") == "volume-unknown"
+
+
+OPEN = "export-between-two-scans"
+
+
+@pytest.mark.parametrize("export", ["stays", bug("was seen to end", OPEN), bug("fell between two scans", OPEN)])
+def test_a_volume_that_a_vm_took_from_a_silent_hypervisor_is_not_given_out(export):
+    """The VM was born on hv2 after that fell silent, and is on its way to another host."""
+    desk = cloud(tells_changes="")
+    desk.cut("hv2")
+    exported = rows(exports=[{"volume": "free", "host": "st1", "client": "hv2"}])
+    if export != "fell between two scans":
+        desk.report("st1", exported)
+    if export == "was seen to end":
+        desk.report("st1", removed=exported)
+    desk.roll_call()
+    assert outcome(desk, volume="free", host="hv1") in ("volume-unknown", "volume-taken")
