@@ -6,3 +6,80 @@ Our own machine is shared with other work, and its agents fill the cores at thre
 
 1. Where does OpenStack's whole night go at Larkspur's size, on 32 cores that do nothing else? One machine answers that.
 2. Where does the rebuild wait when each replica and each few agents have a machine of their own, at Larkspur's size and at ten times that?
+
+## OpenStack's whole night
+
+    python -m benchmarks.recovery --hypervisors 4000 --api-workers 1 --seed 80105
+
+This is **one run**, of b0ff50e3, alone on a virtual AMD EPYC with 32 cores and 64 GiB. That memory holds only one API worker of neutron's. It had 120,000 VMs, 316,517 ports, 40 dark hypervisors and the default watches.
+MariaDB, OVN's databases, OpenStack 2025.1, the store, the agents and two hypervisors were real. The other machines were simulated, with daemons that take 70 s to report. ovn-northd and ovn-controller did not run.
+
+"Computing" is the share of the 32 cores that was not idle, and sending is part of it, since all traffic is local. No phase spent 0.5% of the cores waiting for the disk.
+
+| Phase | Took, s | Limit, s | Hosts: half, 90%, last | Computing | Disk; sent, GB | What it waited for |
+| --- | --- | --- | --- | --- | --- | --- |
+| Convert the dump | 23 | 5 | | 18% | 0.6; 0 | Not profiled |
+| Start the store, enrol, `doctor` | 32 | 7 | | 56% | 5.2; 0.3 | Mostly the simulated hosts' enrolment, beside the dump's load |
+| Fence, and read every host | 102 | 35 | 39, 47, 102 | 34% | 6.1; 0.6 | One thread of OVN's server, and then one of the `ovn` agent, which was last |
+| Confirm and hold | 10 | 1 | | 22% | 0.4; 0 | Not profiled |
+| Write and verify | 252 | 60 | | 26% | 12.8; 0.3 | The command's main process, which used about 200 CPU s |
+| Apply | 30 | 3 | | 15% | 1.8; 0 | One connection for each database |
+| **Repaired** | **448** | **96** | | 29% | | |
+| Close the held hosts | 45 | 1 | | 12% | 1.0; 0.3 | The command's own 39 CPU s |
+| Start the control plane | 559 | 480 | | 18% | 2.2; 0.6 | neutron's worker, which read OVN for 480 CPU s on one thread |
+| Unpark neutron | 67 | 60 | | 32% | 0.4; 0.1 | neutron's cache of its ring |
+| `server create` | 29 | 20 | | 39% | 0; 0 | OpenStack |
+| **The first VM, with its port `ACTIVE`** | **1,147** | **560** | | 24% | | |
+| **The last hypervisor opens** | **2,101** | **1,490** | 1,876, 2,101, 2,101 | 23% | | Eight batches in a row. The last has over a tenth of the hosts, so there is no tail |
+| The command ends | 2,351 | | | | | The watch of neutron's server, which began anew once. We do not know why |
+
+**The limits are estimates.** Those up to the repair are [the floors](whole-recovery.md#the-first-figures) for one thread of each server, and they overlap. Reading OVN takes its server 30 CPU s.
+The first VM's limit has neutron start at the loss, beside the repair: 480 + 60 + 20 s. The last hypervisor's is the repair's 96 s and nine batches of 70 + 85.
+
+**The machine mostly waited, and for single threads.** Only the first VM's time has a large part that is OpenStack's own. So the next steps, by gain, are:
+
+1. Start neutron at the loss, behind a gate, which would take up to 490 s from the first VM. Even then this machine would miss 10 minutes narrowly, unless neutron reads faster than here.
+2. Divide the repair's rules among processes, for up to 150 s.
+3. End the pauses between batches. The eight took 1,610 s where their watches need 1,240.
+
+**What was wrong.** The repaired databases agreed with the estate, no batch stopped, and a customer created, stopped and deleted 38 more servers. But 564 hosts stayed held for no good reason,
+over stopped VMs that the repair leaves in `ERROR` beside a dark rack. The last check failed for their VMs' locks. That is fixed, and so are the wait before closing the hosts and [a part of OVN's reading](reading-ovn.md#describing-while-the-server-writes).
+**None of those three has been timed at this size.** With those hosts there would be one more batch.
+
+**Before this work,** at 45b3c97b and on the same machine, the databases were repaired after 770 s: 126 s to read every host, 73 to hold, 391 to write and verify, and 119 to apply.
+That overstates the gain, since the benchmark then had faults of its own. [Its VMs' caches made the script four times too large](repair-side-by-side.md#the-benchmark-overstated-it), and its simulated hosts were slow to hold.
+
+**A wrong guess.** The hold's 73 s looked like its window of 64 steps, so we widened that to 1,024. It then took 68 s, and failed, as the simulated agents lost their leases.
+Each of them had been walking all the lab's processes, on a dozen cores for 4,000 hosts. Without that it takes under 10 s. The wider window stays, since a hold touches no guest, but **its gain by itself is not measured.**
+
+## The rebuild on separate machines
+
+Five replicas and a conductor had 8 cores each, and 50 machines of 4 cores ran an agent in a process for each host. They are virtual, with tunnelled links.
+The build is 5f525176. [The manual](../docs/performance.md#on-separate-machines) has every run, in turn with 0.6.0. These are the first of each size, with seeds 81001 and 81010.
+
+| Seconds from the order: half, 90%, last | Larkspur, 4,200 agents | Ten times that |
+| --- | --- | --- |
+| An agent has its session | 0.27, 0.30, 0.38 | 14.9, 27.4, 38.3 |
+| It has sent its report | 0.29, 0.32, 0.40 | 15.0, 27.4, 39.5 |
+| Its report is saved | 1.77, 2.15, 2.38 | 18.0, 30.7, 39.8 |
+| It has had the roll call | 2.55, 2.66, 2.70 | 39.9, 40.1, 40.3 |
+| The backup is read; saved | 1.0; 2.6 | 5.3; 35.2 |
+| **Settled** | **3.2** | **43.3** |
+| **The limit** | **0.5** | **5** |
+| A read: typical; slowest 1% | 0.014; 0.57 | 0.077; 8.5 |
+| A provision: typical; slowest 1% | 0.15; 3.3 | 24; 30 |
+
+**The limit** is an independent tester's (a model's) estimate. At ten times Larkspur, the disk needs 1.1 s, indexing 1.0 s on the cores, and the rules 0.7 s at 135 ns a row. Those overlap, and such links make it 5 s.
+
+| Until 90% were saved, from each kernel's counters | Larkspur | Ten times that |
+| --- | --- | --- |
+| Replicas' cores: computing; idle; waiting for the disk; taken by their hosts | 55; 40; 0.3; 5% | 53; 40; 0.4; 6% |
+| Of one core: the rules' thread | 35 to 57% | 46 to 65% |
+| The store's other threads, which index | 106 to 244% | 122 to 176% |
+| The tunnel, which sends and receives | 24 to 31% | 38 to 47% |
+| A replica sent | 34 to 81 MB | 502 to 678 MB |
+| Agents' cores: computing; idle | 8; 91% | 18; 80% |
+
+**The agents waited for the store, and no part of the store was full.** At ten times Larkspur an agent reports within 0.1 s of getting its session, and sessions are given out only as quickly as reports are saved.
+So the last ones were last by their turn, and not for a slow machine or a fault. The rules' thread used 14 to 20 CPU s until then, and was idle for the rest.
+That points at how the replicas pace each other, and then at the rules' work. We did not trace which replica held up the others, or why the last tenth took 9 s.

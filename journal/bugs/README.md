@@ -191,6 +191,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [detach-on-a-blank](detach-on-a-blank.md)
 - [displaced-needs-an-operator](displaced-needs-an-operator.md)
 - [export-forgets-an-addresses-host](export-forgets-an-addresses-host.md)
+- [export-between-two-scans](export-between-two-scans.md)
 - [foreign-backup-and-silent-hosts](foreign-backup-and-silent-hosts.md)
 - [hard-stopped-vm-loses-volume](hard-stopped-vm-loses-volume.md)
 - [heard-address-is-released](heard-address-is-released.md)
@@ -467,6 +468,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [every-host-forgot-a-member](every-host-forgot-a-member.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
 - [flavors-topology-outlasts-a-resize](flavors-topology-outlasts-a-resize.md)
+- [forgotten-member-stays-out](forgotten-member-stays-out.md)
 - [former-host-takes-an-unseen-vms-port](former-host-takes-an-unseen-vms-port.md)
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
 - [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
@@ -571,6 +573,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [vm-on-a-volume-gets-two-roots](vm-on-a-volume-gets-two-roots.md)
 - [volume-group-destroys-a-volume](volume-group-destroys-a-volume.md)
 - [volume-keeps-old-ceph-monitors](volume-keeps-old-ceph-monitors.md)
+- [watch-stops-at-a-lifted-stand-in](watch-stops-at-a-lifted-stand-in.md)
 - [withheld-port-returns](withheld-port-returns.md)
 
 ## A backup, export or comparison dropped or misread data
