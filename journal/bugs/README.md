@@ -771,6 +771,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [retirement-outlives-the-incident](retirement-outlives-the-incident.md)
 - [revoked-token-leaves-certificates](revoked-token-leaves-certificates.md)
 - [roster-and-order-apart](roster-and-order-apart.md)
+- [request-before-the-loss-excuses-a-start](request-before-the-loss-excuses-a-start.md)
 - [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)
 - [single-volume-twice-reads-live](single-volume-twice-reads-live.md)
 - [start-beside-a-moved-port](start-beside-a-moved-port.md)

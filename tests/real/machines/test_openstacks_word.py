@@ -425,3 +425,20 @@ def test_a_network_nodes_agent_has_once_it_counts_all_that_it_should_serve(serve
         says = json.dumps({name: int(bound) - (name == lacking) for name in counts})
         run(server, f"UPDATE neutron.agents SET configurations = '{says}'")
         assert done_after(attempt) == (None if lacking else 60)
+
+
+@pytest.mark.parametrize(("age_s", "excused"), [(1510, False), (1400, True)])
+def test_a_request_of_the_lost_control_plane_excuses_no_start_on_a_held_host(server, plane, age_s, excused):
+    """Provisioning was closed 1,500 s ago. See journal/bugs/request-before-the-loss-excuses-a-start.md."""
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0")
+    run(
+        server,
+        f"UPDATE nova.instances SET vm_state = 'stopped', task_state = NULL WHERE uuid = '{vm}'",
+        "INSERT INTO nova.instance_actions (instance_uuid, action, user_id, deleted, created_at) "
+        f"VALUES ('{vm}', 'create', 'someone', 0, UTC_TIMESTAMP() - INTERVAL {age_s} SECOND)",
+    )
+    about = {"table": "vms", "row": {"vm": vm, "power": "running"}, "change": "changed", "fields": ["power"]}
+    question = Question(id="q", index=1, host="hv1", words="", members=[], vms=[vm], **about)
+    held = SimpleNamespace(questions=[question], changes_age_s=1500, oldest_request_s=1500, is_released=False)
+    held.within_s = lambda _: 1500
+    assert bool(plane.asked_for(held)) == excused

@@ -109,10 +109,8 @@ class OpenStack:
         ended = ["stop"] * (
             not self._ended.isdisjoint(question.vms) and "power" not in question.fields and not question.lasts
         )
-        actions = (
-            *ended,
-            *(action for vm in question.vms for action in servers[vm].asked_within(duties.within_s(question))),
-        )
+        window = duties.within_s(question), duties.oldest_request_s
+        actions = (*ended, *(action for vm in question.vms for action in servers[vm].asked_within(*window)))
         return any(requests.explains(action, question) for action in actions)
 
 

@@ -3,6 +3,7 @@
 nova records each request as an action, with its user. One that nova-compute takes by itself has no user.
 """
 
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -37,9 +38,9 @@ class Server:
     requests: list[tuple[str, int]] = field(default_factory=list)
     is_untouched: bool = True  # It has no recent action at all.
 
-    def asked_within(self, seconds: float) -> list[str]:
-        """Returns the actions that were at work in this last while."""
-        return [action for action, age_s in self.requests if age_s <= seconds + _SLACK_S]
+    def asked_within(self, seconds: float, oldest_s: float = math.inf) -> list[str]:
+        """Returns the actions that were at work in this last while. No slack reaches back beyond `oldest_s`."""
+        return [action for action, age_s in self.requests if age_s <= min(seconds + _SLACK_S, oldest_s)]
 
 
 def read_servers(databases: LiveDatabases, vms: Collection[str], within_s: float, oldest_s: float) -> dict[str, Server]:
