@@ -12,6 +12,7 @@ from pathlib import Path
 
 import tomli_w
 
+from benchmarks.recovery.batches import Batches
 from benchmarks.recovery.clock import Finishes
 from benchmarks.recovery.cloud import NORTHBOUND, PATIENCE_S
 from rollcall.cli.common import connect
@@ -100,7 +101,7 @@ class Checklist:
     def reopen(self, watch_s):
         """Step 8, with a customer who begins as soon as the first hypervisor has passed."""
         cloud, watch = self._cloud, "" if watch_s is None else f" --watch {watch_s}"
-        with ThreadPoolExecutor(2) as pool:
+        with Batches(connect(Path(self._env["ROLLCALL_CONFIG"]))), ThreadPoolExecutor(2) as pool:
             command = pool.submit(self._run, f"rollcall handback --repair repair{watch}")
 
             opened, closed = Finishes(), set()
