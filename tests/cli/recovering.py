@@ -12,8 +12,9 @@ def question(cloud, *arguments):
 
 
 def due(cloud, *arguments):
+    """Returns the first step that is not done, with its state."""
     lines = json.loads(cloud.cli("recover", *arguments, "--show", "--json"))
-    return [line["step"] for line in lines if line["state"] == "due"]
+    return next((line["step"], line["state"]) for line in lines if line["state"] != "done")
 
 
 def answering(*answers):

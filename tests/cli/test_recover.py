@@ -46,28 +46,28 @@ def test_it_gives_no_word_by_itself_and_goes_on_from_wherever_it_stopped(cloud):
     def status():
         return cloud.read(0, "status")
 
-    assert question(cloud, *GIVEN) == "lost=yes" and due(cloud, *GIVEN) == ["fence"]
+    assert question(cloud, *GIVEN) == "lost=yes" and due(cloud, *GIVEN) == ("fence", "to-come")
     cloud.cli("recover", *GIVEN, *answering("lost=no"), codes=(3,))
     assert status()["phase"] == "empty"
 
-    assert question(cloud, *GIVEN, *answering("lost=yes")) == "hosts=1"
+    assert question(cloud, *GIVEN, *answering("lost=yes")) == "hold=1" and due(cloud) == ("hold", "asking")
+    assert "hold site-daemon" in cloud.log("cli") and cloud.tables("a")["legacy"]
+    assert question(cloud, *GIVEN, *answering("hold=1")) == "hosts=1"
+    assert not cloud.tables("a")["legacy"]
     for wrong in ("hosts=yes", "hosts=2", "hosts=no"):
         assert (
             json.loads(cloud.cli("recover", *GIVEN, *answering(wrong), "--json", codes=(3,)))["code"] == "not-confirmed"
         )
-    assert not status()["hosts_whole"] and due(cloud, *GIVEN) == ["hosts"]
+    assert not status()["hosts_whole"] and due(cloud, *GIVEN) == ("hosts", "stopped")
 
-    assert question(cloud, *GIVEN, *answering("hosts=1")) == "hold=1"
-    assert "hold site-daemon" in cloud.log("cli") and cloud.tables("a")["legacy"]
-    assert question(cloud, *GIVEN, *answering("hold=1")) == "seal=yes"
-    assert not cloud.tables("a")["legacy"]
+    assert question(cloud, *GIVEN, *answering("hosts=1")) == "seal=yes"
     assert question(cloud, *GIVEN, *answering("seal=no")) == "queue=0"
     assert not [each for each in cloud.read(0, "audit") if "Sealed" in each["what"]] and not status()["handback"]
     assert question(cloud, *GIVEN, *answering("seal=yes", "queue=0")) == "reloaded=PATH"
     assert [each for each in cloud.read(0, "audit") if "Sealed" in each["what"]] and status()["handback"] == "closed"
 
     shutil.rmtree(cloud.folder / "handback")  # As on another machine.
-    assert due(cloud, *GIVEN) == ["write"]
+    assert due(cloud) == ("place", "asking")
     write_tables(cloud.folder / "wrong", {"hosts": cloud.hosts, "subnets": [SUBNET]})
     cloud.cli("recover", *GIVEN, *answering("reloaded=wrong"), codes=(3,))
     assert "database-differs" in cloud.log("cli") and not cloud.tables("a")["legacy"]
@@ -89,13 +89,30 @@ def test_a_person_needs_one_command(cloud):
     assert cloud.tables("a")["legacy"] and cloud.read(0, "status")["phase"] == "standby"
 
 
+def test_tables_beside_a_dark_host_need_a_word_for_what_is_unknown(cloud):
+    dark = guest("far", "b", "10.1.0.6")
+    hosts = [*cloud.hosts, cloud.hosts[0] | {"host": "b"}]
+    both = {table: [*ROWS.get(table, ()), *dark.get(table, ())] for table in ROWS}
+    write_tables(cloud.folder / "with-b", {"hosts": hosts} | in_backup(both))
+    given = "--backup", "with-b", "--watch", 0
+    given += tuple(answering("lost=yes", "hosts=2", "hold=1", "seal=no", "reloaded=handback/export"))
+    given += tuple(answering(question(cloud, *given)))
+    accept = question(cloud, *given)
+    assert accept.startswith("accept=") and "vm unknown, on hosts that are unknown" in cloud.log("cli")
+    for wrong in ("accept=yes", "accept=no"):
+        cloud.cli("recover", *given, *answering(wrong), codes=(3,))
+    assert cloud.read(0, "handback")["stage"] == "closed" and not cloud.tables("a")["legacy"]
+    assert "Left for later: b" in cloud.cli("recover", *given, *answering(accept))
+    assert cloud.tables("a")["legacy"] and cloud.read(0, "status")["phase"] == "standby"
+
+
 def test_a_release_that_is_under_way_is_followed_with_no_file_at_hand(cloud):
     answers = answering("lost=yes", "hosts=1", "hold=1", "seal=no", "queue=0", "reloaded=handback/export")
     cloud.spawn("first", "recover", "--backup", "backup", "--watch", 3600, *answers)
     until(lambda: cloud.read(0, "handback")["watch_left_s"] or cloud.running["first"].poll(), 200)
     cloud.kill("first")
     shutil.rmtree(cloud.folder / "handback")
-    assert due(cloud) == ["release"]
+    assert due(cloud) == ("release", "working")
     cloud.spawn("second", "recover")
     until(lambda: "under way already" in cloud.log("second"))
     with cloud.editing("a") as tables:

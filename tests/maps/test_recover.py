@@ -1,5 +1,7 @@
 """`rollcall recover` through a map, from a standby and beside a dark host."""
 
+import shutil
+
 import pytest
 
 from examples.panel import story
@@ -38,13 +40,17 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
         queue = question(cloud, *given, *answering(hosts, "seal=no"))
         assert ": no answer" in cloud.log("cli")
-        assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes" and due(cloud, *given) == ["place"]
+        assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes"
+        assert due(cloud) == ("place", "asking")
         new.must(dump)
         cloud.cli("recover", *given, *answering("repair=yes"), codes=(3,))
         assert "database-differs" in cloud.log("cli") and cloud.read(0, "handback")["stage"] == "closed"
 
         new.must(tmp_path / "repair/verified.sql")
+        shutil.rmtree(tmp_path / "repair")  # As on another machine.
+        assert "begun on" in cloud.cli("recover", "--json", codes=(3,))
         assert "The recovery has ended" in cloud.cli("recover", *given)
+        assert not (tmp_path / "repair").exists() and (tmp_path / "repair-from-store/holds.json").exists()
         assert story.uuid_of(28) in {uuid for (uuid,) in Panel(new.url).run("SELECT uuid FROM servers")}
         generation = cloud.read(0, "status")["generation"]
         assert "has ended" in cloud.cli("recover", *given, *answering("lost=yes"))

@@ -57,6 +57,11 @@ def _by_heading(found: Collection[Difference]) -> dict[str, dict[str, Difference
     return {f"all {len(lines):,}: {what} [{_digest(lines)}]": lines for what, lines in sorted(alike.items())}
 
 
+def summary(found: Collection[Difference]) -> list[str]:
+    """Returns a line for each group of like findings, with the first of them."""
+    return [f"{heading.rpartition(' [')[0]}, such as {min(alike)}" for heading, alike in _by_heading(found).items()]
+
+
 def _digest(lines: Collection[str]) -> str:
     return hashlib.sha256("\n".join(sorted(lines)).encode()).hexdigest()[:24]
 

@@ -91,6 +91,7 @@ class BaseClient(ABC):
     draft = _Method(calls.draft)
     progress = _Method(calls.progress)
     handback = _Method(calls.handback)
+    recovery = _Method(calls.recovery)
     guests = _Method(calls.guests)
     rebuild = _Method(calls.rebuild)
     backup_part = _Method(calls.backup_part)

@@ -13,6 +13,7 @@ from rollcall.model import requests, standby, views
 from rollcall.model.errors import BadInput
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.handback import Accounts, Guests, HandBack
+from rollcall.model.recovery import Recovery
 from rollcall.model.replicas import Members
 from rollcall.model.request_ids import vm_for
 from rollcall.model.signed import Signed
@@ -126,6 +127,10 @@ def progress(plan: str) -> Call[views.Progress]:
 def handback() -> Call[HandBack]:
     """Only how far it has come: `rollcall.client.handback` has the procedure."""
     return lookup("handback", HandBack)
+
+
+def recovery(*, with_repair: bool = False) -> Call[Recovery]:
+    return survey("recovery", Recovery, with_repair=with_repair)
 
 
 def guests(lane: str) -> Call[Guests]:

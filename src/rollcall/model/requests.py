@@ -19,6 +19,9 @@ KnownOrEmpty = Annotated[str, Meta(max_length=MAX_FIELD_BYTES, pattern=r"^[^\x00
 After = Annotated[int, Meta(ge=0, lt=2**62)]
 Amount = Annotated[int, Meta(ge=1, lt=10**12)]
 Kind = Literal["vm", "port", "ip", "volume", "attachment", "host", "subnet", "scope"]
+DatabaseKind = Literal["tables", "map", "openstack"]
+StepName = Literal["fence", "hold", "hosts", "seal", "queue", "write", "place", "release"]  # In a recovery's order.
+MAX_KEPT_BYTES = 1 << 20  # Of each file that the store keeps of a repair, compressed.
 MAX_VOLUMES = 500  # In one decision, which the ledger goes through in one step.
 BEING_READ = "being-read-"  # Begins the passing name of a backup whose id a later order will give.
 WATCH_S, MAX_WATCH_S = 660.0, 7200.0  # Many a daemon looks over its guests every ten minutes.
@@ -274,12 +277,35 @@ class NoteTrial(Act, frozen=True, kw_only=True):
     summary: Id
     evidence: Annotated[list[Text], Meta(max_length=MAX_EVIDENCE)] = []
     has_gaps: bool = False  # It verifies, but the evidence lists what it could not try.
+    took_s: Annotated[float, Meta(ge=0, le=10**6)] | msgspec.UnsetType = msgspec.UNSET  # To write and verify it.
 
 
 class NoteLeaps(Act, frozen=True, kw_only=True):
     """The last number that each counter counts as given out, once a map's repair is applied."""
 
     reached: Annotated[dict[Text, int], Meta(max_length=100_000)]
+
+
+class NoteRecovery(Act, frozen=True, kw_only=True):
+    """What `rollcall recover` is doing, for whoever follows it. No decision rests on it."""
+
+    database: DatabaseKind
+    machine: Text
+    step: StepName
+    state: Literal["working", "asking", "stopped"]
+    says: Text
+    beside: Text = ""
+    has_left: bool = False  # The command has ended.
+    # The terms with which it is going to sign the release.
+    watch_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_S)] = WATCH_S
+    control_plane: Literal["", "openstack", "script"] = ""
+    by_evidence: bool = False
+
+
+class KeepRepair(Act, frozen=True, kw_only=True):
+    """The files of a repair that its hand-back needs, each compressed, so that another machine can go on."""
+
+    files: Annotated[dict[Id, Annotated[bytes, Meta(max_length=MAX_KEPT_BYTES)]], Meta(max_length=4)]
 
 
 class RollCall(Act, frozen=True, kw_only=True):
@@ -363,6 +389,8 @@ class Decision(Request, frozen=True, kw_only=True):
         | NoteLeaps
         | RollCall
         | Apply
+        | NoteRecovery
+        | KeepRepair
     )
     why: Text = ""
     after: After = 0

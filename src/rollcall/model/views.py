@@ -163,6 +163,7 @@ class Trial(View, kw_only=True):
     summary: str
     evidence: list[str]
     has_gaps: bool = False  # As in `NoteTrial`.
+    took_s: float = 0  # Likewise, or 0 if that is not known.
 
 
 class Status(View, kw_only=True):

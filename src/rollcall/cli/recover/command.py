@@ -1,31 +1,26 @@
 """The options of `rollcall recover`, and how it shows its steps."""
 
+import socket
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
-import msgspec
 import typer
 
 from rollcall.cli.backup import DefaultsFileOption
 from rollcall.cli.common import ConfigOption, connect, print_json, say
-from rollcall.cli.control_plane import ControlPlaneOption, NeutronOption
+from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOption
 from rollcall.cli.export import NorthboundOption
 from rollcall.cli.maps import MapOption
+from rollcall.cli.recover.board import Board, last_word, print_steps
 from rollcall.cli.recover.databases import Database, Mapped, OpenStack, Tables, option
-from rollcall.cli.recover.night import Night, Step
+from rollcall.cli.recover.night import Night
 from rollcall.cli.recover.operator import Answers, Commands
-from rollcall.model.errors import BadInput
-from rollcall.model.requests import MAX_WATCH_S
+from rollcall.model.errors import BadInput, Refused
+from rollcall.model.recovery import Recovery
+from rollcall.model.requests import MAX_WATCH_S, WATCH_S, NoteRecovery
 
-_MARKS = {"done": "x", "due": ">", "to-come": " "}
 _ENDED = "The recovery has ended. Take a new backup, and give it to `rollcall standby`."
-
-
-class _Line(msgspec.Struct):
-    step: str
-    title: str
-    state: Literal["done", "due", "to-come"]
-    waits_for: str = ""
+_NEEDS = {"map": "--map and --dump", "openstack": "--dump"}
 
 
 def recover(
@@ -47,6 +42,9 @@ def recover(
     repair: Annotated[Path, typer.Option(metavar="FOLDER", help="Where the repair is kept.")] = Path("repair"),
     database: Annotated[str, typer.Option(metavar="WHERE", help="With a map: as for `handback`.")] = "",
     defaults_file: DefaultsFileOption = None,
+    accept: Annotated[
+        Path | None, typer.Option(metavar="FILE", exists=True, help="With tables: as for `handback`.")
+    ] = None,
     script: ControlPlaneOption = "",
     neutron: NeutronOption = "",
     watch: Annotated[
@@ -67,53 +65,70 @@ def recover(
         raise BadInput("--map goes with --dump, and --database with both")
     if (northbound or isolated) and (map or not dumps):
         raise BadInput("--northbound and --isolated go with a --dump of OpenStack's")
+    if accept and dumps:
+        raise BadInput("--accept goes with tables. For a repair, give it to `rollcall verify`")
     client, commands, given = connect(config), Commands(config, json), Answers(answers or ())
+    if (recovery := client.recovery()).stage == "ended":
+        return _conclude(
+            recovery, json, f"{_ENDED} If the database is lost before that, begin with `rollcall rebuild`."
+        )
+    if show:
+        return _conclude(recovery, json, last_word(recovery))
+    if not (dumps or backup) and recovery.database in _NEEDS and client.handback().stage != "releasing":
+        next_step = f"Give {_NEEDS[recovery.database]} as before. To turn to tables, give --backup."
+        raise Refused(f"This recovery was begun on {recovery.machine}, to repair a dump.", next_step=next_step)
+
     shared = client, commands, given, dumps or [], repair, defaults_file, database
-    kind: Database = Tables(client, commands, given)
+    kind: Database = Tables(client, commands, given, accept)
     if map:
-        kind = Mapped(*shared, option("--map", map), map)
+        kind, script = Mapped(*shared, option("--map", map), map), script or _speaker(map)
     elif dumps:
         of_neutron = [*option("--northbound", northbound), *option("--isolated", *isolated or ())]
         kind = OpenStack(*shared, ["--format=openstack", *of_neutron])
-    to_hand_back = [*option("--control-plane", script), *option("--neutron", neutron), *option("--database", database)]
+    to_hand_back = [*option("--neutron", neutron), *option("--database", database)]
     to_hand_back += [
         *option("--defaults-file", defaults_file),
         *option("--watch", None if watch is None else str(watch)),
     ]
+    board = Board(client, _first_note(kind, script, watch))
+    given.asking = board.asking
     read, through = (backup, None) if backup else (dumps or [], map)
-    night = Night(client, commands, given, kind, read, through, roster, to_hand_back, not isinstance(kind, OpenStack))
-
-    if night.has_ended():
-        _conclude(night, json, f"{_ENDED} If the database is lost again before that, begin with `rollcall rebuild`.")
-    elif show and json:
-        print_json(_lines(night, *night.due()))
-    elif show:
-        _print(_lines(night, *night.due()), stderr=False)
-    else:
-        night.go_through(lambda step, why: _print(_lines(night, step, why), stderr=True))
-        _conclude(night, json, _ENDED if night.has_ended() else "The recovery has ended, and the store stands by.")
-
-
-def _lines(night: Night, due: Step | None, why: str) -> list[_Line]:
-    lines: list[_Line] = []
-    for step in night.steps():
-        if due and step.name == due.name:
-            lines.append(_Line(step.name, step.title, "due", why))
-        else:
-            lines.append(_Line(step.name, step.title, "done" if not lines or lines[-1].state == "done" else "to-come"))
-    return lines
+    offers_seal = not isinstance(kind, OpenStack)
+    night = Night(client, commands, given, board, kind, read, through, roster, to_hand_back, script, offers_seal)
+    with board.attending():
+        night.go_through()
+    for step in (recovery := client.recovery()).steps:
+        step.state, step.waits_for, step.left_s = "done", "", None  # A new backup has ended the store's account of it.
+    recovery.left_s = 0
+    return _conclude(
+        recovery, json, _ENDED if night.has_ended() else "The recovery has ended, and the store stands by."
+    )
 
 
-def _print(lines: list[_Line], *, stderr: bool) -> None:
-    say(stderr=stderr)
-    for line in lines:
-        text = f"[{_MARKS[line.state]}] {line.title}" + f". {line.waits_for}" * bool(line.waits_for)
-        say(text, bold=line.state == "due", stderr=stderr)
-    say(stderr=stderr)
+def _speaker(map: Path) -> str:
+    """Returns the map as the control plane's voice, if it has sections for the hand-back."""
+    from rollcall.maps.mapfile import read_map
+
+    return str(map) if map.suffix == ".sql" and read_map(map).all("handback") else ""
 
 
-def _conclude(night: Night, json: bool, words: str) -> None:
-    _print(lines := _lines(night, None, ""), stderr=json)
-    say(words, bold=True, stderr=json)
+def _first_note(database: Database, script: str, watch: float | None) -> NoteRecovery:
+    is_openstack = (script or database.kind) == OPENSTACK
+    return NoteRecovery(
+        database=database.kind,
+        machine=socket.gethostname(),
+        step="fence",
+        state="working",
+        says="",
+        watch_s=WATCH_S if watch is None else watch,
+        control_plane="openstack" if is_openstack else "script" if script else "",
+        by_evidence=bool(is_openstack or script) and watch is None,
+    )
+
+
+def _conclude(recovery: Recovery, json: bool, words: str) -> None:
+    print_steps(recovery, stderr=json)
+    if words:
+        say(words, bold=True, stderr=json)
     if json:
-        print_json(lines)
+        print_json(recovery.steps)

@@ -1,18 +1,23 @@
 """The steps that depend on the kind of database: writing its repair, and putting that in place."""
 
-from contextlib import AbstractContextManager, nullcontext
+import shutil
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Protocol
 
 from rollcall.backup.verdict import Verdict
-from rollcall.cli import handback, handback_records
+from rollcall.cli import compare, differences, handback, handback_records
 from rollcall.cli.common import say
 from rollcall.cli.export import how_to_apply
+from rollcall.cli.recover import kept
+from rollcall.cli.recover.board import Board
 from rollcall.cli.recover.operator import Answers, Commands, Word
 from rollcall.client import Client
 from rollcall.database.applied import require_applied
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.requests import DatabaseKind
 
 
 def option(name: str, *values: Word | None) -> list[Word]:
@@ -21,12 +26,14 @@ def option(name: str, *values: Word | None) -> list[Word]:
 
 
 class Database(Protocol):
+    kind: DatabaseKind
     name: str
-    writing: str  # The titles of its two steps.
-    placing: str
     asks_before_closing: bool  # Customers wait for a person from then on.
 
-    def preparing(self) -> AbstractContextManager[None]:
+    def resume(self) -> None:
+        """Takes over what another machine has done."""
+
+    def preparing(self, board: Board) -> AbstractContextManager[None]:
         """Returns what is done beside the earlier steps."""
 
     def is_written(self) -> bool: ...
@@ -50,14 +57,17 @@ class Tables:
     client: Client
     commands: Commands
     answers: Answers
+    accept: Path | None  # The findings that the operator has signed for.
     _reloaded: str = ""
 
+    kind: DatabaseKind = "tables"
     name = "an export, for you to reload your database from"
-    writing = "Close provisioning, and export"
-    placing = "Reload your database"
     asks_before_closing = True
 
-    def preparing(self) -> AbstractContextManager[None]:
+    def resume(self) -> None:
+        """Does nothing, since the export is simply written again."""
+
+    def preparing(self, board: Board) -> AbstractContextManager[None]:
         return nullcontext()
 
     def is_written(self) -> bool:
@@ -75,16 +85,41 @@ class Tables:
 
     def put_in_place(self) -> None:
         question = f"Reload your database from {handback.DEFAULT_OUT / 'export'}, and back it up. Where is that backup?"
-        self._reloaded = self.answers.text("reloaded", question, "PATH")
+        reloaded = self.answers.text("reloaded", question, "PATH")
+        self._ask_about_the_unknown(Path(reloaded))
+        self._reloaded = reloaded
+
+    def _ask_about_the_unknown(self, reloaded: Path) -> None:
+        """No reload can mend a finding that is `unknown`. `handback` refuses any other that is not signed for."""
+        from rollcall.replica.queries import comparison
+
+        blocks, written = compare.read([reloaded], False, False).blocks, handback.DEFAULT_OUT / differences.FILE
+        accepted = differences.read_accepted(self.accept, written) if self.accept else set()
+        found = comparison.compare(compare.copy_of_the_ledger(self.client), blocks).differences
+        unsigned = differences.unsigned(found, accepted)
+        if not unsigned or any(each.change != "unknown" for each in unsigned):
+            return
+        differences.write(found, written)
+        for line in differences.summary(unsigned):
+            say(f"  {line}", stderr=True)
+        question = (
+            f"No report confirms {len(unsigned):,} things, which {written} lists. Silent hosts stay held, but a "
+            "daemon that is released may make its machine follow your database. Hand back all the same?"
+        )
+        if not self.answers.agrees("accept", question, str(len(unsigned))):
+            next_step = "Bring the silent hosts back, or work through `rollcall queue`. Then run this again."
+            raise Refused("Nothing was released.", code="not-confirmed", next_step=next_step)
+        self.accept = handback.DEFAULT_OUT / "accepted.txt"
+        differences.write(found, self.accept)
 
     def evidence(self) -> list[Word]:
         if not self._reloaded:
             self.put_in_place()
-        return option("--backup", self._reloaded)
+        return [*option("--backup", self._reloaded), *option("--accept", self.accept)]
 
     def stand_by(self) -> None:
         if self._reloaded:
-            self.commands.run("standby", *self.evidence())
+            self.commands.run("standby", *option("--backup", self._reloaded))
 
 
 @dataclass
@@ -98,8 +133,17 @@ class _Repaired:
     database: str
     to_export: list[Word]  # Further options of that command.
 
-    writing = "Close provisioning, and write and verify the repair"
     asks_before_closing = False
+
+    def resume(self) -> None:
+        """Turns to the store's copy of the verdict, if the database shows that repair and not this machine's."""
+        own = self.repair
+        if self.client.handback().stage in ("open", "releasing") or self.is_in_place():
+            return
+        self.repair = own.absolute().with_name(f"{own.absolute().name}-from-store")
+        if not (kept.fetch(self.client, self.repair) and self.is_in_place()):
+            shutil.rmtree(self.repair, ignore_errors=True)
+            self.repair = own
 
     def _verdict(self) -> Verdict:
         return handback.verdict_of(self.client, self.repair)
@@ -113,6 +157,7 @@ class _Repaired:
 
     def write(self) -> None:
         self.commands.run("export", *self.to_export, *option("--dump", *self.dumps), f"--out={self.repair}", "--verify")
+        kept.keep(self.client, self.repair)
 
     def _require_applied(self) -> None:
         stamp = self._verdict().stamp
@@ -127,6 +172,8 @@ class _Repaired:
         return True
 
     def evidence(self) -> list[Word]:
+        if self.is_written():
+            kept.keep(self.client, self.repair)  # It may have been written or signed for by hand.
         return option("--repair", self.repair)
 
     def stand_by(self) -> None:
@@ -140,15 +187,15 @@ class Mapped(_Repaired):
     map: Path
 
     name = "a repair of your dump, through the map"
-    placing = "Restore the dump, and apply the repair"
+    kind: DatabaseKind = "map"
 
-    def preparing(self) -> AbstractContextManager[None]:
-        return nullcontext()
+    def preparing(self, board: Board) -> AbstractContextManager[None]:
+        return board.beside("You can restore the dump on your database server. Keep your application stopped.")
 
     def put_in_place(self) -> None:
         advice = how_to_apply(self.map, self._verdict(), self.repair)
         say(advice, stderr=True)
-        if not self.answers.agrees("repair", "Has that been done?"):
+        if not self.answers.agrees("repair", f"Has {self.repair / 'verified.sql'} been applied to the restored dump?"):
             raise Refused("The repair has not been applied.", code="not-confirmed", next_step=advice)
         self._require_applied()
 
@@ -156,20 +203,27 @@ class Mapped(_Repaired):
 @dataclass
 class OpenStack(_Repaired):
     name = "a repair of OpenStack's databases"
-    placing = "Put the repaired databases in place"
+    kind: DatabaseKind = "openstack"
 
     def _restoring(self) -> list[Word]:
         return ["backup", "restore", *option("--defaults-file", self.defaults_file), *map(Path.absolute, self.dumps)]
 
-    def preparing(self) -> AbstractContextManager[None]:
+    @contextmanager
+    def preparing(self, board: Board) -> Iterator[None]:
+        with ExitStack() as stack:
+            if self._can_be_loaded_aside():
+                stack.enter_context(board.beside("The dump is loaded into your database server, under other names."))
+                stack.enter_context(self.commands.beside(*self._restoring(), "--aside"))
+            yield
+
+    def _can_be_loaded_aside(self) -> bool:
         from rollcall.database.mysql.aside import databases_aside
         from rollcall.database.mysql.client import operators_server
 
         try:
-            is_loaded = bool(databases_aside(operators_server(self.defaults_file)))
+            return not databases_aside(operators_server(self.defaults_file))
         except BadInput:  # The server may be yet to be set up, and only a later step needs it.
-            return nullcontext()
-        return nullcontext() if is_loaded else self.commands.beside(*self._restoring(), "--aside")
+            return False
 
     def put_in_place(self) -> None:
         question = f"Have you read {self.repair / 'report.txt'}, and are OpenStack's services still stopped?"

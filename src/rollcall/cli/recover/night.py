@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from rollcall.cli.common import Exit, print_table, say
+from rollcall.cli.recover.board import Board
 from rollcall.cli.recover.databases import Database, option
 from rollcall.cli.recover.operator import Answers, Commands, Word
 from rollcall.client import Client, first_readings
@@ -14,7 +15,7 @@ from rollcall.client.calls import SURVEY_S
 from rollcall.client.plans import PlanFile
 from rollcall.client.standby import written_at
 from rollcall.model.errors import Refused, RollcallError
-from rollcall.model.requests import Goal
+from rollcall.model.requests import Goal, StepName
 from rollcall.model.views import QueueItem, Status
 
 HOLD_PLAN = Path("hold.json")
@@ -23,8 +24,7 @@ _RELEASE_STAGES = ("releasing", "stopped", "released")
 
 @dataclass(frozen=True)
 class Step:
-    name: str
-    title: str
+    name: StepName
     waits_for: Callable[[], str]  # Empty once it is done, or if it is not needed.
     take: Callable[[], None]
 
@@ -34,27 +34,30 @@ class Night:
     client: Client
     commands: Commands
     answers: Answers
+    board: Board
     database: Database
     backups: list[Path]
     map: Path | None
     roster: Path | None
     to_hand_back: list[Word]  # Further options of that command.
+    control_plane: str
     offers_seal: bool
     _queue: list[QueueItem] | None = None  # As of the last step.
     _held: set[str] = field(default_factory=set)  # The hosts of this run's plans.
+    _vouched_for: set[str] = field(default_factory=set)  # The hosts that the operator has said are all.
     _answered: set[str] = field(default_factory=set)  # The steps that leave no trace in the store.
 
     def steps(self) -> list[Step]:
         database, early = self.database, self._unless_written
         return [
-            Step("fence", "Fence the old controllers, and find what runs", early(self._unfenced), self._fence),
-            Step("hosts", "Confirm the list of hosts", early(self._unlisted), self._confirm_hosts),
-            Step("hold", "Hold the old daemons", early(self._unheld), self._hold),
-            Step("seal", "Seal the subnets", early(self._unsealed), self._seal),
-            Step("queue", "Decide what is in doubt", early(self._undecided), self._work_the_queue),
-            Step("write", database.writing, early(lambda: "It has yet to be written."), database.write),
-            Step("place", database.placing, self._unplaced, database.put_in_place),
-            Step("release", "Release the daemons, in watched batches", self._unreleased, self._release),
+            Step("fence", early(self._unfenced), self._fence),
+            Step("hold", early(self._unheld), self._hold),
+            Step("hosts", early(self._unlisted), self._confirm_hosts),
+            Step("seal", early(self._unsealed), self._seal),
+            Step("queue", early(self._undecided), self._work_the_queue),
+            Step("write", early(lambda: "It has yet to be written."), database.write),
+            Step("place", self._unplaced, database.put_in_place),
+            Step("release", self._unreleased, self._release),
         ]
 
     def has_ended(self) -> bool:
@@ -65,22 +68,23 @@ class Night:
         """Returns the first step that is not done, and what it waits for. The release is due until the end."""
         return next((step, why) for step in self.steps() if (why := step.waits_for()))
 
-    def go_through(self, announce: Callable[[Step, str], None]) -> None:
+    def go_through(self) -> None:
         """Takes every step that is due. An earlier one can be due again, as when a host joins late."""
 
-        def take_until(name: str) -> None:
+        def take_until(name: StepName) -> None:
             order = [step.name for step in self.steps()]
             while order.index((found := self.due())[0].name) < order.index(name):
-                announce(*found)
+                self.board.begin(found[0].name, found[1])
                 found[0].take()
                 self._queue = None
 
         if not (self.client.handback().in_incident or self._is_released()):
             self._require_the_loss()
-        with nullcontext() if self._is_written() else self.database.preparing():
+        self.database.resume()
+        with nullcontext() if self._is_written() else self.database.preparing(self.board):
             take_until("place")
         take_until("release")
-        announce(*self.due())
+        self.board.begin("release", self._unreleased())
         self._release()
 
     def _is_released(self) -> bool:
@@ -126,7 +130,7 @@ class Night:
         if self.backups and self._lacks_the_backup(status):
             options += [*option("--backup", *self.backups), *option("--map", self.map)]
         self.commands.run("rebuild", *options)
-        first_readings.wait(self.client, lambda line: say(line, stderr=True))
+        first_readings.wait(self.client, self.board.doing)
         self._answered.add("fence")
         return None
 
@@ -143,14 +147,20 @@ class Night:
         self._once("hosts")
         if self.roster:
             return self.commands.run("roster", "confirm", self.roster.absolute())
-        racks = Counter((host.rack, host.status == "silent") for host in self.client.hosts())
+        if self._vouched_for != {host.host for host in self.client.hosts()}:
+            self._ask_for_the_hosts()
+        return self.commands.run("roster", "confirm")
+
+    def _ask_for_the_hosts(self) -> None:
+        hosts = self.client.hosts()
+        racks = Counter((host.rack, host.status == "silent") for host in hosts)
         rows = ([rack, racks[rack, False], racks[rack, True]] for rack in sorted({rack for rack, _ in racks}))
         print_table(["rack", "answering", "silent"], rows, stderr=True)
         question = f"`rollcall hosts` lists {racks.total():,} in all. Is that every host that stands in the racks?"
         if not self.answers.agrees("hosts", question, str(racks.total())):
             next_step = "Start the agent of each that is missing, or add --roster with a hosts.csv that has them all."
             raise Refused("The list of hosts is not confirmed.", code="not-confirmed", next_step=next_step)
-        return self.commands.run("roster", "confirm")
+        self._vouched_for = {host.host for host in hosts}
 
     def _once(self, name: str) -> None:
         """Ends the recovery if a step that has been taken is still due."""
@@ -171,9 +181,14 @@ class Night:
         self.commands.run("plan", "hold", f"--out={HOLD_PLAN}")
         steps = PlanFile.load(HOLD_PLAN).plan.steps
         count = self.answers.given("hold", f"Sign the plan in {HOLD_PLAN}, as shown above?", str(len(steps)))
-        self.commands.run("approve", HOLD_PLAN, *option("--count", count))
-        self.commands.run("apply", HOLD_PLAN, "--why=the database is being recovered")
+        with nullcontext() if count else self.board.asking(f"Sign the plan, which has {len(steps):,} steps?"):
+            self.commands.run("approve", HOLD_PLAN, *option("--count", count))
         self._held |= {step.host for step in steps}
+        with self.commands.run_beside("apply", HOLD_PLAN, "--why=the database is being recovered"):
+            if not (self.roster or self._vouched_for) and (why := self._unlisted()):
+                with self.board.beside("The old daemons are being held."):
+                    self.board.begin("hosts", why)
+                    self._ask_for_the_hosts()
 
     def _unsealed(self) -> str:
         if "seal" in self._answered or self.client.handback().stage != "open":
@@ -224,9 +239,11 @@ class Night:
             if not self.answers.agrees("again", "Has the cause been mended?"):
                 raise Refused("The hand-back stays stopped.", code="not-confirmed")
             options.append("--again")
+        if progress.stage != "releasing" or progress.control_plane:
+            options += option("--control-plane", self.control_plane)
         if progress.stage != "releasing":  # One that is under way needs no repair, which may be on another machine.
             options += self.database.evidence()
-        self.commands.run("handback", *options)
+        self.commands.run("handback", *options, meanwhile=self.board.show_time_left)
         if not self.has_ended():
             next_step = "Mend or accept what holds the hosts above, and run this again."
             raise RollcallError("The incident is still open.", code="not-handed-back", next_step=next_step)

@@ -1,11 +1,13 @@
 """The two things that a recovery needs of the operator's terminal: answers, and commands that are run in full view."""
 
+import shutil
 import subprocess
 import sys
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
-from typing import Literal, get_args
+from typing import IO, Literal, get_args
 
 import typer
 
@@ -14,8 +16,9 @@ from rollcall.common.display import plain
 from rollcall.model.commands import for_shell
 from rollcall.model.errors import BadInput, Refused
 
-Question = Literal["lost", "hosts", "hold", "seal", "queue", "reloaded", "repair", "again"]
+Question = Literal["lost", "hold", "hosts", "seal", "queue", "reloaded", "accept", "repair", "again"]
 Word = str | Path
+_LOOK_S = 15.0
 
 
 class Answers:
@@ -23,6 +26,7 @@ class Answers:
 
     def __init__(self, given: Sequence[str]) -> None:
         self._given: dict[str, str] = {}
+        self.asking: Callable[[str], AbstractContextManager[object]] = nullcontext  # Surrounds each wait for a person.
         for text in given:
             name, _, value = text.partition("=")
             if name not in get_args(Question) or not value or name in self._given:
@@ -39,7 +43,8 @@ class Answers:
     def agrees(self, name: Question, question: str, yes: str = "yes") -> bool:
         """Returns the answer to a question of yes or no. Where `yes` is a count, a script has to give that."""
         if not (answer := self.given(name, question, yes)):
-            return typer.confirm(plain(question), default=None, err=True)
+            with self.asking(question):
+                return typer.confirm(plain(question), default=None, err=True)
         if answer not in (yes, "no"):
             message = f"The answer to `{name}` is {answer}, but only {yes} or no fits: {question}"
             raise Refused(message, code="not-confirmed")
@@ -47,7 +52,10 @@ class Answers:
 
     def text(self, name: Question, question: str, form: str) -> str:
         """Returns the answer to an open question."""
-        return self.given(name, question, form) or str(typer.prompt(plain(question), err=True))
+        if answer := self.given(name, question, form):
+            return answer
+        with self.asking(question):
+            return str(typer.prompt(plain(question), err=True))
 
 
 class Commands:
@@ -57,45 +65,67 @@ class Commands:
         self._config: list[Word] = ["--config", config] if config else []
         self._output = sys.stderr if output_to_stderr else None
 
-    def run(self, *words: Word, tolerated: Exit = Exit.OK) -> None:
+    def run(self, *words: Word, tolerated: Exit = Exit.OK, meanwhile: Callable[[], None] = lambda: None) -> None:
         """Ends the recovery with the command's own exit code if that fails."""
         with self._started([*words, *self._config]) as process:
-            code = process.wait()
-        self._check(code, tolerated)
+            while process.returncode is None:
+                try:
+                    process.wait(_LOOK_S)
+                except subprocess.TimeoutExpired:
+                    meanwhile()
+        self._check(words, process.returncode, tolerated)
 
     def run_locally(self, *words: Word) -> None:
         """Does the same for a command that needs no store."""
         with self._started(words) as process:
             code = process.wait()
-        self._check(code, Exit.OK)
+        self._check(words, code, Exit.OK)
+
+    @contextmanager
+    def run_beside(self, *words: Word) -> Iterator[None]:
+        """Does the same as `run`, during the block."""
+        with self._aside([*words, *self._config]) as process:
+            yield
+        self._check(words, process.returncode, Exit.OK)
 
     @contextmanager
     def beside(self, *words: Word) -> Iterator[None]:
         """Runs a command that needs no store during the block, and waits for its end. Its failure ends nothing."""
-        with self._started(words, stdin=subprocess.DEVNULL) as process:
+        with self._aside(words):
+            yield
+
+    @contextmanager
+    def _aside(self, words: Sequence[Word]) -> Iterator["subprocess.Popen[bytes]"]:
+        """Its output comes at the end, so that it breaks into no question."""
+        with tempfile.TemporaryFile("w+", errors="replace") as output, self._started(words, output) as process:
             try:
-                yield
+                yield process
             except Exception:  # An unanswered question must not leave half a load behind.
-                self._await(process)
+                self._await(process, output)
                 raise
-            self._await(process)
+            self._await(process, output)
 
     @staticmethod
-    def _await(process: "subprocess.Popen[bytes]") -> None:
+    def _await(process: "subprocess.Popen[bytes]", output: IO[str]) -> None:
         if process.poll() is None:
             say("Waiting for the command that runs beside the others.", stderr=True)
             process.wait()
+        output.seek(0)
+        shutil.copyfileobj(output, sys.stderr)
 
     @staticmethod
-    def _check(code: int, tolerated: Exit) -> None:
+    def _check(words: Sequence[Word], code: int, tolerated: Exit) -> None:
         if code not in (Exit.OK, tolerated):
             say("The recovery waits at this step. Once that is mended, run `rollcall recover` again.", stderr=True)
-            raise typer.Exit(code if code > 0 else Exit.FAILED)
+            ended = typer.Exit(code if code > 0 else Exit.FAILED)
+            ended.add_note(f"`{for_shell('rollcall', str(words[0]))}` has failed, and its terminal says why.")
+            raise ended
 
     @contextmanager
-    def _started(self, words: Sequence[Word], stdin: int | None = None) -> Iterator["subprocess.Popen[bytes]"]:
+    def _started(self, words: Sequence[Word], output: IO[str] | None = None) -> Iterator["subprocess.Popen[bytes]"]:
         say(f"$ {for_shell('rollcall', *map(str, words))}", color="cyan", stderr=True)
-        with subprocess.Popen([sys.executable, "-m", "rollcall", *words], stdin=stdin, stdout=self._output) as process:
+        command, stdin = [sys.executable, "-m", "rollcall", *words], subprocess.DEVNULL if output else None
+        with subprocess.Popen(command, stdin=stdin, stdout=output or self._output, stderr=output) as process:
             try:
                 yield process
             finally:

@@ -19,7 +19,7 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 BODY_TIMEOUT_S = 60
 DECISION_BYTES = 8 << 20
-LARGER_DECISIONS = {"roster": 16 << 20, "apply": 64 << 20}  # These cannot be split.
+LARGER_DECISIONS = {"roster": 16 << 20, "apply": 64 << 20, "keeprepair": 6 << 20}  # These cannot be split.
 SHED_CODES = "overloaded", QueueFull.code
 _STATUS_BY_CODE = {"too-large": 413, "wrong-content-type": 415} | dict.fromkeys(SHED_CODES, 429)
 _STATUS_BY_KIND = {BadInput: 400, Forbidden: 403, Refused: 409, Unavailable: 503}

@@ -11,6 +11,7 @@ from rollcall.model import handback, request_ids, requests, standby, views
 from rollcall.model.blocks import MAX_BLOCK_BYTES
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.feed import FeedPage, FeedQuery
+from rollcall.model.recovery import Recovery
 from rollcall.model.replicas import Members
 from rollcall.model.requests import Id, Request, Text
 from rollcall.model.service import Lane, Service
@@ -60,6 +61,10 @@ class ProjectQuery(Request, frozen=True, kw_only=True):
 
 class LaneQuery(Request, frozen=True, kw_only=True):
     lane: requests.Text = ""
+
+
+class RecoveryQuery(Request, frozen=True, kw_only=True):
+    with_repair: bool = False
 
 
 class PlanQuery(Request, frozen=True, kw_only=True):
@@ -208,6 +213,8 @@ ROUTES = (
           lambda c: c.relay.progress(c.query.plan), views.Progress, "read", query=PlanQuery),
     Route("GET", "/v1/handback", "How far the hand-back has come, and which hosts the last one left.",
           lambda c: c.relay.handback(), handback.HandBack, "read"),
+    Route("GET", "/v1/recovery", "The steps from the loss to standby, what the next waits for, and the time left.",
+          lambda c: c.relay.recovery(c.query.with_repair), Recovery, "survey", query=RecoveryQuery),
     Route("GET", "/v1/guests", "By host, the power of each VM in a batch that the hand-back has or proposes.",
           lambda c: c.relay.guests(c.query.lane), handback.Guests, "survey", query=LaneQuery),
     Route("GET", "/v1/export", "Every table, from one log position, as a zstd-compressed tar stream.",

@@ -1,8 +1,12 @@
 """Which hosts of a release go together: the lane of each, and the next batch of a lane."""
 
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from rollcall.model.handback import EMPTY
+from rollcall.model.signed import Signed
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.handback import Release
 from rollcall.replica.rules import handing_back
@@ -49,6 +53,27 @@ def _size(release: Release, kind: str) -> int:
         return _FIRST_EMPTY if kind == EMPTY else 1
     queued_s = starts.last_s - starts.quickest_s if (starts := release.starts.get(kind)) else 0
     return min(GROWTH * last, LARGEST, max(int(last * QUEUE_S / max(queued_s, 1)), UNPACED))
+
+
+def batches_to_come(world: World, hosts: Iterable[str], laid: dict[str, str], release: Release | None) -> Counter[str]:
+    """Returns how many batches these hosts would take of each kind, if the control plane went on as it has."""
+    by_kind, found = defaultdict[str, list[str]](list), Counter[str]()
+    for host in hosts:
+        by_kind[laid.get(host) or _kind(world, host)].append(host)
+    trial = replace(release, sizes={**release.sizes}) if release else Release(Signed(b"", b""), 0, [], 0)
+    for kind, own in by_kind.items():
+        names = (_daemons(world, host) for host in own if kind in ("server", "switch"))
+        serving = sum(not _SERVING.isdisjoint(each) for each in names)
+        left = max(sum(bool(_daemons(world, host)) for host in own), 1) if kind == "server" else len(own)
+        while left > 0 or found[kind] < serving:
+            trial.sizes[kind] = _size(trial, kind)
+            left -= trial.sizes[kind]
+            found[kind] += 1
+    return found
+
+
+def _daemons(world: World, host: str) -> set[str]:
+    return handing_back.held(world, host).union(*(source.legacy for source in world.topology.sources.get(host, ())))
 
 
 def next_batch(world: World, release: Release, machines: Machines, lane: str, ready: list[str]) -> effects.BatchBegan:

@@ -9,6 +9,7 @@ import msgspec
 
 from rollcall.model.handback import Question
 from rollcall.model.protocol.agent import Message, Order
+from rollcall.model.requests import NoteRecovery
 from rollcall.model.rows import HostRow, SubnetRow
 from rollcall.model.signed import Signed
 from rollcall.model.tables import Key
@@ -69,6 +70,14 @@ class Assigned(Message, frozen=True):
 
 class Leapt(Message, frozen=True):
     reached: dict[str, int]
+
+
+class RecoveryNoted(Message, frozen=True):
+    note: NoteRecovery
+
+
+class RepairKept(Message, frozen=True):
+    files: dict[str, bytes]
 
 
 class Concluded(Message, frozen=True):
@@ -567,7 +576,7 @@ class SweepEnded(Message, frozen=True):
 
 
 OfSweeps = SweepBegan | SweepEnded
-OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Leapt | Concluded
+OfDecisions = Spoke | ChoreBegan | Sliced | Assigned | Leapt | Concluded | RecoveryNoted | RepairKept
 OfTheOrder = Ordered | Advanced | Renewed | SessionsBegan | Revoked
 OfTheBackup = BackupDropped | BackupNamed | BackupAwaited | Matched | Renamed
 OfMachines = MachinesAbandoned | DoubtNarrowed

@@ -74,6 +74,7 @@ class Release(msgspec.Struct):
     proposals: dict[str, Proposal] = {}  # By lane.
     starts: dict[str, Starts] = {}  # By lane.
     threats: dict[str, str] = {}  # By host: what its daemons would do, so that it stays held.
+    watched_s: dict[str, float] = {}  # By lane: how long its last watch took.
 
     def __post_init__(self) -> None:
         if self.only_batch:

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from rollcall.model.requests import Decision, Rebuild
+from rollcall.model.requests import Decision, NoteRecovery, Rebuild
 from rollcall.model.tables import Key
 from rollcall.model.views import Decided, Problem
 from rollcall.replica.facts.proofs import Proof
@@ -60,6 +60,16 @@ class Pending(msgspec.Struct):
     index: int = 0  # Of its entry. 0.5.0 saved none.
 
 
+class Noted(msgspec.Struct):
+    """The last word of `rollcall recover`, which counts only in its generation."""
+
+    generation: int
+    index: int
+    at: float
+    note: NoteRecovery
+    repair: dict[str, bytes] = {}
+
+
 class Operator(msgspec.Struct):
     """Numbers are the log positions at which a thing was said."""
 
@@ -89,6 +99,7 @@ class Operator(msgspec.Struct):
     chores: list[Chore] = []
     pending: dict[str, Pending] = {}  # By id, oldest first.
     leaps: dict[str, int] = {}  # How far repairs have made each counter of the database leap. It outlasts incidents.
+    noted: Noted | None = None
 
     def has_in_hand(self, id: str) -> bool:
         return id in self.pending or any(chore.id == id for chore in self.chores)

@@ -4,7 +4,7 @@ from rollcall.model.views import Decided
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.operator import Pending
+from rollcall.replica.facts.operator import Noted, Pending
 from rollcall.replica.facts.requests import terms
 
 MAX_DECIDED = 10_000
@@ -58,6 +58,12 @@ def record(facts: Facts, effect: effects.OfDecisions) -> None:
                 remember(operator.assigned, item, (assignee, note), MAX_ASSIGNMENTS)
         case effects.Leapt(reached):
             operator.leaps |= {name: max(last, operator.leaps.get(name, 0)) for name, last in reached.items()}
+        case effects.RecoveryNoted(note):
+            generation, last = facts.state.epoch.generation, operator.noted
+            repair = last.repair if last and last.generation == generation else {}
+            operator.noted = Noted(generation, index, facts.state.at, note, repair)
+        case effects.RepairKept(files) if operator.noted:
+            operator.noted.repair = files
         case effects.Concluded(id, summary, count, problem):
             _take_off(facts, id)
             decided = None if problem else Decided(index=index, summary=summary, count=count)

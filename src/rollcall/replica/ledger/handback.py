@@ -99,6 +99,7 @@ def _of_a_batch(facts: Facts, release: Release, lane: str, effect: effects.OfHan
         case effects.BatchInterrupted():
             batch.is_running, batch.called, batch.since, batch.restarts = False, 0, now, batch.restarts + 1
         case effects.BatchCalled(watched):
+            release.watched_s[lane] = now - batch.since
             batch.called, batch.since = state.index, now
             sessions.call(facts, watched)
         case effects.BatchStopped(_, why, evidence):

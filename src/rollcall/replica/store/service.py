@@ -14,6 +14,7 @@ from rollcall.model.errors import Refused, Revoked, RollcallError, Unavailable
 from rollcall.model.feed import FeedPage, FeedQuery
 from rollcall.model.handback import Accounts, Guests, HandBack
 from rollcall.model.protocol.gateway import Turned
+from rollcall.model.recovery import Recovery
 from rollcall.model.request_ids import canonical, era_of, vm_for
 from rollcall.replica.control.node import PROPOSE_AGAIN_S, Done
 from rollcall.replica.decide.operator import lateness
@@ -33,6 +34,7 @@ from rollcall.replica.queries import (
     queue,
     readiness,
     readings,
+    recovery,
     reservations,
     search,
     status,
@@ -262,6 +264,11 @@ class StoreService:
 
     async def handback(self) -> HandBack:
         return handback.progress(await self._world())
+
+    async def recovery(self, with_repair: bool) -> Recovery:
+        if recovery.is_quick(world := await self._world()):
+            return recovery.recovery(world, with_repair)
+        return await self._surveys.ask(lambda world: recovery.recovery(world, with_repair))
 
     async def guests(self, lane: str) -> Guests:
         return handback.guests(await self._world(), lane)

@@ -10,7 +10,7 @@ from rollcall.replica.decide.operator import handback, lateness, standby, volume
 from rollcall.replica.decide.operator.abandon import abandon
 from rollcall.replica.decide.operator.approvals import apply_plan
 from rollcall.replica.decide.operator.assignments import assign
-from rollcall.replica.decide.operator.common import Result
+from rollcall.replica.decide.operator.common import Result, need_rebuild
 from rollcall.replica.decide.operator.hosts import attest, readmit, retire
 from rollcall.replica.decide.operator.match import match
 from rollcall.replica.decide.operator.order import begin, revoke, set_epoch
@@ -98,6 +98,13 @@ def _act(world: World, pending: Pending, ruling: Ruling) -> Result | Chore:
         case requests.NoteLeaps():
             ruling.effects.append(effects.Leapt(what.reached))
             return "Noted how far a repair makes the ids leap", len(what.reached)
+        case requests.NoteRecovery():
+            need_rebuild(world)
+            ruling.effects.append(effects.RecoveryNoted(what))
+            return f"`recover` on {what.machine} is {what.state} at the step `{what.step}`: {what.says}", 0
+        case requests.KeepRepair():
+            ruling.effects.append(effects.RepairKept(what.files))
+            return "Kept the repair's verdict, for a hand-back from any machine", len(what.files)
         case requests.Apply():
             return apply_plan(world, what, ruling)
         case _:

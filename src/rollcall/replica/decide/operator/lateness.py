@@ -16,6 +16,7 @@ from rollcall.replica.rules.world import World
 ORDER, EPOCH, _ROSTER, _RETIREMENT = "order", "epoch", "roster", "retirement"
 # A late one of these is refused by its own checks, or undoes nothing.
 _TIMELESS = requests.RollCall | requests.Revoke | requests.Apply | requests.AddSubnet | requests.ControlPlaneSays
+_NOTES = requests.NoteRecovery | requests.KeepRepair
 
 
 def check(state: State, after: int, subjects: list[str]) -> None:
@@ -36,7 +37,7 @@ def _overtaken() -> Refused:
 
 
 def can_undo(decision: requests.Decision) -> bool:
-    return not isinstance(decision.what, _TIMELESS)
+    return not isinstance(decision.what, _TIMELESS | _NOTES)
 
 
 def is_overtaken(world: World, decision: requests.Decision, after: int) -> bool:

@@ -168,7 +168,12 @@ def on_drift(world: World, what: requests.OnDrift, who: str, why: str, ruling: R
 
 def note_trial(world: World, what: requests.NoteTrial, ruling: Ruling) -> Result:
     trial = Trial(
-        at=world.state.at, verified=what.verified, summary=what.summary, evidence=what.evidence, has_gaps=what.has_gaps
+        at=world.state.at,
+        verified=what.verified,
+        summary=what.summary,
+        evidence=what.evidence,
+        has_gaps=what.has_gaps,
+        took_s=what.took_s if isinstance(what.took_s, float | int) else 0,
     )
     ruling.effects.append(effects.Tried(trial))
     return f"Tried the repair: {what.summary}", 0

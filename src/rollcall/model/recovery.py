@@ -1,0 +1,35 @@
+"""Where a recovery stands, as `rollcall recover` and the console both show it."""
+
+from typing import Literal
+
+import msgspec
+
+from rollcall.model.requests import DatabaseKind, StepName
+from rollcall.model.views import View
+
+# working: `recover` or the store is at it. asking: it waits for a person. stopped: something must be mended first.
+StepState = Literal["done", "working", "asking", "stopped", "to-come"]
+
+
+class Step(View, kw_only=True):
+    step: StepName
+    title: str
+    state: StepState
+    waits_for: str = ""
+    left_s: float | None = None  # An estimate. None if it is done, or takes as long as a person does, or is not known.
+
+
+class Recovery(View, kw_only=True):
+    stage: Literal["none", "under-way", "ended"]  # ended: from the hand-back's end until the next backup.
+    steps: list[Step]
+    left_s: float  # The sum of the steps' estimates.
+    database: Literal["", DatabaseKind] = ""  # The rest is empty unless `rollcall recover` has run in this generation.
+    machine: str = ""  # Where it last ran,
+    noted_at: float = 0  # and when it last said what it does, in Unix time.
+    beside: str = ""  # What else it is doing.
+    repair: dict[str, bytes] = msgspec.field(default_factory=dict)  # As in `KeepRepair`, and only on request.
+
+    @property
+    def due(self) -> Step | None:
+        """Returns the first step that is not done."""
+        return next((step for step in self.steps if step.state != "done"), None)
