@@ -3,9 +3,10 @@
 It grows without being copied or touched, so the threads that fill it also take its page faults.
 """
 
+import contextlib
 import mmap
 from array import array
-from typing import Any, Literal
+from typing import Any, ClassVar, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,7 @@ HUGE_PAGE, _PAGE = 2 << 20, 4096  # As in intake.c.
 
 class Column:
     __slots__ = ("_map", "address", "cells", "dtype", "typecode")
+    warm_bytes: ClassVar[int] = 0  # Of huge pages that this process is about to free for them. See store/reserve.py.
 
     def __init__(self, typecode: Typecode, zeros: int = 0) -> None:
         self.typecode, self.dtype = typecode, np.dtype(typecode)
@@ -76,6 +78,12 @@ class Column:
     def address_of(self, at: int) -> int:
         """Valid until it next grows."""
         return self.address + at * self.dtype.itemsize
+
+    def prefer_huge_pages(self, cells: int) -> None:
+        """Asks for them, if so many cells would fill a few."""
+        if cells * self.dtype.itemsize >= 2 * HUGE_PAGE:
+            with contextlib.suppress(OSError):  # A kernel may lack them.
+                self._map.madvise(mmap.MADV_HUGEPAGE)
 
     def touch_pages(self, errand: native.Errand) -> None:
         """The errand goes on to make its pages."""

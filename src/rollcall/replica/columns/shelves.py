@@ -24,7 +24,7 @@ LEAST_ROOM = 4096
 _MOST_ROOM = 64 << 20
 _FEWEST_FORESEEN, _MOST_FORESEEN = 200_000, 60_000_000  # Rows.
 _MOST_MADE_AHEAD, _PARTS_AHEAD = 3_000_000, 32  # Rows: about 300 MiB.
-_TEXT_BYTES = 16  # Of a row, at a low guess.
+_TEXT_BYTES, _ROW_BYTES = 16, 100  # Of a row, at a low guess.
 _NAMES = [table.encode() for table in COLUMNS]
 _NAMED_AT = native.addresses(_NAMES)
 _BLANKS = array("B", bytes(4096))
@@ -92,15 +92,17 @@ class Shelves:
         self._room -= size
 
     def foresee(self, rows: Mapping[str, int]) -> None:
-        """About so many rows are to come. If there are none yet, the indexes get their size at once, and threads make
-        the first pages while nothing else keeps them busy. A wrong guess costs only memory, and that is bounded."""
+        """About so many rows are to come. If there are none yet, the indexes get their size at once. The columns take
+        warm huge pages, or else threads make the first small ones. A wrong guess costs only some memory."""
         counts = [min(rows.get(table, 0), _MOST_FORESEEN) for table in COLUMNS]
         if self.layout or (total := sum(counts)) < _FEWEST_FORESEEN:
             return
         for second, indexes in enumerate((self.index, self.children)):
             for table, index in indexes.items():
                 index.chains = Chains.for_keys(counts[NUMBERS[table]] // (_PER_PORT if second else 1))
-        counts = [count * min(total, _MOST_MADE_AHEAD) // total for count in (*counts, total, _TEXT_BYTES * total)]
+        is_warm = 2 * Column.warm_bytes >= total * _ROW_BYTES
+        most = total if is_warm else _MOST_MADE_AHEAD
+        counts = [count * min(total, most) // total for count in (*counts, total, _TEXT_BYTES * total)]
         self._reserve(_MOST_ROOM, counts)
         self.adopt_indexes()
         self._room = _MOST_ROOM
@@ -108,6 +110,10 @@ class Shelves:
         for table, index in (*self.index.items(), *self.children.items()):
             if count := counts[NUMBERS[table]]:
                 wanted += (index.chains.links, count), (index.chains.heads, len(index.chains.heads))
+        if is_warm:
+            for column, cells in wanted:
+                column.prefer_huge_pages(cells)
+            return
         errand, stop = native.Errand(alive=(wanted,)), np.zeros(1, np.uint8)
         for part in range(_PARTS_AHEAD):
             for column, cells in wanted:

@@ -38,7 +38,7 @@ class Credit:
     def __init__(self) -> None:
         self._weight, self._spent_s = 1000.0, 0.03
         self._offers: deque[tuple[int, float]] = deque(maxlen=_MOST_ENTRIES)  # Those not yet released, and when.
-        self._lag_s = 0.0
+        self.lag_s = 0.0
 
     def note_offer(self, index: int, now: float) -> None:
         if not self._offers or index > self._offers[-1][0]:
@@ -50,7 +50,7 @@ class Credit:
         while self._offers and self._offers[0][0] <= index:
             offered_at = self._offers.popleft()[1]
         if offered_at is not None:
-            self._lag_s = _LAG_KEPT * self._lag_s + (1 - _LAG_KEPT) * min(now - offered_at, MOST_LAG_S)
+            self.lag_s = _LAG_KEPT * self.lag_s + (1 - _LAG_KEPT) * min(now - offered_at, MOST_LAG_S)
 
     def note(self, weight: int, spent_s: float) -> None:
         """An entry has been applied. One long step says little of the next."""
@@ -60,7 +60,7 @@ class Credit:
 
     def offer(self, world: World) -> tuple[int, bool]:
         """The last index, and whether it will grow without any entry being applied or received."""
-        seconds = min(max(len(world.topology.hosts) / HOSTS_PER_S, LEAST_S), MOST_S) + self._lag_s
+        seconds = min(max(len(world.topology.hosts) / HOSTS_PER_S, LEAST_S), MOST_S) + self.lag_s
         room, index = seconds * self._weight / self._spent_s, world.state.index
         if not prefetch.is_ready(world):
             return index, True

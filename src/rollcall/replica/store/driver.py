@@ -40,11 +40,11 @@ from rollcall.replica.log.admin import socket_address
 from rollcall.replica.rules.world import JUDGED_KEYS, World
 from rollcall.replica.store import child
 from rollcall.replica.store.feeds import Feeds
-from rollcall.replica.store.first_touch import FirstTouch
 from rollcall.replica.store.going_back import Kept
 from rollcall.replica.store.inlet import Inlet
 from rollcall.replica.store.log_watch import LogWatch
 from rollcall.replica.store.pages import HugePages, provide_for
+from rollcall.replica.store.reserve import Reserve
 from rollcall.replica.store.restoring import Restoring
 from rollcall.replica.store.steps import StepWatch, lasting
 from rollcall.replica.store.waits import Wait, Waits
@@ -99,7 +99,7 @@ class Driver:
         self.steps, self._log_watch = StepWatch(), LogWatch(self.node)
         self._restoring, self._kept = Restoring(config.data), Kept(config.data)
         self.node.lacks_revocations, self._carried_at = bool(self._kept.entry), 0.0
-        self._pages, self._first_touch = HugePages(), FirstTouch()
+        self._pages, self._reserve = HugePages(), Reserve()
         self._upgrade, self._converted = Upgrade(), False
         self._scheduled, self._judge_at = False, 0.0
         self._changed_index, self._changed_at = 0, 0.0
@@ -327,12 +327,13 @@ class Driver:
         self.loop.call_later(TICK_S, self._guarded, self._tick)
         self.soon()
         now, node = time.monotonic(), self.node
+        self._reserve.keep_up(node.world.state, now)
         if node.lacks_revocations and node.status.serving and not self._upgrade.index:
             self._carry_over(now)
         if now < self._chores_at + CHORES_EVERY_S:
             return
         self._note_index()
-        self._waits.keep_up(node.world.state.index, len(self._inbox))
+        self._waits.keep_up(node.world.state.index, len(self._inbox), self._credit.lag_s)
         self._tell_revoked()
         self._log_watch.ask()
         self._chores_at = now
@@ -355,7 +356,6 @@ class Driver:
             node.compacting = Compaction(claims)
         size = len(claims.columns.pool)
         provide_for(node.world)
-        self._first_touch.keep_up(node.world.state, now)
         if now > self._busy_at + PAGES_CALM_S:
             claims.rest()
             self._inlet.rest()

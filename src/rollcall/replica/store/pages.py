@@ -22,7 +22,7 @@ def gathering(stretches: list[int]) -> native.Errand:
 
 
 class HugePages:
-    """Asking for them from the start made a virtual machine take rows in a third slower: see journal/row-index.md."""
+    """Without a `Reserve`, asking for them from the start is a third slower: see journal/row-index.md."""
 
     def __init__(self) -> None:
         self._errand: native.Errand | None = None
