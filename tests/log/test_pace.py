@@ -94,6 +94,12 @@ def test_a_store_is_given_little_more_than_it_offers_to_take_and_loses_no_time_b
     assert cluster.leader() is machines[0] and not machines[0].node.raft.leading.pace.slow
 
 
+def test_what_the_stores_offer_to_take_is_released_whatever_its_size(monkeypatch):
+    monkeypatch.setattr(OfferingStore, "offered", 100)
+    *_, stores, _ = storm(1, 1, 1, kind=OfferingStore, pace_bytes=1)
+    assert all(store.most_waiting >= 90 for store in stores)
+
+
 def test_small_entries_wait_for_no_offer(monkeypatch):
     monkeypatch.setattr(OfferingStore, "offered", 0)
     cluster, machines = started(3, tuning=replace(TUNING, **ROOMY))

@@ -8,6 +8,7 @@ this is their credit too.
 from bisect import bisect_left, bisect_right
 from collections import deque
 from functools import partial
+from math import inf
 from statistics import median_high, median_low
 
 from rollcall.replica.log.core.member import Chase, Member
@@ -107,7 +108,10 @@ class Pace:
         recent = log.bytes_between(self._just_now.past or self._median, self._median)
         room = max(member.tuning.pace_bytes, recent * BACKLOG_S / RATE_S)
         entries, first, size = range(saved + 1), min(slowest, saved), partial(log.bytes_between, slowest)
-        offers = [store.ready or saved for number, store in self._stores.items() if self._is_awaited(number)]
+        awaited = [store for number, store in self._stores.items() if self._is_awaited(number)]
+        if all(store.ready for store in awaited):  # Bytes would mislead: the backup's parts cost next to nothing.
+            room = inf
+        offers = [store.ready or saved for store in awaited]
         ready = min(offers) if self._patience_s else max(median_high(offers), self._median)
         unasked = bisect_right(entries, member.tuning.unasked_bytes, first, key=size) - 1
         return min(bisect_left(entries, room, first, saved, key=size), max(ready, unasked))

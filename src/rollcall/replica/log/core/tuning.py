@@ -43,7 +43,7 @@ class Tuning:
     window_bytes: int = 16 << 20  # Sent to a follower but not yet received there.
     unsynced_bytes: int = 256 << 20  # Sent to a follower but not yet synced there.
     store_window_bytes: int = 32 << 20  # Sent to the store but not yet applied.
-    pace_bytes: int = 8 << 20  # Released but not yet applied, however slow the stores are. Quick ones get more.
+    pace_bytes: int = 8 << 20  # Released but not yet applied, while a store makes no offer. Quick ones get more.
     unasked_bytes: int = 64 << 10  # Of those, so many need not wait until the stores say that they are ready.
     told_bytes: int = 128 << 10  # A follower tells the leader at once when its store has applied this much more.
     backlog_bytes: int = 256 << 20  # Not yet committed or synced. Beyond it, only urgent proposals are taken.
