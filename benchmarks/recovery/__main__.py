@@ -47,30 +47,31 @@ def recover(options, folder):
         f"{cores()} cores, and the machine's load is {os.getloadavg()[0]:.0f}."
     )
     clock = Clock(fleet)
-    checklist = Checklist(cloud, now, fleet, clock, folder)
+    checklist = Checklist(cloud, now, fleet, clock, folder, options.watch)
     if options.standby:
         checklist.install()
         checklist.stand_by()
         clock.print_total("before the loss")
         clock.restart()
-    checklist.begin_the_copies()
+    checklist.begin_the_copy()
     if not options.standby:
         checklist.install()
-    checklist.rebuild(from_standby=options.standby)
-    if options.save:
-        checklist.save_inputs(options.save)
+    checklist.rebuild()
     if options.no_repair:
+        checklist.recover.interrupt()
+        if options.save:
+            checklist.save_inputs(options.save)
         return True
     checklist.repair()
     clock.print_total("up to here")
-    is_right = _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
     if options.no_openstack:
-        return is_right
-    checklist.reopen(options.watch)
+        checklist.recover.interrupt()
+        return _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
+    checklist.reopen()
     clock.print_total("the whole recovery")
     print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, of {len(ports):,}.")
     wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
-    return _judge("The databases in use", wrong) and is_right
+    return _judge("The databases in use", wrong)
 
 
 def _judge(what, wrong):
@@ -90,7 +91,7 @@ def main():
     parser.add_argument("--standby", action="store_true", help="have the store and the agents running before the loss")
     parser.add_argument("--no-openstack", action="store_true", help="end once the repair is applied")
     parser.add_argument("--no-repair", action="store_true", help="end before the repair is written")
-    parser.add_argument("--save", type=Path, metavar="FOLDER", help="copy the repair's inputs there, off the clock")
+    parser.add_argument("--save", type=Path, metavar="FOLDER", help="with --no-repair, copy its inputs there")
     parser.add_argument("--keep", action="store_true", help="leave the lab running at the end, until interrupted")
     options = parser.parse_args()
     if not 1 <= options.hypervisors <= 15_000:

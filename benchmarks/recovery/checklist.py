@@ -1,4 +1,4 @@
-"""The checklist of docs/openstack.md, by its own commands, for an operator who needs no time to read or type."""
+"""The night of docs/openstack.md, through `rollcall recover`, for an operator who needs no time to read or type."""
 
 import csv
 import json
@@ -15,6 +15,7 @@ import tomli_w
 from benchmarks.recovery.batches import Batches
 from benchmarks.recovery.clock import Finishes
 from benchmarks.recovery.cloud import NORTHBOUND, PATIENCE_S
+from benchmarks.recovery.terminal import Terminal
 from rollcall.cli.common import connect
 from rollcall.cli.export import wait_out_ovns_pause
 from tests.real.lab.api import ENDPOINTS
@@ -23,9 +24,9 @@ from tests.real.lab.openstack import together
 
 
 class Checklist:
-    def __init__(self, cloud, estate, fleet, clock, folder):
+    def __init__(self, cloud, estate, fleet, clock, folder, watch_s):
         self._cloud, self._estate, self._fleet, self._phase, self._folder = cloud, estate, fleet, clock.phase, folder
-        self._clock = clock
+        self._clock, self._watch_s = clock, watch_s
         self._nodes = [cloud.controller, cloud.network, cloud.storage, *cloud.hypervisors.values()]
         self._racks = {host.name: host.rack for host in estate.hypervisors + estate.storage}
         self._racks |= {node.name: "lab" for node in self._nodes}
@@ -39,7 +40,7 @@ class Checklist:
         (folder / ".my.cnf").write_text(f"[client]\nsocket = {cloud.database.socket}\n")
 
     def install(self):
-        """Steps 2 and 3, up to the order."""
+        """Does what comes before `rollcall recover`."""
         with self._phase("convert"):
             self._run("rollcall backup convert backup.sql.gz --out backup")
             self._fill_in_racks()
@@ -48,75 +49,65 @@ class Checklist:
         with self._phase("enrol the agents"):
             self._enrol()
         with self._phase("connect, and doctor"):
-            self._wait_for_hosts("connected", lambda host: host["status"] != "silent")
+            self._wait_for_hosts("connected", lambda host: host.status != "silent")
             self._run("rollcall doctor --backup backup")
 
     def stand_by(self):
         with self._phase("stand by"):
             self._run("rollcall standby --backup backup")
-            self._wait_for_hosts("reported", lambda host: host["status"] in ("reported", "covered"))
+            self._wait_for_hosts("reported", lambda host: host.status in ("reported", "covered"))
 
-    def rebuild(self, from_standby):
-        """The order, and steps 4 and 5."""
-        with self._phase("rebuild"):
-            self._run("rollcall rebuild" if from_standby else "rollcall rebuild --backup backup")
-        with self._phase("every host is read"):
-            self._wait_for_hosts("covered", lambda host: host["status"] == "covered")
+    def begin_the_copy(self):
+        """OVN's. It goes on beside the next steps."""
+        backup = self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND)
+        self._copied = ThreadPoolExecutor(1).submit(self._run, f"{' '.join(backup)} > northbound.db")
+
+    def rebuild(self):
+        """Starts `rollcall recover`, and follows it until the repair is due."""
+        with self._phase("copy OVN"):
+            self._copied.result()
+        arguments = ["--dump=backup.sql.gz", "--backup=backup", "--northbound=northbound.db"]
+        arguments += [f"--isolated={host}" for host in sorted(self._dark)]
+        arguments += [] if self._watch_s is None else [f"--watch={self._watch_s}"]
+        self.recover = Terminal(arguments, lab_folder() / "logs/recover.log", cwd=self._folder, env=self._env)
+        with self._phase("fence, and read hosts"):
+            self._wait_for_hosts("covered", lambda host: host.status == "covered" or self.recover.has_ended())
+            self._follow_until("Confirm", "Hold", "Close")
         with self._phase("confirm and hold"):
-            self._run("rollcall queue")
-            self._run("rollcall roster confirm --why 'checked against the racks'")
-            self._run("rollcall plan hold")
-            steps = json.loads((self._folder / "plan.json").read_text())["plan"]["steps"]
-            self._run(f"rollcall approve plan.json --count {len(steps)}")
-            self._run("rollcall apply plan.json --why 'the database is being repaired'")
-            self._wait_for_hosts("fenced", lambda host: host["fenced"])
-        if not self._dark:
-            with self._phase("the cloud is complete"):
-                wait_for("a complete cloud", lambda: self._ask("status")["cloud"] == "complete", PATIENCE_S)
+            self._follow_until("Close")
 
-    def begin_the_copies(self):
-        """Step 2. They go on beside the next steps."""
-        pool, backup = ThreadPoolExecutor(2), self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND)
-        self._loaded = pool.submit(self._run, "rollcall backup restore backup.sql.gz --aside")
-        self._copied = pool.submit(self._run, f"{' '.join(backup)} > northbound.db")
+    def _follow_until(self, *steps):
+        while not self.recover.has_reached(*steps):
+            time.sleep(0.2)
 
     def save_inputs(self, folder):
         folder.mkdir(parents=True, exist_ok=True)
-        self._copied.result()
-        wait_out_ovns_pause(connect(Path(self._env["ROLLCALL_CONFIG"])))
+        wait_out_ovns_pause(self._client())
         self._run(shlex.join(["rollcall", "export", "--out", str(folder.resolve() / "export")]))
         self._run(shlex.join(["cp", "-r", "backup.sql.gz", "backup", "northbound.db", str(folder.resolve())]))
 
     def repair(self):
-        """Steps 6 and 7."""
-        inputs = "--dump backup.sql.gz --northbound northbound.db"
-        inputs += "".join(f" --isolated {host}" for host in sorted(self._dark))
         with self._phase("write and verify"):
-            self._copied.result()
-            self._run(f"rollcall export --format openstack {inputs} --out repair --verify")
+            self._follow_until("Put")
         with self._phase("apply the repair"):
-            self._loaded.result()
-            self._run("rollcall backup restore backup.sql.gz --repair repair")
+            self._follow_until("Release")
 
-    def reopen(self, watch_s):
-        """Step 8, with a customer who begins as soon as the first hypervisor has passed."""
-        cloud, watch = self._cloud, "" if watch_s is None else f" --watch {watch_s}"
-        with Batches(connect(Path(self._env["ROLLCALL_CONFIG"]))), ThreadPoolExecutor(2) as pool:
-            command = pool.submit(self._run, f"rollcall handback --repair repair{watch}")
+    def reopen(self):
+        """Follows the release, with a customer who begins as soon as the first hypervisor has passed."""
+        cloud, has_ended = self._cloud, self.recover.has_ended
+        opened, closed = Finishes(), set()
 
-            opened, closed = Finishes(), set()
+        def supervise_until(is_so):
+            while not is_so():
+                cloud.start_killed_daemons()
+                closed.update(now := cloud.disabled_hosts())
+                opened.note(closed - now)
+                has_ended()
+                time.sleep(0.5)
 
-            def supervise_until(is_so):
-                while not is_so():
-                    cloud.start_killed_daemons()
-                    closed.update(now := cloud.disabled_hosts())
-                    opened.note(closed - now)
-                    if wait([command], 0.5).done:
-                        command.result()
-                        time.sleep(0.5)
-
+        with Batches(self._client()), ThreadPoolExecutor(1) as pool:
             with self._phase("close the held hosts"):
-                supervise_until(lambda: command.done() or not cloud.is_enabled("hv1"))
+                supervise_until(lambda: has_ended() or not cloud.is_enabled("hv1"))
             with self._phase("start the control plane"):
                 supervise_until((started := pool.submit(cloud.start_control_plane_anew)).done)
                 started.result()
@@ -127,12 +118,15 @@ class Checklist:
                 created.result()
             self._clock.print_total("to the first VM")
             with self._phase("the last host passes"):
-                customer = pool.submit(self._keep_asking, command)
-                supervise_until(command.done)
-                command.result()
+                customer = pool.submit(self._keep_asking, has_ended)
+                supervise_until(has_ended)
         opened.note(closed - cloud.disabled_hosts())
         opened.print("opened to customers")
         print(f"Meanwhile a customer created, stopped and deleted {customer.result()} more servers.")
+        print(f"`rollcall recover` asked {self.recover.answers} questions.")
+
+    def _client(self):
+        return connect(Path(self._env["ROLLCALL_CONFIG"]))
 
     def _create(self, name):
         """In the largest project's network. Only the real hypervisors have a nova-compute that builds anything."""
@@ -151,10 +145,10 @@ class Checklist:
         ]:
             raise CommandFailed(f"the ports of the server {name} are {ports}")
 
-    def _keep_asking(self, command):
+    def _keep_asking(self, has_ended):
         """Returns how many servers it went through before the command ended."""
         servers = 0
-        while not command.done():
+        while not has_ended():
             self._create("passing")
             self._run("openstack server stop passing")
             self._run("openstack server delete --wait passing")
@@ -185,8 +179,7 @@ class Checklist:
             "storage": {"sources": [{"type": "rbd", "pool": "{host}"}]},
             "switch": {"sources": [{"type": "daemons"}]},
             "hosts": {
-                # As a registrar, it keeps subnets open to Rollcall's own provisions beside a dark host.
-                "ovn": {"sources": [{"type": "ovn", "relay": relay, "registrar": True}]},
+                "ovn": {"sources": [{"type": "ovn", "relay": relay}]},
                 "ceph1": {"sources": [{"type": "rbd", "pool": "volumes"}]},
             },
         }
@@ -197,13 +190,14 @@ class Checklist:
         together(lambda: self._fleet.run(bundle), *real)
 
     def _wait_for_hosts(self, step, is_ready):
-        finishes = Finishes()
+        finishes, client = Finishes(), self._client()
 
-        def are_ready():
-            finishes.note(ready := {host["host"] for host in self._ask("hosts") if is_ready(host)})
-            return ready >= self._racks.keys() - self._dark
-
-        wait_for("every host", are_ready, PATIENCE_S)
+        ready, deadline = set(), time.monotonic() + PATIENCE_S
+        while late := self._racks.keys() - self._dark - ready:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"{len(late):,} hosts are not {step}, such as {min(late)}")
+            time.sleep(1)
+            finishes.note(ready := {host.host for host in client.hosts() if is_ready(host)})
         finishes.print(step)
 
     def _ask(self, question):
