@@ -5,7 +5,7 @@ import contextlib
 import re
 from collections import deque
 
-from rollcall.client.failover import Reply
+from rollcall.client.replies import Reply
 from rollcall.common.config import split_address
 
 

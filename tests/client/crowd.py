@@ -15,7 +15,7 @@ from unittest import mock
 
 from rollcall.client import aio, base, lags
 from rollcall.client.calls import Call
-from rollcall.client.failover import Failure, Reply
+from rollcall.client.replies import Failure, Reply
 from rollcall.common.config import ClientConfig
 from rollcall.model.errors import Unavailable
 

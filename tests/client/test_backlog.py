@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import replace
 
 from rollcall.client import Client, turns
-from rollcall.client.failover import Failure, Reply
+from rollcall.client.replies import Failure, Reply
 from tests.client.crowd import READ, SERVERS, YES, Crowd, now, stall
 from tests.client.test_failover import PROVISION
 

@@ -5,7 +5,8 @@ from itertools import islice
 import pytest
 
 from rollcall.client import Client, calls
-from rollcall.client.failover import Failover, Failure, Reply
+from rollcall.client.failover import Failover
+from rollcall.client.replies import Failure, Reply
 from rollcall.model.errors import Refused, Unavailable
 from rollcall.replica.server import layout
 

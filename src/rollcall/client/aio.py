@@ -17,8 +17,9 @@ from rollcall.client import calls
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica, dated
 from rollcall.client.calls import Call
 from rollcall.client.connector import Connector
-from rollcall.client.failover import Failover, Failure, Reply
+from rollcall.client.failover import Failover
 from rollcall.client.outage import Outage
+from rollcall.client.replies import Failure, Reply
 from rollcall.client.turns import AT_ONCE
 from rollcall.model.requests import Act, Provision
 from rollcall.model.views import Decided, Provisioned

@@ -7,13 +7,14 @@ from contextlib import AbstractContextManager, nullcontext, suppress
 from email.utils import formatdate
 from functools import cached_property, partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Generic, ParamSpec, Self, TypeVar, overload
+from typing import Any, Generic, ParamSpec, Protocol, Self, TypeVar, overload
 
 import msgspec
 
 from rollcall.client import calls
 from rollcall.client.calls import Call
 from rollcall.client.lags import Lags
+from rollcall.client.replies import Failure, Reply
 from rollcall.client.turns import AT_ONCE, Turns
 from rollcall.common import config
 from rollcall.common.config import ClientConfig
@@ -23,11 +24,6 @@ from rollcall.common.net.documents import Documents
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.signed import Signed
-
-if TYPE_CHECKING:
-    from rollcall.client.aio import AsyncClient
-    from rollcall.client.blocking import Client
-    from rollcall.client.failover import Failure, Reply
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -40,6 +36,14 @@ def dated(headers: dict[str, str]) -> dict[str, str]:
     return headers | {"Date": formatdate(usegmt=True)}
 
 
+class _Blocking(Protocol):
+    def call(self, call: Call[T]) -> T: ...
+
+
+class _Awaiting(Protocol):
+    async def call(self, call: Call[T]) -> T: ...
+
+
 class _Method(Generic[P, T]):
     """A function of `calls` as a method, which gives the result, or on the asyncio client something to await."""
 
@@ -47,10 +51,10 @@ class _Method(Generic[P, T]):
         self._make = make
 
     @overload
-    def __get__(self, client: "Client", _: type) -> Callable[P, T]: ...
+    def __get__(self, client: _Blocking, _: type) -> Callable[P, T]: ...
     @overload
-    def __get__(self, client: "AsyncClient", _: type) -> Callable[P, Coroutine[None, None, T]]: ...
-    def __get__(self, client: "BaseClient", _: type) -> Callable[P, Any]:
+    def __get__(self, client: _Awaiting, _: type) -> Callable[P, Coroutine[None, None, T]]: ...
+    def __get__(self, client: _Blocking | _Awaiting, _: type) -> Callable[P, Any]:
         return lambda *args, **kwargs: client.call(self._make(*args, **kwargs))
 
 
@@ -136,7 +140,7 @@ class BaseClient(ABC):
                 if digest != known.digest:
                     yield call, known
 
-    def _learn(self, server: str, call: Call[list[Signed]], known: Documents, reply: "Reply | Failure") -> None:
+    def _learn(self, server: str, call: Call[list[Signed]], known: Documents, reply: Reply | Failure) -> None:
         """After a failure, the server's next answer has it asked again."""
         with suppress(msgspec.DecodeError, UnicodeError, BadInput):  # The last: operator.pub cannot be read.
             known.learn(msgspec.json.decode(getattr(reply, "body", b""), type=call.answer))

@@ -17,7 +17,8 @@ from urllib3.exceptions import HTTPError
 from rollcall.client import calls
 from rollcall.client.base import CONNECT_TIMEOUT_S, BaseClient, check_replica, dated
 from rollcall.client.calls import Call
-from rollcall.client.failover import Failover, Failure, Reply
+from rollcall.client.failover import Failover
+from rollcall.client.replies import Failure, Reply
 from rollcall.common.config import BadAddress, split_address
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations

@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from rollcall.client.base import check_replica
-from rollcall.client.failover import Reply
+from rollcall.client.replies import Reply
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import pki, tls

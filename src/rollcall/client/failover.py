@@ -12,13 +12,13 @@ import random
 import ssl
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from rollcall.client.base import BaseClient
 from rollcall.client.calls import WORKING, Call, Ignored
+from rollcall.client.replies import SHED, Failure, Reply
 from rollcall.model.errors import BadInput, Forbidden, QueueFull, Refused, RollcallError, Unavailable
 from rollcall.model.views import Problem
 
@@ -32,31 +32,7 @@ BROKEN_FOR_S = 1.0  # How long a replica that failed on a call is spared its rep
 PROBE_S = 1.5  # How long a replica has to say that it is at work.
 LONGEST_BACK_OFF_S = 2.0
 LEFT_TO_BE_SERVED = 0.25  # Of its time. A call that was shed does not ask again with less.
-SHED = 429
 _CERTIFICATE_HAS_EXPIRED = 10  # As OpenSSL numbers it.
-_ERRORS: dict[int, type[RollcallError]] = {403: Forbidden, 409: Refused, SHED: Unavailable, 503: Unavailable}
-
-
-@dataclass(frozen=True, slots=True)
-class Reply:
-    status: int
-    body: bytes
-    retry_after: str = ""
-    stream: Any = None  # In place of a body that is still to come.
-
-    def error(self) -> RollcallError:
-        kind = _ERRORS.get(self.status, BadInput if 400 <= self.status < 500 else RollcallError)
-        try:
-            found = msgspec.json.decode(self.body, type=Problem)
-        except (msgspec.DecodeError, UnicodeError):
-            return kind(f"HTTP {self.status}: {self.body[:200].decode(errors='replace')}")
-        return kind(found.message, code=found.code, evidence=found.evidence, next_step=found.next_step)
-
-
-@dataclass(frozen=True, slots=True)
-class Failure:
-    error: Exception
-    sent: bool  # False only if the replica cannot have received the request.
 
 
 class Failover(Generic[T]):

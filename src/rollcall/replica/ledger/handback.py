@@ -11,7 +11,7 @@ from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.handback import Batch, HandBack, Proposal, Release, Starts
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import order, resources
+from rollcall.replica.ledger import gaps, resources
 
 
 def record(facts: Facts, effect: effects.OfHandBacks) -> None:
@@ -31,13 +31,29 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             state.handback.control_plane = back.control_plane if left else ""
             if not back.is_late:
                 state.deeds.end_incident()
-            order.give_up_the_generation(facts)
+            _give_up_the_generation(facts)
         case effects.JobsEnded():
             eras.end_jobs(facts, "the cloud was handed back while the request was under way")
         case effects.IncidentEnded():
             _end_incident(facts)
         case _ if back.release:
             _of_the_release(facts, back.release, effect)
+
+
+def _give_up_the_generation(facts: Facts) -> None:
+    """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
+    state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
+    gaps.end_incident(facts)
+    epoch.last_generation = epoch.generation
+    epoch.signed, epoch.generation, epoch.has_settled = None, 0, False
+    operator.sealed = {}
+    state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}
+    state.evidence.proved, state.evidence.given_up, state.gaps.suspension = 0, state.index, None
+    for source in state.fleet.sources.values():
+        source.windows, source.counted = [], False
+        if not source.retired:
+            facts.topology.touch_source(source)
+    sessions.regrant(facts, state.fleet.sources.values())
 
 
 def _end_incident(facts: Facts) -> None:

@@ -66,19 +66,3 @@ def _advance(facts: Facts, effect: effects.Advanced) -> None:
             source.counted = False
             facts.topology.touch_source(source)
     sessions.regrant(facts, state.fleet.sources.values())
-
-
-def give_up_the_generation(facts: Facts) -> None:
-    """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
-    state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
-    gaps.end_incident(facts)
-    epoch.last_generation = epoch.generation
-    epoch.signed, epoch.generation, epoch.has_settled = None, 0, False
-    operator.sealed = {}
-    state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}
-    state.evidence.proved, state.evidence.given_up, state.gaps.suspension = 0, state.index, None
-    for source in state.fleet.sources.values():
-        source.windows, source.counted = [], False
-        if not source.retired:
-            facts.topology.touch_source(source)
-    sessions.regrant(facts, state.fleet.sources.values())
