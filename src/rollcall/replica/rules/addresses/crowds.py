@@ -99,10 +99,14 @@ class Crowds:
             yield version, whole, self._undescribed[version, True]
 
     def _follow(self) -> None:
-        topology, stirred = self._topology, self._stirred
-        stirred |= topology.restated
-        topology.restated.clear()
+        self._stirred |= self._topology.restated
+        self._topology.restated.clear()
+        self._regroup()  # First, since most bindings come with their subnet's description, and then need no look.
         self._screen()
+        self._regroup()
+
+    def _regroup(self) -> None:
+        topology, stirred = self._topology, self._stirred
         if not stirred:
             return
         if self._unranged is not None:
