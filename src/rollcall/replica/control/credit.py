@@ -17,7 +17,7 @@ from rollcall.replica.ledger import prefetch
 from rollcall.replica.rules.world import World
 
 # Less would leave the store idle while the leader hears of its progress. Links are more crowded in a large fleet.
-LEAST_S, MOST_S, HOSTS_PER_S = 0.04, 0.12, 300_000
+LEAST_S, MOST_S, HOSTS_PER_S = 0.06, 0.2, 200_000
 REPORT_WEIGHT = 6  # Against any other item of a batch.
 MOST_LAG_S = 0.2  # Of the way to the leader and back. A longer wait is for a slower store.
 _LAG_KEPT = 0.8  # With each answer.
@@ -53,7 +53,9 @@ class Credit:
             self.lag_s = _LAG_KEPT * self.lag_s + (1 - _LAG_KEPT) * min(now - offered_at, MOST_LAG_S)
 
     def note(self, weight: int, spent_s: float) -> None:
-        """An entry has been applied. One long step says little of the next."""
+        """An entry has been applied, this long after the last, with whatever else the thread did in between.
+
+        One long step says little of the next."""
         spent_s = min(spent_s, LEAST_S)
         kept = _REMEMBERED_S / (_REMEMBERED_S + spent_s)
         self._weight, self._spent_s = kept * self._weight + weight, kept * self._spent_s + spent_s
@@ -66,9 +68,10 @@ class Credit:
             return index, True
         came: set[int] = set()
         for place, expected in enumerate(islice(world.expected, _MOST_ENTRIES)):
-            if expected and expected.last and not expected.last.lot:
-                return index, True
-            if expected and _may_finish_backup(world, prefetch.written(expected.entry), came) and place:
+            if expected and expected.last:
+                if not expected.last.lot:
+                    return index, True
+            elif expected and _may_finish_backup(world, prefetch.written(expected.entry), came) and place:
                 break
             if room <= 0 and place > 1:
                 break

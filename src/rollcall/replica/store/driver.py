@@ -110,6 +110,7 @@ class Driver:
         self._documents: tuple[Documents, ...] = ()  # They go on trying to save those that they could not.
         self._snapshot_at = 0.0  # After a failure, not before then.
         self._indexes: deque[tuple[float, int]] = deque([(0.0, 0)])
+        self._working_since: float | None = None  # When the last entry was applied, unless the store has waited since.
         self._poll: asyncio.TimerHandle | None = None
         self._snapshot: asyncio.Task[None] | None = None
 
@@ -163,7 +164,9 @@ class Driver:
                 self._take_in(until=time.monotonic() + TURN_S)
         self._respond()
         world = node.world
-        self._waits.begin(self._wait())
+        self._waits.begin(wait := self._wait())
+        if wait:
+            self._working_since = None
         if self._giving_way:
             return
         if node.reads_due or world.cover.behind:
@@ -276,9 +279,11 @@ class Driver:
                     self._expect(self._inbox)
                 else:
                     self._restoring.forget()
-                    weight, began = credit.weight(next(iter(self.node.world.expected), None)), time.monotonic()
+                    weight = credit.weight(next(iter(self.node.world.expected), None))
+                    began = self._working_since or time.monotonic()
                     self.node.on_log(message)
-                    self._credit.note(weight, time.monotonic() - began)
+                    self._working_since = time.monotonic()
+                    self._credit.note(weight, self._working_since - began)
                     self._waits.note_applied(len(message.entries[0].data))
             decisions, spoken = self.node.world.decisions_at, self.node.world.state.operator.spoken
             if max(decisions[-1][0] if decisions else 0, next(reversed(spoken.values()), 0)) > self._indexes[-1][1]:
