@@ -64,7 +64,6 @@ HARMS = {
     ),
 }
 TABLES = "nova.instances", "nova.migrations", "cinder.volumes", "cinder.workers"
-REMAINS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/deletion-on-a-held-host.md")
 WITH_ROUTERS = "[DEFAULT]\nservice_plugins = router\nenable_metadata_proxy = false\n"
 
 
@@ -209,11 +208,7 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
     def use():
         wait_for("a hypervisor to pass", lambda: passed, 900)
         member, doomed = cloud.api.as_member(), f"/servers/{scene.vms['doomed']}"
-        with pytest.raises(ApiError, match="403"):
-            member.post("compute", f"{doomed}/action", {"unlock": None})
-        with pytest.raises(ApiError, match=r"409.*locked"):
-            member.call("DELETE", "compute", doomed)
-        cloud.api.call("DELETE", "compute", doomed)
+        member.call("DELETE", "compute", doomed)
         member.post("compute", f"/servers/{scene.vms['other']}/action", {"lock": None})
         assert scene.volume("kept")["status"] == "in-use" and scene.vms["doomed"] in scene.listed()
         wait_for("the network's daemons to run", lambda: "switch" not in operator.progress().lanes, 900)
@@ -227,18 +222,24 @@ def test_right_records_pass_side_by_side_while_customers_use_the_cloud(cloud, sc
     print(f"Seconds until each was in service: {passed}")
     assert hosts.isdisjoint(left) and scene.vms["victim"] in processes(cloud.hypervisors["hv1"])
     assert any(each >= {EMPTY, "hypervisor", "storage"} for each in lanes)
-    assert cloud.database.rows("host", "FROM nova.instances WHERE locked") == [["hv4"]]
     assert passed["hv3"] < passed["hv1"] < passed["hv2"] < 660
 
 
-@REMAINS
-def test_a_lock_that_an_owner_set_while_the_host_was_held_stays(scene):
-    assert scene.server("other")["locked"]
+def test_a_lock_that_an_owner_set_while_the_host_was_held_stays(cloud, scene):
+    assert cloud.database.rows("uuid, locked_by", "FROM nova.instances WHERE locked") == [[scene.vms["other"], "owner"]]
 
 
-@REMAINS
-def test_an_administrators_deletion_waits_for_a_held_host_while_no_command_runs(cloud, scene):
+def test_an_administrator_can_neither_evacuate_nor_free_a_held_hosts_vm_while_no_command_runs(cloud, scene):
+    vm = scene.vms["shrunk"]
     wait_for("hv4 to seem down", lambda: cloud.api.get("compute", "/os-services?host=hv4")[0]["state"] == "down")
-    with contextlib.suppress(ApiError):
-        cloud.api.call("DELETE", "compute", f"/servers/{scene.vms['shrunk']}")
-    assert scene.vms["shrunk"] in scene.listed()
+    with pytest.raises(ApiError, match="500"):
+        cloud.api.post("compute", f"/servers/{vm}/action", {"evacuate": {}})
+    cloud.api.call("DELETE", "compute", f"/servers/{vm}")
+    assert vm in scene.listed() and cloud.api.get("network", f"/ports?device_id={vm}")
+
+
+def test_that_deletion_is_done_once_the_host_is_released_and_no_guard_is_left(cloud, scene, operator, repair):
+    hand_back(cloud, operator, repair, ["hv4"], "--again")
+    wait_for("the deletion", lambda: scene.vms["shrunk"] not in scene.listed())
+    assert scene.vms["shrunk"] not in processes(cloud.hypervisors["hv4"])
+    assert not cloud.database.rows("trigger_name", "FROM information_schema.triggers WHERE trigger_schema = 'nova'")

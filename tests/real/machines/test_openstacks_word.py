@@ -8,10 +8,13 @@ import pytest
 
 from rollcall.client import control_plane
 from rollcall.database.mysql.scratch import scratch_server
+from rollcall.model.errors import BadInput
 from rollcall.model.handback import EMPTY, Question
 from rollcall.openstack.live import heartbeats
 from rollcall.openstack.live.plane import OpenStack
 from tests.openstack.samples import dump_text
+
+KINDS = "table", "trigger"
 
 
 @pytest.fixture(scope="module")
@@ -74,24 +77,47 @@ def test_a_host_is_put_back_exactly_by_any_later_command(server, plane, before, 
     assert services() == was
 
 
-def test_a_held_hosts_vms_are_locked_and_it_seems_up_until_it_passes(server, plane):
-    def hosts(source):
-        return {host for (host,) in server.select(["host"], f"nova.{source} AND deleted = 0")}
+def ours(server):
+    """Returns the names of the tables and triggers that a hand-back has left."""
+    lists = (([f"{kind}_name"], f"information_schema.{kind}s WHERE {kind}_name LIKE 'rollcall%'") for kind in KINDS)
+    return [name for each in lists for (name,) in server.select(*each)]
 
-    run(server, "UPDATE nova.services SET disabled = 0, last_seen_up = NULL")
-    (own,), (moved,) = server.select(["uuid"], "nova.instances WHERE host = 'hv2' AND deleted = 0 LIMIT 2")
-    run(server, f"UPDATE nova.instances SET locked = 1, locked_by = 'owner' WHERE uuid = '{own}'")
+
+def finds_up(server, host, task):
+    """Gives the host's VMs a task as nova's API does, long after its last heartbeat, and looks at its service."""
+    rest = "UPDATE nova.instances SET task_state = NULL"
+    run(server, rest, "UPDATE nova.services SET last_seen_up = '2020-01-01'")
+    run(server, f"UPDATE nova.instances SET task_state = '{task}' WHERE host = '{host}'", rest)
+    return bool(server.select(["host"], f"nova.services WHERE host = '{host}' AND last_seen_up > '2020-01-02'"))
+
+
+@pytest.mark.parametrize("task", ["deleting", "soft-deleting"])
+@pytest.mark.parametrize("disabled", [0, 1])
+def test_a_deletion_finds_a_held_host_up_with_no_command_running(server, plane, disabled, task):
+    run(server, f"UPDATE nova.services SET disabled = {disabled}, disabled_reason = NULL")
     plane.close({"hv1": [], "hv2": []})
-    assert not hosts("instances WHERE NOT (locked AND locked_by <=> 'admin')")
-    plane.open({"hv1": []})
-    run(server, "UPDATE nova.services SET last_seen_up = NULL")
+    assert [finds_up(server, "hv1", task), finds_up(server, "hv2", task)] == [True, True]
+    assert not finds_up(server, "hv2", "powering-off") and not server.select(["uuid"], "nova.instances WHERE locked")
+    OpenStack(server).open({"hv1": []})
+    assert [finds_up(server, "hv1", task), finds_up(server, "hv2", task)] == [False, True]
+    OpenStack(server).open({"hv2": []})
+    assert not finds_up(server, "hv2", task) and not ours(server)
+
+
+def test_what_cannot_wait_for_a_held_host_is_refused_until_that_is_forced_down(server, plane):
+    run(server, "UPDATE nova.services SET disabled = 0")
+    plane.close({"hv2": []})
     plane.keep_closed()
-    assert hosts("instances WHERE locked") == hosts("services WHERE last_seen_up IS NOT NULL") == {"hv2"}
-    run(server, f"UPDATE nova.instances SET host = 'hv1' WHERE uuid = '{moved}'")
-    plane.open({"hv2": []})
-    assert server.select(["uuid", "locked_by"], "nova.instances WHERE locked OR locked_by IS NOT NULL") == [
-        (own, "owner")
-    ]
+    run(server, "UPDATE nova.instances SET task_state = 'rebuilding'")  # It seems up, so that is no evacuation.
+    run(server, "UPDATE nova.services SET report_count = 0")  # As with heartbeats in memcached.
+    for task in ("rebuilding", "deleting"):
+        with pytest.raises(BadInput, match="Rollcall holds the host"):
+            finds_up(server, "hv2", task)
+    run(server, "UPDATE nova.services SET forced_down = 1")
+    assert not finds_up(server, "hv2", "rebuilding") and not finds_up(server, "hv2", "deleting")
+    run(server, "UPDATE nova.services SET forced_down = 0, report_count = 1")
+    plane.open_all([])
+    assert not ours(server)
 
 
 def test_one_that_an_operator_has_disabled_meanwhile_stays_so(server, plane):
@@ -321,6 +347,9 @@ STOPPING = SET("task_state = 'powering-off'")
         ("hv2 running", [SET("deleted = id, cleaned = 1"), MOVED("'hv1', 'resize', 'error'")], "erase the folder"),
         ("nowhere", [SET("deleted = id")], ""),
         ("hv2 running", [], "take vm"),
+        ("hv2 running", [SET("task_state = 'deleting'"), ACTED("'delete', 'ana', UTC_TIMESTAMP()")], "take vm"),
+        ("hv2 running", [SET("task_state = 'migrating'"), ACTED("'live-migration', 'ana', UTC_TIMESTAMP()")], ""),
+        ("hv1 running", [SET("task_state = 'deleting'"), ACTED("'delete', 'ana', UTC_TIMESTAMP()")], ""),
         ("nowhere", [], ""),
         ("hv2 stopped", [SET("vm_state = 'error'")], ""),
         ("hv2 stopped", [SET("vm_state = 'error', task_state = 'deleting'")], "take vm"),

@@ -25,10 +25,6 @@ KNOWN_VERSIONS = {
     "2026.2": _heads("ab450ba04102", "cdeec0c85668", "a082b8bb98d0", "c7f8d9e0f1a2", "9c74c1c6971f"),
 }
 
-# A hand-back's lock on a held host's VM is an administrator's. nova takes any number in `locked` for true and writes
-# only 0 or 1, so the number says whose lock the VM had before.
-LOCKED_BEFORE = {"2": "", "3": "owner"}
-
 CELL0 = "00000000-0000-0000-0000-000000000000"  # The cell of the VMs that were never scheduled.
 
 
@@ -89,7 +85,6 @@ class Instance(SoftDeleted, frozen=True):
     instance_type_id: str = ""
     image_ref: str = ""
     availability_zone: str = ""
-    locked: str = ""
     locked_by: str = ""
     launched_at: str = ""
     config_drive: str = ""

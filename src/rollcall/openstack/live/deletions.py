@@ -1,54 +1,70 @@
-"""Keeping nova's API from deleting a held host's VM by itself, which frees its volumes and addresses while it runs.
+"""Keeping nova's API from taking a held host for dead, and so from freeing the volumes and addresses of a running VM.
 
-It does that when the host's heartbeats have stopped. A lock refuses a customer even if the command has died, and
-heartbeats in the host's name make an administrator's request wait. See journal/bugs/deletion-on-a-held-host.md.
+It deletes a VM by itself when the host's heartbeats have stopped. But it first saves the task, and a trigger then
+writes a heartbeat, so the request waits for the host whether or not a command runs. A cell has the trigger and its
+table only while one of its hosts is held. See journal/bugs/deletion-on-a-held-host.md.
 """
 
 from collections.abc import Collection
 
-from rollcall.backup.openstack.schema import LOCKED_BEFORE
 from rollcall.database.mysql import sql
 from rollcall.openstack.live.databases import COMPUTE, LiveDatabases, among
 from rollcall.openstack.live.scheduling import HAS_MARK
 
-_IS_OURS = among("locked", LOCKED_BEFORE)
-_LOCKING = "locked = IF(locked IS TRUE, 3, 2), locked_by = 'admin'"
-_UNLOCKING = "locked_by = IF(locked = 3, 'owner', NULL), locked = locked_by IS NOT NULL"  # In this order.
-_HOSTS_AT_ONCE, _VMS_AT_ONCE = 100, 3000  # A cluster limits the size of a transaction.
+_TABLE, _TRIGGER = "rollcall_held_services", "rollcall_guard"
 _COMPUTES = f"deleted = 0 AND `binary` = '{COMPUTE}'"
+# To force a host down is to say that it has been fenced.
+_IS_ITS_HOST = f"host = OLD.host AND NOT forced_down <=> 1 AND id IN (SELECT id FROM {_TABLE})"
+_MAY_SEEM_DOWN = "(last_seen_up > UTC_TIMESTAMP() - INTERVAL 30 SECOND) IS NOT TRUE"
+_REFUSE = "SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = 'Rollcall holds the host of this server, which may still run'"
+# A service with no reports may keep its heartbeats elsewhere. A rebuild on a host that seems down is an evacuation.
+_GUARD = f"""DELIMITER //
+CREATE TRIGGER {_TRIGGER} BEFORE UPDATE ON instances FOR EACH ROW
+IF NEW.task_state IN ('deleting', 'soft-deleting') THEN
+    IF EXISTS (SELECT 1 FROM services WHERE {_IS_ITS_HOST} AND report_count = 0) THEN {_REFUSE}; END IF;
+    UPDATE services SET last_seen_up = UTC_TIMESTAMP() WHERE {_IS_ITS_HOST};
+ELSEIF NEW.task_state = 'rebuilding' AND OLD.task_state IS NULL THEN
+    IF EXISTS (SELECT 1 FROM services WHERE {_IS_ITS_HOST} AND {_MAY_SEEM_DOWN}) THEN {_REFUSE}; END IF;
+END IF//
+DELIMITER ;
+"""
+_PATIENCE = "SET SESSION lock_wait_timeout = 5;"  # nova's own queries would queue behind a change that waits.
 
 
-def lock(databases: LiveDatabases, hosts: Collection[str]) -> None:
-    """Locks those of their VMs that no administrator has. An owner cannot lift that."""
-    parts = _parts("host", hosts, _HOSTS_AT_ONCE)
-    changes = [f"instances SET {_LOCKING} WHERE deleted = 0 AND NOT locked_by <=> 'admin' AND {each}" for each in parts]
-    _update(databases, changes, "locking the held hosts' VMs")
+def guard(databases: LiveDatabases, hosts: Collection[str]) -> None:
+    """Has a deletion on these hosts wait for them, and an evacuation fail."""
+    services = f"services WHERE {_COMPUTES} AND {among('host', hosts)}"
+    guarded = _with(databases, "trigger", _TRIGGER)
+    for cell in databases.of("nova"):
+        if databases.server.select(["host"], f"{services} LIMIT 1", cell):
+            listing = [f"CREATE TABLE IF NOT EXISTS {_TABLE} (id INT PRIMARY KEY);"]
+            listing += [f"REPLACE INTO {_TABLE} SELECT id FROM {services};\n"]
+            _run(databases, cell, listing + [_GUARD] * (cell not in guarded), "guarding the held hosts' VMs")
 
 
-def unlock(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
-    """Lifts those locks on these hosts, or on all. Also of a VM that has since been moved to a host in service."""
-    in_service = f"host IS NULL OR host IN (SELECT host FROM services WHERE {_COMPUTES} AND NOT disabled)"
-    where = "TRUE" if hosts is None else f"{among('host', hosts)} OR {in_service}"
-    # An update that scanned the table would lock every row, and hold up the customers' requests.
-    vms = [vm for (vm,) in databases.select("nova", ["uuid"], f"instances WHERE {_IS_OURS} AND ({where})")]
-    parts = _parts("uuid", vms, _VMS_AT_ONCE)
-    changes = [f"instances SET {_UNLOCKING} WHERE {_IS_OURS} AND {each}" for each in parts]
-    _update(databases, changes, "unlocking the VMs of hosts that have passed")
+def release(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
+    """Ends that for these hosts, or for all. With a cell's last one, the trigger and its table go."""
+    kept = "FALSE" if hosts is None else f"deleted = 0 AND NOT {among('host', hosts)}"
+    what = "ending the guard on hosts that have passed"
+    for cell in _with(databases, "table", _TABLE):
+        if databases.server.select(["host"], f"{_TABLE} JOIN services USING (id) WHERE {kept} LIMIT 1", cell):
+            _run(databases, cell, [f"DELETE h FROM {_TABLE} h JOIN services USING (id) WHERE NOT ({kept});"], what)
+        else:
+            _run(databases, cell, [f"DROP TRIGGER IF EXISTS {_TRIGGER};", f"DROP TABLE {_TABLE};"], what)
 
 
 def vouch(databases: LiveDatabases) -> None:
-    """Has the hosts that await their turn seem up for another minute."""
-    change = f"services SET last_seen_up = UTC_TIMESTAMP() WHERE {_COMPUTES} AND {HAS_MARK}"
-    _update(databases, [change], "keeping the held hosts up")
+    """Has the hosts that await their turn seem up for another minute, so that nothing fences them."""
+    change = f"UPDATE services SET last_seen_up = UTC_TIMESTAMP() WHERE {_COMPUTES} AND {HAS_MARK};"
+    for cell in databases.of("nova"):
+        _run(databases, cell, [change], "keeping the held hosts up")
 
 
-def _parts(column: str, values: Collection[str], size: int) -> list[str]:
-    listed = sorted(values)
-    return [among(column, listed[first : first + size]) for first in range(0, len(listed), size)]
+def _with(databases: LiveDatabases, kind: str, name: str) -> list[str]:
+    """Returns the cells that have the table or trigger of this name."""
+    rows = databases.server.select([f"{kind}_schema"], f"information_schema.{kind}s WHERE {kind}_name = '{name}'")
+    return [cell for cell in databases.of("nova") if (cell,) in rows]
 
 
-def _update(databases: LiveDatabases, changes: list[str], what: str) -> None:
-    script = [*sql.SESSION]
-    for name in map(sql.name, databases.of("nova")):
-        script += [f"USE {name};\n", *(f"UPDATE {change};" for change in changes)]
-    databases.server.execute(script, what)
+def _run(databases: LiveDatabases, cell: str, statements: list[str], what: str) -> None:
+    databases.server.execute([*sql.SESSION, _PATIENCE, f"USE {sql.name(cell)};\n", *statements], what)

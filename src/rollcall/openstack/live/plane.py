@@ -42,19 +42,19 @@ class OpenStack:
 
     def close(self, hosts: Hosts) -> None:
         scheduling.disable(self._databases, _names(hosts))
-        deletions.lock(self._databases, _names(hosts))
+        deletions.guard(self._databases, _names(hosts))
         deletions.vouch(self._databases)
 
     def keep_closed(self) -> None:
         deletions.vouch(self._databases)
 
     def open(self, hosts: Hosts) -> None:
-        deletions.unlock(self._databases, _names(hosts))
+        deletions.release(self._databases, _names(hosts))
         scheduling.enable(self._databases, _names(hosts))
 
     def open_all(self, hosts: Collection[str]) -> None:
         self.parking.unpark()
-        deletions.unlock(self._databases, None)
+        deletions.release(self._databases, None)
         scheduling.enable(self._databases, None)
 
     def unstarted(self) -> list[str]:

@@ -13,11 +13,12 @@ from rollcall.model.tables import COLUMNS
 from rollcall.openstack.live.databases import LiveDatabases, among
 
 _SLACK_S = 20  # For the clocks of nova's hosts and its database, and for a report's way to the store.
-# nova defines the domain anew for these, here or on another host, or removes it.
-_REBUILDING = {
-    *("create", "delete", "restore", "start", "reboot", "rebuild", "evacuate", "rescue", "unrescue", "resume"),
-    *("resize", "migrate", "confirmResize", "revertResize", "live-migration", "shelve", "shelveOffload", "unshelve"),
+# nova defines the domain anew for these, or removes it. The first may change its host.
+MOVING = {
+    *("create", "evacuate", "resize", "migrate", "confirmResize", "revertResize", "live-migration"),
+    *("shelve", "shelveOffload", "unshelve"),
 }
+_REBUILDING = {*MOVING, "delete", "restore", "start", "reboot", "rebuild", "rescue", "unrescue", "resume"}
 _IN_PLACE = {"start", "reboot", "resume"}  # These bring it back at once, as it was.
 _RESIZING = {"resize", "revertResize"}
 _POWERS = {"stop": ("stopped",), "suspend": ("stopped",), "pause": ("paused",), "unpause": ("running",)}

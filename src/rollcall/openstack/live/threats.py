@@ -60,8 +60,17 @@ def find(databases: LiveDatabases, duties: Duties, batch: Proposal, store: Clien
     vms = {each.vm for each in suspects}
     servers = requests.read_servers(databases, vms, _REQUEST_S, duties.oldest_request_s) if vms else {}
     read = cache(lambda vm: store.read(Ref(kind="vm", id=vm)))
+
+    def is_asked_for(vm: str) -> bool:
+        """Returns whether a request is why record and guest differ. Only a move puts them on different hosts."""
+        actions = servers[vm].asked_within(_REQUEST_S)
+        if not actions or requests.MOVING.intersection(actions) or vm not in records or records[vm].deleted == "1":
+            return bool(actions)
+        host = computes.get(records[vm].host)
+        return read(vm).state != "live" or (host is not None and read(vm).host in names[host])
+
     for host, vm, words, counts in suspects:
-        if host not in harms and not servers[vm].asked_within(_REQUEST_S) and (not counts or counts(read(vm))):
+        if host not in harms and not is_asked_for(vm) and (not counts or counts(read(vm))):
             harms[host] = f"nova would {words}"
     has_work = {computes[each.host] for each in records.values() if each.host in computes and each.deleted == "0"}
     return harms, has_work | {host for host, own in guests.items() if own}

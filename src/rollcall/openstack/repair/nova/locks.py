@@ -48,8 +48,6 @@ class Locks:
 
     def _locker_of(self, row: schema.Instance) -> str:
         """Whose lock the VM would have but for ours. Unlocking leaves our mark, but removes the lock's reason."""
-        if row.locked in schema.LOCKED_BEFORE:
-            return schema.LOCKED_BEFORE[row.locked]
         before, reason = self._before.get(row.uuid), self._reasons.get(row.uuid)
         if before and row.locked_by == "admin" and row.uuid not in self._since:
             return before.locked_by if reason == REASON or (reason and before.locked_by) else row.locked_by
@@ -57,8 +55,7 @@ class Locks:
 
     def _is_accepted(self, row: schema.Instance) -> bool:
         """Unlocking it is how an operator accepts an inexact record."""
-        is_locked = row.locked_by == "admin" and row.locked not in schema.LOCKED_BEFORE
-        return not is_locked or "unlock" in self._since.get(row.uuid, ())
+        return row.locked_by != "admin" or "unlock" in self._since.get(row.uuid, ())
 
     def _without_our_lock(self, row: schema.Instance | None) -> Before:
         """Locking drops the task, so one that puts the domain in doubt is kept as an error."""
@@ -91,7 +88,7 @@ class Locks:
             work.change(Topic.CORRECTED, "every other VM is locked in its owner's name, as you have asked")
             for cell in work.databases.all("nova"):
                 sql = work.writer(cell)
-                where = "deleted = 0 AND (locked_by IS NULL OR locked = 2)"
+                where = "deleted = 0 AND locked_by IS NULL"
                 work.script.add(f"UPDATE {sql.table('instances')} SET locked = 1, locked_by = 'owner' WHERE {where}")
 
     def lock(self, cell: Database, uuid: str, row: schema.Instance | None, doubts: dict[str, Doubt]) -> None:
