@@ -15,6 +15,13 @@
 The second question has `lasts`. It comes after a minute, or at the watch's end. Under OpenStack only a resize then excuses a size, and only an attachment or detachment a device.
 A VM's name and project are left out, since nova writes the current ones at any start. Devices that come or go with their whole VM are judged with it.
 
-**What remains.** Only columns are compared. Attributes, such as a volume's path or a card's model, may rightly change at a reboot.
+At first only columns were compared, so a wrong volume path or card model passed.
+
+| Option for attributes | Outcome |
+| --- | --- |
+| All of them | Dropped. A reboot rightly changes a card's `index`, a volume's `servers` and nova's metadata, and a script may report a process id |
+| **Those that say what the guest is built of** | Built, in replica/rules/hardware.py. A device that the kernel numbers, and a machine type's version, are left out, since each start may change those |
+
+The second question lists just the hardware that differs. Under OpenStack each request has the fields that it is meant to change, and the requests must cover all of them. So a rebuild excuses a card's model, but no size or path.
 
 **Tests.** tests/handback/test_control_plane.py, and nova's answers in tests/real/machines/test_openstacks_word.py.

@@ -178,15 +178,35 @@ def test_a_reboot_excuses_only_a_vm_that_comes_back_as_it_was(desk, fault, resta
     assert [said[fault] in each for each in stop.evidence] == [True] if fault in said else not stop
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/reboot-excuses-a-wrong-record.md")
-def test_nor_one_whose_volume_comes_back_from_another_path(desk):
-    before, after = (
-        rows(attachments=[{"volume": "v", "vm": "on-hv00", "host": "hv00", "source": each}]) for each in "ab"
-    )
+def local_disk(source, *volumes):
+    return json.dumps([{"device": "vda", "source": source}, *({"volume": each} for each in volumes)])
+
+
+@pytest.mark.parametrize(
+    ("table", "name", "old", "new", "stops"),
+    [
+        ("attachments", "source", "pool/a", "pool/b", True),
+        ("attachments", "source", "/dev/sdb", "/dev/dm-3", False),
+        ("attachments", "readonly", "true", "", True),
+        ("attachments", "servers", "mon1", "mon1 mon2", False),
+        ("ports", "model", "e1000", "virtio", True),
+        ("ports", "index", "1", "0", False),
+        ("vms", "firmware", "uefi", "", True),
+        ("vms", "features", "devices/tpm", "", True),
+        ("vms", "machine_type", "pc-q35-7.2", "pc-i440fx-7.2", True),
+        ("vms", "machine_type", "pc-q35-7.1", "pc-q35-7.2", False),
+        ("vms", "disks", local_disk("/a"), local_disk("/b"), True),
+        ("vms", "disks", local_disk("/a"), local_disk("/a", "v"), False),
+    ],
+)
+def test_nor_one_that_comes_back_with_other_hardware(desk, table, name, old, new, stops):
+    row = {"vm": "web", "host": "hv00"} | {"attachments": {"volume": "v"}, "ports": {"port": "p"}}.get(table, {})
+    before, after = (rows(**{table: [row | {name: each}]}) for each in (old, new))
     desk.tell("hv00", before)
-    desk.plane.requested = {"on-hv00"}
+    desk.plane.requested = {"web"}
     desk.tell(watching(desk), after, before)
-    assert desk.finish().stop
+    assert bool(desk.finish().stop) == stops
+    assert {(*each.fields,) for each in desk.plane.questions if each.lasts} == ({(name,)} if stops else set())
 
 
 def test_a_resize_may_leave_it_otherwise(desk):

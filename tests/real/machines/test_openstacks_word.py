@@ -194,6 +194,21 @@ def test_what_nova_builds_from_a_record_stays_excused_only_if_it_was_asked_for(
 
 
 @pytest.mark.parametrize(
+    ("actions", "table", "fields", "is_meant"),
+    [
+        *((each, "ports", "model", each == "rebuild") for each in ("reboot", "resize", "rebuild")),
+        *((each, "attachments", "source", each == "swap_volume") for each in ("reboot", "rebuild", "swap_volume")),
+        *((each, "vms", "firmware ram_mb", " " in each) for each in ("rebuild", "resize", "rebuild resize")),
+    ],
+)
+def test_so_does_other_hardware(server, plane, actions, table, fields, is_meant):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE deleted = 0 AND vm_state = 'active'")
+    run(server, *(ACTED(f"'{each}', 'ana', UTC_TIMESTAMP()").format(vm=vm) for each in actions.split()))
+    row = {"vm": vm, "port": "p", "volume": "v"}
+    assert is_excused(plane, table, row, fields=fields.split(), vms=[vm], lasts=True) == is_meant
+
+
+@pytest.mark.parametrize(
     ("edit", "table", "field"),
     [
         ("UPDATE portsecuritybindings SET port_security_enabled = 0 WHERE port_id = '{port}'", "ports", "exact_pairs"),

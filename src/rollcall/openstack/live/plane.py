@@ -106,12 +106,12 @@ class OpenStack:
             if question.row.get(STOPPED_BY) == ORDERLY and server.state == "active" and server.is_untouched:
                 self._ended.add(vm)
                 return True
-        ended = ["stop"] * (
-            not self._ended.isdisjoint(question.vms) and "power" not in question.fields and not question.lasts
-        )
         window = duties.within_s(question), duties.oldest_request_s
-        actions = (*ended, *(action for vm in question.vms for action in servers[vm].asked_within(*window)))
-        return any(requests.explains(action, question) for action in actions)
+        actions = [action for vm in question.vms for action in servers[vm].asked_within(*window)]
+        if question.lasts:
+            return requests.are_meant_for(actions, question)
+        ended = ["stop"] * (not self._ended.isdisjoint(question.vms) and "power" not in question.fields)
+        return any(requests.explains(action, question) for action in ended + actions)
 
 
 def _names(hosts: Hosts) -> set[str]:
@@ -127,7 +127,9 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
     routers: list[_Record] = [("routers", ("", network))]
     # It knows the gateway and options of any other only while a customer's port is on it.
     whole: list[_Record] = [("network", ("", network)), ("use", ("", network))]
-    if question.table == "ports":
+    if question.lasts and "model" in fields:  # Only nova's record has that.
+        yield []
+    elif question.table == "ports":
         if question.change != "changed" or fields - _OF_RULES:
             yield own + [("network", ("", network))] * ("vm" not in row or fields - _OF_RULES == _OF_NETWORKS)
         if fields & _OF_RULES:

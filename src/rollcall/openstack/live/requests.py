@@ -6,6 +6,7 @@ nova records each request as an action, with its user. One that nova-compute tak
 import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
+from itertools import chain
 
 from rollcall.model.actions import LINK_DOWN
 from rollcall.model.handback import Question
@@ -20,7 +21,19 @@ MOVING = {
 }
 _REBUILDING = {*MOVING, "delete", "restore", "start", "reboot", "rebuild", "rescue", "unrescue", "resume"}
 _IN_PLACE = {"start", "reboot", "resume"}  # These bring it back at once, as it was.
-_RESIZING = {"resize", "revertResize"}
+_OF_ANY_BUILD = {"cpu_topology", "disks", "features", "video_model"}
+_OF_FLAVORS = {*_OF_ANY_BUILD, "vcpus", "ram_mb"}
+_OF_IMAGES = {*_OF_ANY_BUILD, "firmware", "machine_type", "scsi_model", "guest_agent", "model", "bus", "device"}
+# The fields that each request is meant to change.
+_REFITTING = {
+    **dict.fromkeys(("resize", "revertResize"), _OF_FLAVORS),
+    **dict.fromkeys(("rebuild", "rescue", "unrescue"), _OF_IMAGES),
+    "swap_volume": {"protocol", "source", "encryption", "shareable", "disks"},
+    "attach_volume": {"protocol", "source", "device", "bus", "readonly", "shareable"},  # After a detachment.
+    "attach_interface": {"model", "vif", "mac", "features"},  # Likewise. A passed-through card is among the features.
+    "detach_interface": {"features"},
+    "extend_volume": {"size_gb"},
+}
 _POWERS = {"stop": ("stopped",), "suspend": ("stopped",), "pause": ("paused",), "unpause": ("running",)}
 _POWERS_IN_A_COPY = dict.fromkeys(
     ("createImage", "createBackup", "trigger_crash_dump"), ("running", "paused", "stopped")
@@ -83,10 +96,16 @@ def columns_changed(question: Question) -> set[str]:
     return {*COLUMNS[question.table], LINK_DOWN}.intersection(question.fields)
 
 
-def _is_meant(action: str, question: Question) -> bool:
-    """Returns whether such a request leaves the thing so. Any other difference has come from the VM's record."""
+def are_meant_for(actions: Collection[str], question: Question) -> bool:
+    """Returns whether these requests leave the thing so. Any other difference has come from the VM's record."""
+    if question.change == "changed":
+        return "delete" in actions or set(question.fields) <= {*chain(*(_REFITTING.get(each, ()) for each in actions))}
+    return any(_brings_or_takes(action, question) for action in actions)
+
+
+def _brings_or_takes(action: str, question: Question) -> bool:
     if question.table == "vms":
-        return action in (_RESIZING if question.change == "changed" else _REBUILDING - _IN_PLACE)
+        return action in _REBUILDING - _IN_PLACE
     if action in ("rescue", "unrescue"):  # A VM in rescue may lack its volumes.
         return question.table in _OF_VOLUMES and question.change == ("gone" if action == "rescue" else "created")
     kind = "gone" if action.startswith("detach") else "created"
@@ -97,8 +116,6 @@ def _is_meant(action: str, question: Question) -> bool:
 def explains(action: str, question: Question) -> bool:
     """Returns whether nova makes such a change of a VM's things when it is asked for this."""
     table, columns = question.table, columns_changed(question)
-    if question.lasts:
-        return _is_meant(action, question)
     if action in _REBUILDING or table in (_DEVICES | _CARDS).get(action, ()):
         return True
     powers = (_POWERS | _POWERS_IN_A_COPY).get(action, ())

@@ -25,6 +25,7 @@ from rollcall.replica.columns.column import view
 from rollcall.replica.facts import clock, news
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.rows.claim import Claim
+from rollcall.replica.rules import hardware
 from rollcall.replica.rules.row_changes import FIREWALL, Comparer, columns, is_overheard, only_reserves
 from rollcall.replica.rules.world import World
 
@@ -201,6 +202,7 @@ class Watch:
         rules = {address for each in differing for _, address in each.rules}
         rules = rules if len(rules) <= _MAX_MEMBERS else {""}  # So many are a change of the firewall itself.
         fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
+        names = {name for each in differing for name in each.fields} | ({FIREWALL} if "" in rules else set())
         # Attributes are read less often, and may trail a request that has ended.
         spent = asked_for.get(change.thing.id, 0) if change.thing in self._at_once and not change.lasts else 0
         return Question(
@@ -211,10 +213,8 @@ class Watch:
             row={name: fields[name] for name in (*COLUMNS[table], STOPPED_BY) if fields.get(name)},
             vms=_vms(world, table, fields),
             change="changed" if old and all(rows) else "created" if change.new and not old else "gone",
-            fields=sorted(
-                {name for each in differing for name in each.fields} | ({FIREWALL} if "" in rules else set())
-            ),
-            members=sorted(rules - {""}),
+            fields=sorted(_rebuilt(change) if change.lasts else names),
+            members=[] if change.lasts else sorted(rules - {""}),
             words=change.words,
             since=clock.now(world.state) - clock.age_s(world.state, spent) if spent else 0,
             lasts=change.lasts,
@@ -228,18 +228,30 @@ def _others(change: Change) -> list[_State]:
 
 
 def _is_rebuilt(change: Change) -> bool:
-    """Returns whether it is now other hardware. A VM may take on its record's name and project at any start."""
-    return _is_otherwise(change, ("name", "project", "power") if change.thing.table == "vms" else ())
+    """Returns whether it is now other hardware."""
+    return bool(_rebuilt(change) if change.old and change.new else change.old or change.new)
 
 
-def _is_otherwise(change: Change, ignored: Collection[str] = ()) -> bool:
-    """Returns whether it differs now, in more than a column that the host could not see then or cannot now."""
+def _rebuilt(change: Change) -> list[str]:
+    """Returns the fields that make it so. A VM may take on its record's name and project at any start."""
     table, old, new = change.thing.table, change.old, change.new
     if not (old and new):
-        return bool(old or new)
+        return []
+    unlike = _unlike_columns(table, old, new, ("name", "project", "power") if table == "vms" else ())
+    return unlike + hardware.rebuilt(table, row_fields(table, old), row_fields(table, new))
+
+
+def _is_otherwise(change: Change) -> bool:
+    """Returns whether it has come or gone, or differs in a column."""
+    old, new = change.old, change.new
+    return bool(_unlike_columns(change.thing.table, old, new) if old and new else old or new)
+
+
+def _unlike_columns(table: str, old: Row, new: Row, ignored: Collection[str] = ()) -> list[str]:
+    """Returns those that differ, but for any that the host could not see then or cannot now."""
     unseen = {*ignored, *blanks.lacking(table, old), *blanks.lacking(table, new)}
     sides = zip((*COLUMNS[table], LINK_DOWN), columns(old) or (), columns(new) or (), strict=True)
-    return any(before != after and name not in unseen for name, before, after in sides)
+    return [name for name, before, after in sides if before != after and name not in unseen]
 
 
 def _shut_itself_down(old: Row | None, new: Row | None) -> bool:
