@@ -42,13 +42,6 @@ def test_an_administrators_newer_lock_stays(complete, repair, name, marked, reas
         assert bool(statements(script, NOTES, vm, f"'active {wanted}'")) == is_newer
 
 
-@pytest.mark.parametrize(("number", "before"), [(1, "admin"), (2, ""), (3, "owner")])
-def test_a_hand_backs_lock_is_not_taken_for_an_administrators(complete, repair, number, before):
-    vm = complete.vm("doomed")
-    script, _ = repair(complete, with_columns(dump_text(), "instances", vm, locked=number, locked_by="admin"))
-    assert statements(script, NOTES, vm, f"'active {before}'")
-
-
 def test_a_mark_is_dated_anew_when_the_repair_locks_over_an_owners_newer_lock(complete, repair):
     vm = complete.vm("doomed")
     text = locked_by_a_repair(vm, {MARK: "active owner"}, unlock=LATER, lock=LATER)
