@@ -246,7 +246,39 @@ def test_no_call_waits_for_a_handshake_while_a_connection_is_free(replicas, monk
             return await asyncio.gather(*(client.call(call) for _ in range(200)))
 
     assert len(asyncio.run(burst())) == 200
-    assert len(begun) == connector.MOST_HANDSHAKES
+    assert len(begun) == connector.FEW_HANDSHAKES
+
+
+def test_connections_that_long_calls_hold_are_replaced_several_at_a_time(replicas, monkeypatch):
+    begun, held, arrived = [], 3 * connector.BUSY_PER_HANDSHAKE, []
+    monkeypatch.setattr(aio, "CONNECT_TIMEOUT_S", None)
+
+    async def wait(*_, **__):
+        arrived.append(True)
+        await asyncio.Event().wait()
+
+    async def never(*_):
+        begun.append(True)
+        await asyncio.Event().wait()
+
+    async def until(is_so):
+        async with asyncio.timeout(20):
+            while not is_so():
+                await asyncio.sleep(0.01)
+
+    async def burst():
+        async with AsyncClient.from_file(replicas.site.client_config()).only(replicas.site.replicas[0].api) as client:
+            tasks = [asyncio.create_task(client.call(PROVISION)) for _ in range(held)]
+            await until(lambda: len(arrived) == held and not any(q.opening for q in client._connector._queues.values()))
+            monkeypatch.setattr(asyncio.get_running_loop(), "sock_connect", never)
+            tasks += [asyncio.create_task(client.call(PROVISION)) for _ in range(30)]
+            await until(lambda: len(begun) >= connector.FEW_HANDSHAKES + 3)
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    replicas.services[0].script["provision"] = wait
+    asyncio.run(burst())
 
 
 @pytest.mark.parametrize("first_to_give_up", [False, True])

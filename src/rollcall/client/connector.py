@@ -24,7 +24,9 @@ from aiohttp.connector import Connection
 from rollcall.common.net import tls
 from rollcall.common.net.revocations import Revocations
 
-MOST_HANDSHAKES = 2  # At once, with one replica. More would slow the connections that work.
+# At once, with one replica. Many would slow the connections that work. But a handshake waits as long as a read does, so
+# with only two, provisions that wait in a storm would take connections more quickly than they are replaced.
+FEW_HANDSHAKES, MOST_HANDSHAKES, BUSY_PER_HANDSHAKE = 2, 16, 4
 
 _idle_only = ContextVar("idle_only", default=False)
 
@@ -40,8 +42,18 @@ class _Queue:
     def __init__(self) -> None:
         self.waiting: deque[asyncio.Future[None]] = deque()
         self.opening: set[asyncio.Task[None]] = set()
+        self.busy = 0  # Connections that a request has.
         self.freed = 0  # How often a connection has come free,
         self.empty_at = 0  # and that count when none was last found idle.
+
+    @property
+    def may_open(self) -> bool:
+        most = min(FEW_HANDSHAKES + self.busy // BUSY_PER_HANDSHAKE, MOST_HANDSHAKES)
+        return len(self.opening) < min(len(self.waiting), most)
+
+    def release(self) -> None:
+        self.busy -= 1
+        self.wake()
 
     def wake(self) -> None:
         self.freed += 1
@@ -64,14 +76,15 @@ class Connector(TCPConnector):
         while not (connection := connection or await self._take_idle(queue, req, timeout)):
             join(waiter := asyncio.get_running_loop().create_future())
             join = queue.waiting.appendleft  # It keeps its place if it is woken in vain.
-            if len(queue.opening) < min(len(queue.waiting), MOST_HANDSHAKES):
+            if queue.may_open:
                 queue.opening.add(asyncio.create_task(self._open(queue, req, timeout)))
             try:
                 await waiter
             except asyncio.CancelledError:
                 queue.wake()  # In case its turn had come.
                 raise
-        connection.add_callback(queue.wake)
+        queue.busy += 1
+        connection.add_callback(queue.release)
         try:
             if self._revocations.serials and connection.transport:
                 self._revocations.check(tls.peer(connection.transport))
