@@ -24,7 +24,8 @@ class Store:
         self.state, self.used = State(), 0
         self.state.fleet.sources = {number: Source(number, str(number)) for number in range(agents)}
         self.state.epoch.ordered = ordered
-        self.reserve = reserve.Reserve(lambda: self.used + self.reserve.size)
+        self.reserve = reserve.Reserve()
+        self.reserve.resident_bytes = lambda: self.used + self.reserve.size
 
     def held_mib(self, now=0):
         self.reserve.keep_up(self.state, now)

@@ -7,7 +7,6 @@ was freed last is what the kernel hands out next. See journal/a-reserve-of-memor
 
 import contextlib
 import mmap
-from collections.abc import Callable
 from math import inf
 
 import numpy as np
@@ -23,18 +22,13 @@ LEAST_BYTES = 128 << 20
 PIECE_BYTES = 32 << 20
 KEPT_S = 120.0  # After the order, if the rebuild does not settle.
 _SHARE_OF_FREE = 3  # A drill has up to five replicas on one machine.
-_AHEAD = 12  # This fraction is freed with the order, since the indexes are made at once.
-_SURPLUS = 1.125  # The replica's other processes take some of what is freed.
+_AHEAD = 12  # This fraction is freed with the order, since the indexes are made at once. Later, a piece ahead will do.
 _PIECES_AT_ONCE, _THREADS, _PAGE = 16, 4, 4096
 
 
-def _resident_bytes() -> int:
-    return int(psutil.Process().memory_info().rss)
-
-
 class Reserve:
-    def __init__(self, resident_bytes: Callable[[], int] = _resident_bytes) -> None:
-        self._resident_bytes = resident_bytes
+    def __init__(self) -> None:
+        self._process = psutil.Process()
         self._pieces: list[mmap.mmap] = []
         self._errand: native.Errand | None = None
         self._coming: list[mmap.mmap] = []  # Threads are touching these.
@@ -48,6 +42,9 @@ class Reserve:
     @property
     def is_growing(self) -> bool:
         return self._errand is not None
+
+    def resident_bytes(self) -> int:
+        return int(self._process.memory_info().rss)
 
     def keep_up(self, state: State, now: float) -> None:
         """Call every few hundredths of a second."""
@@ -82,10 +79,10 @@ class Reserve:
             errand.start()
 
     def _spend(self, now: float, has_settled: bool) -> None:
-        used = self._resident_bytes() - self.size
+        used = self.resident_bytes() - self.size
         if self._ends_at == inf:
             self._whole, self._least_used, self._ends_at = self.size, used, now + KEPT_S
-        left = self._whole - self._whole // _AHEAD - _SURPLUS * (used - self._least_used)
+        left = self._whole - max(self._whole // _AHEAD, used - self._least_used + PIECE_BYTES)
         if has_settled or now > self._ends_at:
             left = self.size - _PIECES_AT_ONCE * PIECE_BYTES
         while self._pieces and self.size > left:
