@@ -24,6 +24,9 @@ class Daemon:
     def survey(self):
         return Survey([], [self.name], []) if self._is_held else Survey([self.name], [], [])
 
+    def foreseen_fault(self):
+        return ""
+
     def hold(self):
         self._is_held, self.restarted_at = True, None
 

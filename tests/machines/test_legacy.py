@@ -143,13 +143,17 @@ def test_a_daemon_that_nothing_would_start_again_is_not_killed(tmp_path, monkeyp
             launcher.stdin.write(line.encode())
             launcher.stdin.flush()
             pid, daemons = int(launcher.stdout.readline()), legacy.Legacy([daemon.name])
+            daemons.survey()
+            foreseen = daemons.foreseen_fault()
             daemons.hold()
             if parent in ("terminal", "systemd"):
+                assert "nothing would start" in foreseen
                 with pytest.raises(ActionFailed, match="nothing would start"):
                     daemons.restart()
                 assert processes.is_stopped(pid)
             else:
                 daemons.restart()
+                assert not foreseen
                 assert launcher.stdout.readline().strip() not in (b"", str(pid).encode())
         finally:
             os.killpg(launcher.pid, signal.SIGKILL)

@@ -9,7 +9,8 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.protocol import agent, gateway
 from rollcall.model.standby import Bounds
-from rollcall.replica.queries import lists, readiness
+from rollcall.replica.queries import forecast as foretelling
+from rollcall.replica.queries import lists, outlook, readiness
 from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import host_row, merged, rows, vm
 from tests.standby.nights import Nights
@@ -112,7 +113,7 @@ def test_a_vm_that_was_seen_deleted_is_no_loss():
 def test_openstack_wants_a_recent_trial_that_verifies():
     desk = cloud()
     desk.nights(1, is_a_dump=True)
-    assert results(desk) == {"repair": "warning"}
+    assert results(desk) == {"repair": "failed"}
     desk.decide(requests.NoteTrial(verified=False, summary="2 records would differ"))
     assert results(desk) == {"repair": "failed"}
     desk.decide(requests.NoteTrial(verified=True, summary="it verifies"))
@@ -142,7 +143,9 @@ def test_an_agent_with_no_memory_needs_a_clock_within_a_day(off_h, generation, o
     desk.send(gateway.Opened(9999, hello, "serial-b"))
     desk.report("b")
     desk.roll_call()
-    assert (ask(desk).forecast.wrong_clocks, "agents" in results(desk)) == ([] if obeys else ["b"], not obeys)
+    assert (ask(desk).forecast.wrong_clocks, results(desk).get("agents")) == (
+        ([], None) if obeys else (["b"], "failed")
+    )
 
 
 def described(desk, host, **about):
@@ -180,3 +183,59 @@ def test_the_hand_backs_comparison_is_rehearsed(about):
     desk = cloud()
     described(desk, "b", **about)
     assert results(desk)["hand-back"] == "failed" and "host b" in ask(desk).checks[-1].evidence[0]
+
+
+def said(desk, name):
+    return next(" ".join(check.evidence) for check in ask(desk).checks if check.name == name)
+
+
+def test_each_template_that_is_missing_or_unusable_is_named():
+    desk, able = cloud(), {"creates_on": "n", "disks_from": "volumes"}
+    described(desk, "a", **able, templates="linux windows")
+    described(desk, "b", **able, templates="linux")
+    assert results(desk) == {"provision": "warning"} and "On b, the template windows is missing" in said(
+        desk, "provision"
+    )
+    desk = cloud()
+    for host in "ab":
+        described(desk, host, **able, templates="linux", unusable_templates="linux", unusable_why="it is no XML")
+    assert results(desk) == {"provision": "failed"} and "it is no XML" in said(desk, "provision")
+
+
+@pytest.mark.parametrize("about", [{"unholdable": "panel"}, {"daemons_fault": "nothing would start panel again"}])
+def test_a_daemon_that_would_stop_the_night_fails_it(about):
+    desk = cloud()
+    described(desk, "b", **about)
+    assert results(desk)["daemons"] == "failed" and "panel" in said(desk, "daemons")
+
+
+def test_an_agent_that_would_decline_fails_it_although_its_host_holds_nothing():
+    desk = Nights(rows(hosts=[host_row("b")]), hosts="a")
+    desk.join("a", {})
+    desk.connections["b"] = 9999
+    desk.send(gateway.Opened(9999, agent.Hello("b", "boot-b", 9999, 0, 0, key="theirs"), "serial-b"))
+    desk.report("b")
+    desk.roll_call()
+    found = readiness.readiness(desk.copy(), Bounds(max_blocked=9), desk.now, "ours")
+    (check,) = (each for each in found.checks if each.name == "agents")
+    assert check.result == "failed" and "b. Each has another signing key" in check.evidence[0]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_what_one_silent_host_would_close_is_what_it_then_closes(seed):
+    desk = a_cloud_with_troubles(Random(seed))
+    before = {each.scope for each in ask(desk).forecast.blocked_subnets}
+    foretelling.rehearse(world := desk.copy())
+    for host, count in (dict.fromkeys(desk.connections, 0) | outlook.closed_by_each(world)).items():
+        desk = a_cloud_with_troubles(Random(seed))
+        desk.cut(host)
+        after = {each.scope for each in ask(desk).forecast.blocked_subnets}
+        assert len(after - before) <= count <= len(after), host
+
+
+def test_the_hand_backs_length_follows_its_batches():
+    desk = cloud()
+    assert not ask(desk).outlook.hand_back_s
+    for host in "ab":
+        desk.report(host, legacy=["panel-agent"])
+    assert "about 22 min. Batches in a row: 2" in ask(desk).outlook.lines[1]

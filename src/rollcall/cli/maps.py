@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from rollcall.cli.common import JsonOption, print_json, say
 from rollcall.model.errors import BadInput, Refused
@@ -41,6 +42,13 @@ def converter(map: Path | None) -> "Converter | None":
     return partial(convert, read_map(map))
 
 
+def repairs(map: Path) -> bool:
+    """Returns whether the map can write a repair, and does not only read."""
+    from rollcall.maps.mapfile import read_map
+
+    return bool(read_map(map).all("repair"))
+
+
 def try_map(client: "Client", map: Path, dumps: list[Path], earlier: Path | None, judge: Path | None) -> "NoteTrial":
     """Returns how a rehearsal against the store's forecast has ended. Whatever would stop the real repair fails it."""
     from rollcall.client.standby import trial_note
@@ -57,7 +65,7 @@ def try_map(client: "Client", map: Path, dumps: list[Path], earlier: Path | None
         except (BadInput, Refused) as error:
             return trial_note(False, error.message, error.evidence)
     summary = "the repair verifies" + ", but some of it is unproven" * bool(passed.unproven)
-    return trial_note(True, summary, passed.unproven, has_gaps=bool(passed.unproven))
+    return replace(trial_note(True, summary, passed.unproven, has_gaps=bool(passed.unproven)), took_s=passed.took_s)
 
 
 @app.callback()

@@ -1,10 +1,12 @@
 """`rollcall readiness`."""
 
 import tempfile
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from rollcall.cli.common import ConfigOption, Exit, JsonOption, color_of, connect, print_json, say
 from rollcall.cli.export import NorthboundOption
@@ -60,11 +62,12 @@ def readiness(
         from rollcall.openstack.trial import try_repair
 
         with tempfile.TemporaryDirectory(prefix="rollcall-forecast-") as scratch:
+            began = time.monotonic()
             Archive(client.forecast()).extract(Path(scratch))
             note = try_repair(
                 Path(scratch), dumps, northbound=northbound, isolated=isolated or (), mend=mend, accept=accept, out=out
             )
-        client.decide(note)
+        client.decide(replace(note, took_s=time.monotonic() - began) if note.verified else note)
     found = client.readiness(
         Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours, provisions=provision)
     )
@@ -85,4 +88,6 @@ def _print(found: Readiness) -> None:
         say(f"{check.name:11}{check.result:9}{check.detail}", color=color_of(check.result))
         for line in check.evidence:
             say(f"{'':22}{line}")
-    say(f"If the database is lost: {', then '.join(found.forecast.steps)}")
+    for line in found.outlook.lines:
+        say(line)
+    say(f"If the database is lost, `rollcall recover` runs: {', then '.join(found.forecast.steps)}")

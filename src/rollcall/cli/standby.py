@@ -1,5 +1,6 @@
 """`rollcall standby`."""
 
+from dataclasses import replace as replace_fields
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated
@@ -7,7 +8,7 @@ from typing import Annotated
 import typer
 
 from rollcall.cli.common import ConfigOption, ExactIdsOption, JsonOption, UncheckedOption, connect, print_json, say
-from rollcall.cli.maps import MapOption, converter
+from rollcall.cli.maps import MapOption, converter, repairs
 from rollcall.cli.rebuild import tell_read
 from rollcall.client import rebuild
 from rollcall.client.standby import stand_by, written_at
@@ -47,10 +48,12 @@ def standby(
     client, date = connect(config), _unix_time(taken_at) if taken_at else written_at(backup, takes_any_dump=bool(map))
     hosts = rebuild.read_roster(roster, unchecked=unchecked, exact_ids=exact_ids) if roster else None
     tell_read(read := read_backup(backup, unchecked=unchecked, exact_ids=exact_ids, converter=converter(map)))
+    if map and not repairs(map):
+        read = replace_fields(read, is_a_dump=False)  # So no trial of a repair is wanted.
     stand_by(client, read, date, rebuild.Terms(hosts, replace=replace, trust=trust))
     client.read(Ref(kind="vm", id="any"))  # A read waits until the reports go by the backup's ids.
     status = rebuild.check_backup(client.status())
     if json:
         return print_json(status)
     say(f"Standing by, with the backup of {clock(status.backup_taken_at)}. Nobody is fenced.")
-    say("Next: rollcall readiness. If the database is lost: rollcall rebuild")
+    say("Next: rollcall readiness. If the database is lost: rollcall recover")

@@ -23,8 +23,7 @@ class MapSpeaker:
         """`database` says where the live one is, if not as in the map."""
         self._engine, self._database, self._defaults_file = map.engine_name, database or map.database, defaults_file
         self._statements = {section.name: section.statements for section in map.all("handback")}
-        if lacking := [verb for verb in VERBS[:3] if verb not in self._statements]:
-            raise BadInput(f"{map.path} has no section `{MARK} handback {lacking[0]}`", code="bad-map")
+        require_sections(map)
         if not self._database:
             raise BadInput(f"nothing says where the database of {map.path} is", next_step="Add --database.")
 
@@ -32,8 +31,7 @@ class MapSpeaker:
         """Returns the first column of what the verb's section selects. A map may lack the last two."""
         if not (statements := self._statements.get(verb)):
             return set()
-        table, types, rows = ("rc_changes", _OF_CHANGES, _changes(items)) if verb == "asked" else _hosts(items)
-        creating = f"CREATE TEMPORARY TABLE {table} ({', '.join(map(' '.join, types.items()))})"
+        table, types, rows, creating = given_to(verb, items)
         if self._engine in ("mariadb", "mysql"):
             filling = (f"INSERT INTO {table} VALUES ({', '.join(map(sql.literal, row))})" for row in rows)
             steps = [f"USE {sql.name(self._database)}", creating, "BEGIN", *filling, *statements, "COMMIT"]
@@ -49,6 +47,18 @@ class MapSpeaker:
             for step in () if is_query else ("BEGIN", *statements, "COMMIT"):
                 session.execute(step)
             return {row[0] for row in session.texts(statements[0])} if is_query else set()
+
+
+def require_sections(map: Map) -> None:
+    """Refuses a map that lacks one of the sections that every hand-back needs."""
+    if lacking := [verb for verb in VERBS[:3] if all(section.name != verb for section in map.all("handback"))]:
+        raise BadInput(f"{map.path} has no section `{MARK} handback {lacking[0]}`", code="bad-map")
+
+
+def given_to(verb: str, items: list[Item]) -> tuple[str, dict[str, str], list[Sequence[Value]], str]:
+    """Returns the table that a section gets: its name, its columns' types, its rows, and the SQL that makes it."""
+    table, types, rows = ("rc_changes", _OF_CHANGES, _changes(items)) if verb == "asked" else _hosts(items)
+    return table, types, rows, f"CREATE TEMPORARY TABLE {table} ({', '.join(map(' '.join, types.items()))})"
 
 
 def _hosts(items: list[Item]) -> tuple[str, dict[str, str], list[Sequence[Value]]]:

@@ -1,12 +1,13 @@
 """Tries a map with every check, before it is needed. Nothing is kept that could be applied."""
 
+import time
 from dataclasses import dataclass, field
 from itertools import chain
 from pathlib import Path
 
 import msgspec
 
-from rollcall.maps.checks import agreement, judge, two_dumps
+from rollcall.maps.checks import agreement, judge, speaking, two_dumps
 from rollcall.maps.cloud import Evidence, Holder, Reading, Row, read_export
 from rollcall.maps.identity import under_the_dumps_ids
 from rollcall.maps.imagined import as_it_reads
@@ -24,13 +25,15 @@ class Passed:
     rows: dict[str, int]
     shown: list[str] = field(default_factory=list)
     unproven: list[str] = field(default_factory=list)
+    took_s: float = 0  # To restore the dump and repair it once, as the night does.
 
 
 def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, program: Path | None) -> Passed:
     """Returns only if the map passes. With no forecast, the machines are taken to run just what the dump says."""
+    began = time.monotonic()
     with restored(map, dump) as scratch:
         site = Site.of(map, dump, scratch)
-        passed = Passed(_sizes(site.dump))
+        passed = Passed(_sizes(site.dump), took_s=time.monotonic() - began)
         if not (forecast or map.all("repair")):
             passed.unproven.append("The map has no `repair` section, so it can only read a backup.")
             return passed
@@ -47,12 +50,17 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
         borne_out, before = two_dumps.check(site, earlier) if earlier else (0, Reading())
         lost = [(before, id) for id in sorted(before.rows["vms"].keys() - site.dump.rows["vms"].keys())[:1]]
         evidence, lacking = planted(evidence, site.dump, map.never)
+        began = time.monotonic()
         done = repair(site, evidence)
+        passed.took_s += time.monotonic() - began
         intents = judge.check(map, program, scratch, evidence, done) if program else 0
         last = _repair_again(Site.of(map, None, scratch), evidence, done)
         _bring_back(
             Site(map, None, scratch, last.repaired), deleted=[(site.dump, vm["vm"]) for vm in last.plan.deleted] + lost
         )
+        if map.all("handback"):
+            speaking.check(map, scratch, site.dump)
+            passed.shown.append("The database takes each `handback` section.")
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
     passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
     passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]

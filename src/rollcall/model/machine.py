@@ -22,6 +22,7 @@ SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that r
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 TELLS_CHANGES = "tells_changes"  # Likewise, of a storage node: its sources list what came and went between two scans.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
+DAEMONS_FAULT = "daemons_fault"  # Likewise: why its running daemons could not be held, or started anew afterwards.
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
 REREADING = "rereading"  # Likewise: how many of its readings are still from before an operator's last roll call.
 UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for which it says `needs_witness`.

@@ -76,10 +76,21 @@ class Forecast(View, kw_only=True):
 
 
 class Check(View, kw_only=True):
-    name: Literal["recovered", "subnets", "agents", "backup", "drift", "repair", "volumes", "provision", "hand-back"]
+    name: Literal[
+        "recovered", "subnets", "agents", "backup", "drift", "repair", "volumes", "daemons", "provision", "hand-back"
+    ]
     result: Literal["ok", "warning", "failed"]
     detail: str
     evidence: list[str] = field(default_factory=list)
+
+
+class Outlook(View, kw_only=True):
+    """What the night would be like. None of it fails a check."""
+
+    worst_host: str = ""  # The one whose silence would close the most subnets,
+    closed_subnets: int = 0  # and how many.
+    hand_back_s: float = 0  # An estimate.
+    lines: list[str] = field(default_factory=list)  # The same in words.
 
 
 class Readiness(View, kw_only=True):
@@ -90,3 +101,4 @@ class Readiness(View, kw_only=True):
     backup_age_s: float | None  # None: no standby has taken one.
     drift: dict[Cause, int]
     trial: Trial | None
+    outlook: Outlook = field(default_factory=Outlook)

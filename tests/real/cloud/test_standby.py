@@ -5,7 +5,7 @@
 import pytest
 
 from tests.real.cloud.scene import Scene, processes
-from tests.real.lab.nodes import wait_for
+from tests.real.lab.nodes import CommandFailed, wait_for
 
 
 @pytest.fixture(scope="module")
@@ -19,10 +19,11 @@ def scene(cloud, operator):
 
 
 def test_the_trial_of_an_old_dump_verifies_while_every_daemon_runs_free(scene, operator):
-    found = wait_for("it to be ready", lambda: operator.ask("readiness"))
-    assert found["trial"] is None and "rollcall plan hold" in found["forecast"]["steps"]
+    with pytest.raises(CommandFailed, match="never tried"):
+        operator.run("readiness")
     found = wait_for("a trial", lambda: operator.ask("readiness", "--dump", scene.dump, *operator.northbound()))
     assert found["trial"]["verified"] and not any(host["fenced"] for host in operator.hosts().values())
+    assert "rollcall plan hold" in found["forecast"]["steps"] and found["outlook"]["hand_back_s"] >= 660
 
 
 def test_what_happened_since_the_dump_is_no_drift_and_a_fresh_dump_differs_in_nothing(cloud, scene, operator):

@@ -18,6 +18,7 @@ from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import (
+    DAEMONS_FAULT,
     DEFAULT_DNS,
     MACHINE,
     REPORT_FORMAT,
@@ -299,6 +300,7 @@ class Machine:
         fields[DEFAULT_DNS] = fields.get(DEFAULT_DNS) or default_dns.servers([*active, *held])
         fields["unseen"] = " ".join(name for name in fields.get("unseen", "").split() if configured.get(name) is None)
         able = {action for source in self._sources for action in source.actions}
+        fields[DAEMONS_FAULT] = self._legacy.foreseen_fault()
         fields[RESTARTING] = " ".join(restarting)
         fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
         fields[MACHINE] = processes.machine()

@@ -62,9 +62,9 @@ def batches_to_come(world: World, hosts: Iterable[str], laid: dict[str, str], re
         by_kind[laid.get(host) or _kind(world, host)].append(host)
     trial = replace(release, sizes={**release.sizes}) if release else Release(Signed(b"", b""), 0, [], 0)
     for kind, own in by_kind.items():
-        names = (_daemons(world, host) for host in own if kind in ("server", "switch"))
+        names = (daemons_of(world, host) for host in own if kind in ("server", "switch"))
         serving = sum(not _SERVING.isdisjoint(each) for each in names)
-        left = max(sum(bool(_daemons(world, host)) for host in own), 1) if kind == "server" else len(own)
+        left = max(sum(bool(daemons_of(world, host)) for host in own), 1) if kind == "server" else len(own)
         while left > 0 or found[kind] < serving:
             trial.sizes[kind] = _size(trial, kind)
             left -= trial.sizes[kind]
@@ -72,7 +72,8 @@ def batches_to_come(world: World, hosts: Iterable[str], laid: dict[str, str], re
     return found
 
 
-def _daemons(world: World, host: str) -> set[str]:
+def daemons_of(world: World, host: str) -> set[str]:
+    """Returns its old daemons, whether they are held or run."""
     return handing_back.held(world, host).union(*(source.legacy for source in world.topology.sources.get(host, ())))
 
 

@@ -2,12 +2,17 @@
 
 import math
 
+from rollcall.model.protocol.agent import AWAITS_SIGNATURE
 from rollcall.model.standby import Bounds, Check, Drift, DriftQuery, Forecast, Readiness
 from rollcall.model.views import Sample
+from rollcall.replica.decide.operator.standby import need_standby
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.fleet import versions
 from rollcall.replica.queries import drift as differences
 from rollcall.replica.queries import way_back
 from rollcall.replica.queries.forecast import forecast, rehearse
+from rollcall.replica.queries.outlook import foreseen_hand_back, outlook
+from rollcall.replica.queries.status import host_view
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 
@@ -38,11 +43,13 @@ def sample(world: World, now: float, key: str = "") -> entries.Sampled:
 
 def readiness(world: World, bounds: Bounds, now: float, key: str = "") -> Readiness:
     state = world.state
+    need_standby(world)
+    hand_back = foreseen_hand_back(world)  # Before the rehearsal has held the daemons.
     index, found = state.index, forecast(world, key)
     counts = differences.page(differences.find(world), DriftQuery(limit=0), index)
     age_s = max(now - state.backup.taken_at, 0) if state.backup.taken_at else None
-    checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(found), _backup(world, age_s, bounds)]
-    checks += [_drift(counts), *_repair(world, now), way_back.volumes(world)]
+    checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(world, found), _backup(world, age_s, bounds)]
+    checks += [_drift(counts), *_repair(world, now), way_back.volumes(world), way_back.daemons(world)]
     checks += [way_back.provision(world)] if bounds.provisions else []
     checks.append(way_back.hand_back(world, counts))
     return Readiness(
@@ -53,6 +60,7 @@ def readiness(world: World, bounds: Bounds, now: float, key: str = "") -> Readin
         backup_age_s=age_s,
         drift=counts.lasting,
         trial=state.standby.trial,
+        outlook=outlook(world, hand_back),
     )
 
 
@@ -75,19 +83,33 @@ def _subnets(found: Forecast, bounds: Bounds) -> Check:
     )
 
 
-def _agents(found: Forecast) -> Check:
+def _agents(world: World, found: Forecast) -> Check:
+    """A silent host only blocks what it could hold. One whose agent would not obey has daemons that nothing holds."""
+    views = (host_view(world, host) for host in found.silent_hosts if host not in found.declining)
+    unable = {each.host: each.detail for each in views if each.status in ("declined", "clone")}
+    unable |= dict.fromkeys(versions.turned_away(world.state), "its agent is of another version")
+    agents = filter(None, map(world.topology.agent, world.topology.hosts))
+    unable |= {
+        each.host: f"it would take no commands: {each.unfit}"
+        for each in agents
+        if each.reachable and each.unfit not in ("", AWAITS_SIGNATURE)
+    }
     advice = {
         "Each has another signing key, and would decline the rebuild. Enrol it again.": found.declining,
         "Each would not obey, as its clock is over a day off. Set it, and restart the agent.": found.wrong_clocks,
         "Mend each, or `rollcall retire` one that is gone for good.": sorted(
-            {*found.silent_hosts} - {*found.declining}
+            {*found.silent_hosts} - {*found.declining, *unable}
         ),
     }
+    refusing = {*found.declining, *found.wrong_clocks, *unable}
+    silent = found.silent - len(refusing.intersection(found.silent_hosts))
     return Check(
         name="agents",
-        result="warning" if found.silent or found.wrong_clocks else "ok",
-        detail=f"{found.silent:,} of {found.hosts:,} {'would' if found.declining else 'do'} not report",
-        evidence=[
+        result="failed" if refusing else "warning" if found.silent else "ok",
+        detail=f"{silent:,} of {found.hosts:,} do not report"
+        + f", and {len(refusing):,} would not obey" * bool(refusing),
+        evidence=[f"{host}: {why}." for host, why in sorted(unable.items())[:SHOWN]]
+        + [
             f"{', '.join(hosts[:SHOWN])}{', ...' * (len(hosts) > SHOWN)}. {text}"
             for text, hosts in advice.items()
             if hosts
@@ -111,8 +133,8 @@ def _drift(counts: Drift) -> Check:
 
 def _repair(world: World, now: float) -> list[Check]:
     if not (trial := world.state.standby.trial):
-        never = Check(name="repair", result="warning", detail="never tried: run `rollcall readiness --dump DUMP`")
-        return [never] * world.state.backup.is_a_dump
+        detail = "never tried: run `rollcall readiness --dump DUMP`, with --map unless it is OpenStack's"
+        return [Check(name="repair", result="failed", detail=detail)] * world.state.backup.is_a_dump
     age_s = max(now - trial.at, 0)
     is_weak = trial.has_gaps or age_s > TRIAL_LASTS_S
     return [

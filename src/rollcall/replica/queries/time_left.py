@@ -33,8 +33,9 @@ class Estimate(NamedTuple):
 
 
 def usual_pace(world: World) -> Pace:
-    """Returns that of a `handback` with no options."""
-    return Pace(WATCH_S, "openstack", True) if world.state.backup.is_a_dump else Pace()
+    """Returns that of a `handback` with no options. Only OpenStack's has a control plane then."""
+    is_openstack = any("nova-compute" in lanes.daemons_of(world, host) for host in world.topology.sources)
+    return Pace(WATCH_S, "openstack", True) if is_openstack else Pace()
 
 
 def with_daemons(world: World) -> list[str]:

@@ -1,7 +1,8 @@
 """The checks of readiness for what follows the rebuild. Each needs a `World` that `forecast.rehearse` has played on."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
+from rollcall.model.machine import DAEMONS_FAULT, UNHOLDABLE
 from rollcall.model.rows import VolumeRow
 from rollcall.model.standby import Check, Drift
 from rollcall.model.tables import ANY_NETWORK, NO_NETWORK, gathered, unpack_attributes
@@ -10,6 +11,7 @@ from rollcall.replica.columns.column import view
 from rollcall.replica.facts.rows.chains import within
 from rollcall.replica.queries import comparison
 from rollcall.replica.queries.queue.items import some
+from rollcall.replica.rules.grants import room
 from rollcall.replica.rules.verdicts import by_path
 from rollcall.replica.rules.world import World
 
@@ -17,6 +19,8 @@ SHOWN = 5  # Lines of evidence.
 _NO_DISK = "a new VM would have no disk. Set `root_disks` or `volumes` in the libvirt source"
 _NO_NETWORK = "a new VM could be wired to no network. Set `networks` in the libvirt source"
 _NO_TEMPLATE = "there is no template, so a new VM would have no address filter. Set `templates`"
+_NO_IMAGE = "`root_disks` has no image, so a new VM's root disk would be blank"
+_NO_ROOM = "there is no room for a new VM"
 
 
 def volumes(world: World) -> Check:
@@ -46,32 +50,58 @@ def volumes(world: World) -> Check:
     )
 
 
+def daemons(world: World) -> Check:
+    """Returns the check that each old daemon could be held, and started anew by the hand-back."""
+    faults = {}
+    for host, known in sorted(world.topology.hosts.items()):
+        about = unpack_attributes(known.row.attributes) if world.topology.answers(host) else {}
+        if names := about.get(UNHOLDABLE):
+            faults[host] = f"nothing could hold {names}; give its source an `act` script that can `hold`"
+        elif fault := about.get(DAEMONS_FAULT):
+            faults[host] = fault
+    return Check(
+        name="daemons",
+        result="failed" if faults else "ok",
+        detail=f"hosts whose old daemons could not be held, or started anew: {len(faults):,}",
+        evidence=[f"On {host}, {fault}." for host, fault in list(faults.items())[:SHOWN]],
+    )
+
+
 def provision(world: World) -> Check:
     """Returns the check that libvirt's hosts can build a VM that works. Nothing shows what a script would build."""
-    topology, lacks, able = world.topology, dict[str, list[str]](), 0
+    topology, lacks, able = world.topology, defaultdict[str, list[str]](list), []
     hosts = sorted(host for host, known in topology.hosts.items() if known.kind == "hypervisor" and known.reported)
-    names_networks: dict[str, bool] = {}
-    for host in hosts:
-        about = unpack_attributes(topology.hosts[host].row.attributes)
-        names_networks[host] = about.get("creates_on") not in (NO_NETWORK, ANY_NETWORK)
-        faults = {
-            _NO_DISK: not about.get("disks_from"),
-            _NO_NETWORK: about.get("creates_on") == NO_NETWORK,
-            _NO_TEMPLATE: not gathered(about, "templates"),
-        }
-        own = [fault for fault, applies in faults.items() if applies and "creates_on" in about]
-        able += set(own) <= {_NO_TEMPLATE}
-        for fault in own:
-            lacks.setdefault(fault, []).append(host)
-    # Only `networks` shows that a site means to provision. Under OVN alone, OpenStack does so once it is repaired.
-    has_failed = not able and any(map(names_networks.get, lacks.get(_NO_DISK, ())))
+    abouts = {host: unpack_attributes(topology.hosts[host].row.attributes) for host in hosts}
+    templates = {name for about in abouts.values() for name in gathered(about, "templates")}
+    means_to = False  # Only `networks` shows that. Under OVN alone, OpenStack provisions once it is repaired.
+    for host, about in abouts.items():
+        fatal, lesser = _faults(about, templates) if "creates_on" in about else ([], [])
+        able += [host] * (not fatal)
+        means_to |= bool(fatal) and about["creates_on"] not in (NO_NETWORK, ANY_NETWORK)
+        for fault in fatal + lesser:
+            lacks[fault].append(host)
+    agents = filter(None, map(topology.agent, able))
+    if able and not any(min(room.free(world, agent)) > 0 for agent in agents):
+        lacks[_NO_ROOM] = able
+    has_failed = means_to and not able
     return Check(
         name="provision",
         result="failed" if has_failed else "warning" if lacks else "ok",
-        detail=f"{able:,} of {len(hosts):,} hypervisors could give a new VM a disk and a network",
-        evidence=[f"On {some(names)}, {fault}." for fault, names in lacks.items()]
+        detail=f"{len(able):,} of {len(hosts):,} hypervisors could give a new VM a disk and a network",
+        evidence=[f"On {some(names)}, {fault}." for fault, names in list(lacks.items())[: 2 * SHOWN]]
         + ["If you only reserve, and build VMs yourself, say --no-provision."] * has_failed,
     )
+
+
+def _faults(about: dict[str, str], templates: set[str]) -> tuple[list[str], list[str]]:
+    """Returns what keeps a host from building any usable VM, and what only from some. `templates` are all hosts'."""
+    own, unusable = set(gathered(about, "templates")), set(about.get("unusable_templates", "").split())
+    fatal = [_NO_DISK] * (not about.get("disks_from")) + [_NO_NETWORK] * (about["creates_on"] == NO_NETWORK)
+    lesser = [f"the template {name} is missing" for name in sorted(templates - own)] if own else [_NO_TEMPLATE]
+    lesser += [_NO_IMAGE] * (about.get("disks_from") == "root_disks" and not gathered(about, "images"))
+    if unusable:
+        (fatal if own <= unusable else lesser).append(f"a template cannot be used: {about.get('unusable_why', '')}")
+    return fatal, lesser
 
 
 def hand_back(world: World, drift: Drift) -> Check:

@@ -97,7 +97,17 @@ class Actions:
         kept = self._described.root_disks
         images = _names_in(kept.images if kept else None, *root_disks.FORMATS)
         disks = {"disks_from": " ".join(["root_disks"] * bool(kept) + ["volumes"] * bool(self._described.volumes))}
-        return spread("templates", _names_in(self._described.templates, "xml")) | spread("images", images) | disks
+        templates, faults = _names_in(self._described.templates, "xml"), {}
+        for name in templates.split():
+            try:
+                read_template(self._described.templates, name)
+            except ActionFailed as error:
+                faults[name] = str(error)
+        unusable = {
+            "unusable_templates": " ".join(faults)[:1000],
+            "unusable_why": next(iter(faults.values()), "")[:500],
+        }
+        return spread("templates", templates) | spread("images", images) | disks | unusable
 
     def _secret(self, rows: Tables) -> bytes:
         """Only if a volume's header must be read with it, since libvirt gives out no private one."""

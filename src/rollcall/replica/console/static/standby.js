@@ -68,7 +68,7 @@ function charts(parameters, history) {
   ];
 }
 
-function checks({ ready, checks, forecast }) {
+function checks({ ready, checks, outlook }) {
   const detail = (check) => [prose(check.detail), check.evidence.map((line) => note(prose(line)))];
   const result = !ready ? "failed" : checks.some((check) => check.result === "warning") ? "warning" : "ok";
   const verdict = { ok: "Ready", warning: "Ready to rebuild, with warnings", failed: "Not ready" }[result];
@@ -78,8 +78,9 @@ function checks({ ready, checks, forecast }) {
       ["Check", "Result", "Detail"],
       checks.map((check) => [check.name, badge(TONES[check.result], check.result), detail(check)]),
     ),
-    note("This assumes that you then run:"),
-    forecast.steps.map((step) => command(step)),
+    outlook.lines.map((line) => el("p", {}, line)),
+    note("When it is lost, this guides you from there:"),
+    command("rollcall recover"),
   ];
 }
 
