@@ -1,6 +1,7 @@
 """A new domain follows the site's template, and no caller's text becomes XML."""
 
 from pathlib import Path
+from types import SimpleNamespace
 from xml.etree.ElementTree import fromstring
 
 import pytest
@@ -62,6 +63,9 @@ def test_an_unfit_template_is_refused(tmp_path, text, why):
         (tmp_path / "linux.xml").write_text(text)
     with pytest.raises(ActionFailed, match=why):
         read_template(str(tmp_path), "linux")
+    described = SimpleNamespace(templates=str(tmp_path), root_disks=None, volumes=None)
+    stock = pytest.importorskip("rollcall.agent.machines.hypervisor.actions").Actions(described, None, tmp_path).stock()
+    assert not text or (stock["unusable_templates"] == "linux" and why in stock["unusable_why"])
 
 
 def test_a_root_disk_on_a_file_server_is_known_to_be_no_volume(monkeypatch):

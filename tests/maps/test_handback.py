@@ -7,7 +7,11 @@ import pytest
 
 from rollcall.cli.control_plane import choose
 from rollcall.client import control_plane
-from rollcall.model.errors import BadInput
+from rollcall.maps.checks import speaking
+from rollcall.maps.cloud import Reading
+from rollcall.maps.mapfile import read_map
+from rollcall.maps.reading import restored
+from rollcall.model.errors import BadInput, Refused
 from tests.handback.served import Served
 from tests.maps import servers
 
@@ -67,3 +71,18 @@ def test_its_sections_steer_the_scheduler_end_a_watch_and_excuse_a_change(engine
 def test_a_map_that_cannot_is_refused_before_anything_is_released(tmp_path, old, new, said):
     with pytest.raises(BadInput, match=said):
         choose(written(tmp_path, "sqlite", SECTIONS.replace(old, new)), "", None, "", "")
+
+
+@pytest.mark.parametrize("engine", servers.ENGINES)
+def test_a_rehearsal_runs_each_section(engine, tmp_path):
+    with servers.installed(engine), servers.server(engine, tmp_path / "db") as server:
+        server.must(SCHEMA)
+        dump = server.dump(tmp_path / "dump.sql")
+    map = read_map(Path(written(tmp_path, engine, SECTIONS)))
+    with restored(map, dump) as scratch:
+        speaking.check(map, scratch, Reading())
+        for right, wrong, section in ("SET state = 'up'", "SET stat = 'up'", "open"), ("j.vm", "j.guest", "asked"):
+            with pytest.raises(Refused, match=f"handback {section}"):
+                speaking.check(
+                    read_map(Path(written(tmp_path, engine, SECTIONS.replace(right, wrong)))), scratch, Reading()
+                )

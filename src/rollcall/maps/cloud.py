@@ -75,6 +75,7 @@ class Evidence(Cloud):
     exported: set[str] = field(default_factory=set)  # Volumes that are served to a host where no VM has them.
     may_hide_volumes: bool = False
     leaps: dict[str, int] = field(default_factory=dict)  # Of earlier repairs, as the store has them.
+    strangers_generation: int = 0  # Agents remember it, and the store does not.
 
 
 class _Manifest(msgspec.Struct):
@@ -82,6 +83,7 @@ class _Manifest(msgspec.Struct):
     generation: int
     hosts_whole: bool = False
     leaps: dict[str, int] = {}
+    strangers_generation: int = 0
     unshown: dict[str, list[dict[str, str]]] = {}
 
 
@@ -89,6 +91,7 @@ def read_export(folder: Path) -> Evidence:
     """Returns the evidence in a folder of CSV files that the store has exported."""
     manifest = msgspec.json.decode((folder / "manifest.json").read_bytes(), type=_Manifest)
     evidence = Evidence(index=manifest.index, generation=manifest.generation, leaps=manifest.leaps)
+    evidence.strangers_generation = manifest.strangers_generation
     for table in NAMED.keys() - {"projects"}:
         evidence.rows[table] = {row[NAMED[table]]: row for row in _rows(folder, table)}
     # An agent reports a migrated volume a second time, under its image's id.

@@ -1,6 +1,7 @@
 """How far earlier repairs made each counter leap. A dump from before them does not show it.
 
-The store keeps that, and so does a file, since the store may be new or restored."""
+The store keeps that, and so does a file, since the store may be new or restored. If both are lost, the agents still
+remember that there was an incident, and the clock says how far to leap. See journal/bugs/second-loss-reuses-ids.md."""
 
 from collections.abc import Mapping
 from pathlib import Path
@@ -9,8 +10,15 @@ import msgspec
 
 from rollcall.export.staging import staged_file
 from rollcall.model.errors import BadInput
+from rollcall.model.ids import LEAP
 
 LEAPS = "leaps.json"
+GENERATION = "the generation"  # In a record: that of its last repair.
+BLIND = (
+    "a blind leap"  # Given in place of a record that is lost: how much further every counter leaps. It is never kept.
+)
+_FIRST_SIGNED_AT = 1_767_225_600  # 2026. Rollcall's generations are Unix times, and none is older.
+_LEAST_BLIND = 300 * LEAP
 
 
 class _Record(msgspec.Struct, tag="leaps/1"):
@@ -29,6 +37,12 @@ def read(path: Path) -> dict[str, int]:
 
 def highest(*leaps: Mapping[str, int]) -> dict[str, int]:
     return dict(sorted(pair for each in leaps for pair in each.items()))
+
+
+def blind(recorded: Mapping[str, int], strangers_generation: int, now: float) -> dict[str, int]:
+    """Returns a leap of one id for each second since 2026, if an incident may have had repairs that no record has."""
+    is_unrecorded = strangers_generation > max(recorded.get(GENERATION, 0), _FIRST_SIGNED_AT)
+    return {BLIND: max(int(now) - _FIRST_SIGNED_AT, _LEAST_BLIND)} if is_unrecorded else {}
 
 
 def record(path: Path, leaps: Mapping[str, int]) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from rollcall.database.session import Counter, Session
 from rollcall.maps.cloud import Reading
 from rollcall.maps.identity import Ids, is_uuid
+from rollcall.maps.leaps import BLIND
 from rollcall.maps.mapfile import ID, MARK, Map, Section
 from rollcall.maps.plan import Plan
 from rollcall.maps.reading import blaming
@@ -36,13 +37,15 @@ def number(map: Map, plan: Plan, dump: Reading, session: Session, reached: Mappi
     """Returns an id for each new row, in the form of the dump's, and how far each counter leaps.
 
     None leaps from below what earlier repairs have `reached`."""
+    blind = reached.get(BLIND, 0)
     numbering, counters = (
-        Numbering(leap=reached.get(_OF_THE_MAP, 0) + LEAP),
+        Numbering(leap=reached.get(_OF_THE_MAP, 0) + blind + LEAP),
         [_with_its_rows(each, session) for each in session.counters()],
     )
 
     def leapt(name: str, last: int, limit: int) -> int:
         start = max(last, min(reached.get(name, last), limit))
+        start += min(blind, max(limit - start, 0) // 2)
         numbering.leap = max(numbering.leap, start - last + LEAP)
         # A narrow column keeps most of its room, even if the export is run many times.
         return start + min(LEAP, max(limit - start, 0) // (4 if start == last else 16))

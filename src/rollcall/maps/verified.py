@@ -1,6 +1,7 @@
 """Writes the folder that an operator applies: the verified script, its report and the signed verdict."""
 
 import hashlib
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -23,6 +24,7 @@ from rollcall.model.errors import BadInput
 
 VERIFIED, REPORT = "verified.sql", "report.txt"
 _REPORT_TITLE = "Rollcall's report on a repair through a map"
+_LEAPT_BLIND = "Agents remember an incident of which no record is left, so ids leap by millions."
 _DONE = {"add": "added", "update": "updated", "remove": "removed"}
 
 
@@ -57,13 +59,13 @@ def write_verified(
         agreement.check(map, evidence, site.dump, is_fresh=False)
         evidence = sequel.knowing_the_stopped(evidence, site.dump, earlier)
         deleted = approved & sequel.gone(evidence, site.dump, earlier)
-        done = repair(
-            site, evidence, earlier, deleted, leaps.highest(evidence.leaps, leaps.read(record) if record else {})
-        )
-    tell_the_store(done.reached)
+        recorded = leaps.highest(evidence.leaps, leaps.read(record) if record else {})
+        blind = leaps.blind(recorded, evidence.strangers_generation, time.time())
+        done = repair(site, evidence, earlier, deleted, recorded | blind)
+    tell_the_store(reached := done.reached | {leaps.GENERATION: evidence.generation})
     try:
         if record:
-            leaps.record(record, done.reached)
+            leaps.record(record, reached)
     except BadInput as error:  # The key may be on a read-only disk, and this repair is right without the record.
         done.plan.left_out.append(f"The copy of this leap beside the key, so only the store has it: {error.message}")
     spared = sorted(approved - deleted & site.dump.rows["vms"].keys())
@@ -75,7 +77,9 @@ def write_verified(
     verdict = Verdict(
         evidence.generation, hashlib.sha256(script).hexdigest(), locked, [], {}, evidence.index, done.script.stamp
     )
-    report = "".join(f"{one_line(line)}\n" for line in (_REPORT_TITLE, *report_lines(done)))
+    report = "".join(
+        f"{one_line(line)}\n" for line in (_REPORT_TITLE, *[_LEAPT_BLIND] * bool(blind), *report_lines(done))
+    )
     # Inner files take their places first. So no verdict is ever newer than the script beside it.
     with (
         staged_file(out / VERDICT, b"{") as verdict_file,

@@ -15,3 +15,11 @@ class Epoch(msgspec.Struct):
     secret: bytes = b""  # See `gateway.core.receipts`. Empty until there is a generation.
     revoked: set[str] = set()  # Serial numbers of certificates.
     revocations: list[Signed] = []  # Those that the operator signed, and changes of members that a new key has.
+    first_generation: int = 0  # That this store has ordered, as far as it knows.
+    strangers_generation: int = 0  # The highest that agents remember, and that another store or history has ordered.
+
+    def hear_of(self, generation: int) -> None:
+        """Notes a generation that somebody remembers."""
+        if generation > self.highest_generation or generation < self.first_generation:
+            self.strangers_generation = max(self.strangers_generation, generation)
+        self.highest_generation = max(self.highest_generation, generation)

@@ -59,6 +59,7 @@ def _advance(facts: Facts, effect: effects.Advanced) -> None:
     standby.end(facts)
     epoch.ordered, epoch.signed, epoch.has_settled = True, effect.signed, False
     epoch.generation, epoch.highest_generation = effect.generation, max(epoch.highest_generation, effect.generation)
+    epoch.first_generation = epoch.first_generation or epoch.last_generation or effect.generation
     epoch.secret = epoch.secret or effect.secret  # So that whoever remembers this generation has a receipt.
     state.operator.sealed, state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}, {}
     for source in state.fleet.sources.values():

@@ -11,7 +11,7 @@ def carry_over(facts: Facts, entry: entries.Restored) -> None:
     """Other replicas' entries may come at any later time. They only add what the first one lacked."""
     state, epoch = facts.state, facts.state.epoch
     order.revoke(facts, entry.revoked, entry.revocations)
-    epoch.highest_generation = max(epoch.highest_generation, entry.highest_generation)
+    epoch.hear_of(entry.highest_generation)
     if state.index == entry.snapshot + 1:
         if epoch.signed:
             state.gaps.rolled_back = BY_AN_OPERATOR

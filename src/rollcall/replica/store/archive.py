@@ -469,6 +469,7 @@ def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]
     if forecast or state.stands_by:
         manifest |= {"forecast": True, "rows": {}} if forecast else {"standby": True}
     manifest |= {"leaps": state.operator.leaps} if state.operator.leaps else {}
+    manifest |= {"strangers_generation": heard} if (heard := state.epoch.strangers_generation) else {}
     manifest["unshown"] = unshown(world)
     for name, text in (
         ("epoch.txt", b"%d\n" % state.epoch.generation),

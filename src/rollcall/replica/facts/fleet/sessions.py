@@ -116,7 +116,7 @@ def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
 
 
 def _hear_of(state: State, generation: int) -> None:
-    state.epoch.highest_generation = max(state.epoch.highest_generation, min(generation, MAX_HEARD_GENERATION))
+    state.epoch.hear_of(min(generation, MAX_HEARD_GENERATION))
 
 
 def _admit(facts: Facts, host: str) -> None:
