@@ -15,6 +15,7 @@ from rollcall.common import config
 from rollcall.common.net import tls
 from rollcall.model import views
 from rollcall.model.protocol.api import SOCKET
+from rollcall.model.recovery import Recovery
 from rollcall.model.replicas import Members
 from rollcall.replica.api.board import Board
 from rollcall.replica.api.bridge import Bridge
@@ -84,6 +85,7 @@ class Scripted:
             **dict.fromkeys(
                 ("members", "change_members"), Members(configuration=0, members=[], removed=[], waiting_for="")
             ),
+            "recovery": Recovery(stage="under-way", steps=[], left_s=0),
             "port_states": views.PortStates(up=[], down=[]),
             **dict.fromkeys(("losses", "write_off"), views.Losses(hosts=[], racks=[], unheard=0, counts={}, vms=[])),
             **dict.fromkeys(("decide", "rebuild"), views.Decided(index=8, summary="Done.", count=1)),

@@ -72,3 +72,11 @@ def test_an_address_is_found_in_every_subnet_described_or_not():
     desk = Desk(rows(hosts=[host_row("a")], ips=[{"subnet": name, "ip": "10.0.0.9"} for name in subnets]))
     desk.join("a", rows(ips=[{"subnet": "*", "ip": "10.0.0.9", "host": "a", "witness": "true"}]))
     assert [reading.within for reading in search.search(desk.world, "10.0.0.9")] == ["*", *subnets]
+
+
+def test_an_address_of_several_subnets_is_followed_by_its_own_vm_each_time():
+    subnets = [{"subnet": name, "network": name, "cidr": "10.0.0.0/24"} for name in "st"]
+    desk = Desk(rows(hosts=[host_row("a")], subnets=subnets))
+    desk.join("a", *(vm(f"in-{name}", "a", ip="10.0.0.5", subnet=name) for name in "st"))
+    desk.settle()
+    assert [each.within or each.id for each in search.search(desk.world, "10.0.0.5")] == ["s", "in-s", "t", "in-t"]

@@ -9,7 +9,7 @@ import pytest
 from rollcall.cli import recovery_report as report
 from rollcall.model import requests, views
 from rollcall.model.errors import BadInput, Unavailable
-from rollcall.replica.queries import diff, losses, queue, status
+from rollcall.replica.queries import diff, handback, losses, queue, recovery, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.store import archive
 from tests.api.scripted import replicas
@@ -59,6 +59,8 @@ def serving(replicas, desk):
         diff=diff.since_the_backup(world, "", 0),
         losses=losses.of_the_retired(world),
         audit=audit,
+        recovery=recovery.recovery(world),
+        handback=handback.progress(world),
     )
     return replicas.client("read")
 

@@ -136,15 +136,28 @@ def color_of(state: str) -> str | None:
     return _COLORS.get(state)
 
 
-def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]], *, stderr: bool = False) -> None:
-    """Columns, with no wrapping: ids stay whole for copying. rich's tables take seconds for thousands of rows."""
+def print_table(
+    headers: Sequence[str],
+    rows: Iterable[Sequence[object]],
+    *,
+    stderr: bool = False,
+    width: int | None = None,
+    needed: int = 0,
+) -> list[str]:
+    """Prints columns, with no wrapping: ids stay whole for copying. rich's tables take seconds for thousands of rows.
+
+    After the first `needed`, it leaves out each column that would go beyond `width`, and returns their headers."""
     from rich.cells import cell_len
 
     lines = [[header.upper() for header in headers], *([plain(cell) for cell in row] for row in rows)]
-    if lines[1:]:  # Leave out the columns that have nothing in them.
-        used = [any(column[1:]) for column in zip(*lines, strict=True)]
-        lines = [list(compress(line, used)) for line in lines]
-    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    used, widths, left_out = list[bool](), list[int](), list[str]()
+    for at, column in enumerate(zip(*lines, strict=True)):
+        own, is_filled = max(map(cell_len, column)), any(column[1:]) or not lines[1:]
+        fits = width is None or at < needed or sum(widths) + 2 * len(widths) + own <= width
+        used.append(is_filled and fits)
+        widths += [own] * used[-1]
+        left_out += [headers[at]] * (is_filled and not fits)
+    lines = [list(compress(line, used)) for line in lines]
     colored = sys.stdout.isatty() and not _no_color()
 
     def pad(cell: str, width: int) -> str:
@@ -152,6 +165,7 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]], *, std
         return shown + " " * (width - cell_len(cell))
 
     typer.echo("\n".join("  ".join(map(pad, line, widths)).rstrip() for line in lines), err=stderr)
+    return left_out
 
 
 def print_problem(code: str, message: str, evidence: Sequence[str] = (), next_step: str = "") -> None:

@@ -43,7 +43,7 @@ def print_status(status: Status) -> None:
     lines = {
         "Phase": status.phase,
         "Cloud": "" if status.phase == "standby" else status.cloud,
-        "Scopes": counts(status.scopes),
+        "Scopes": "" if status.phase == "standby" else counts(status.scopes),
         "Hosts": f"{expected:,} expected, {fenced:,} fenced; {counts(by_status)}",
         "Reported": f"{sum(status.rows.values()):,} rows" + (f", with {counts(main)}" if any(main.values()) else ""),
         "In doubt": counts(

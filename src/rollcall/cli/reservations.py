@@ -54,7 +54,9 @@ def list_reservations(config: ConfigOption = None, json: JsonOption = False) -> 
         (each.request, each.state, each.vm, each.host, " ".join([*(port.ip for port in each.ports), *each.volumes]))
         for each in found
     ]
-    return print_table(("request", "state", "vm", "host", "holds"), rows) if rows else say("No reservations.")
+    if not rows:
+        return say("No reservations.")
+    print_table(("request", "state", "vm", "host", "holds"), rows)
 
 
 @app.command()

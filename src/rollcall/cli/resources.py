@@ -1,9 +1,11 @@
 """Commands that show resources: one, many, or what changed."""
 
 import gc
+import shutil
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import chain
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -26,6 +28,16 @@ if TYPE_CHECKING:
 SUGGESTIONS = 5
 DISPUTED = "(disputed)"
 PAGE_ROWS = 20_000
+_HEADINGS = ("kind", "id", "within", "state", "reason", "host")
+_MAIN_FIELDS: dict[Kind, tuple[str, ...]] = {
+    "vm": ("name", "power", "project", "vcpus", "ram_mb"),
+    "port": ("mac", "vm", "network"),
+    "ip": ("port", "shared"),
+    "volume": ("size_gb", "project", "multiattach"),
+    "attachment": ("device", "features"),
+    "host": ("rack", "vcpus", "ram_mb"),
+    "subnet": ("cidr", "network", "registrar", "racks"),
+}
 Reason = Literal["conflict", "moving", "unreachable", "unconfirmed"]
 KindArgument = Annotated[Kind, typer.Argument(help="What it is.")]
 IdArgument = Annotated[str, typer.Argument(help="Its id. For an ip, the address; for an attachment, the VM.")]
@@ -88,12 +100,24 @@ def _undisputed(reading: Reading) -> Reading:
     return replace(reading, fields=fields, host=DISPUTED if "host" in reading.disputed else reading.host)
 
 
+def _print_columns(kind: Kind, readings: Sequence[Reading]) -> None:
+    """Prints the main fields, and on a terminal only as many as fit. An id is never cut."""
+    names = _MAIN_FIELDS[kind]
+    rows = [
+        [r.kind, r.id, r.within, r.state, r.reason, r.host, *(r.fields.get(name, "") for name in names)]
+        for r in map(_undisputed, readings)
+    ]
+    width = shutil.get_terminal_size().columns if sys.stdout.isatty() else None
+    if left_out := print_table([*_HEADINGS, *names], rows, width=width, needed=_HEADINGS.index("host")):
+        say(f"Left out, for want of room: {', '.join(left_out)}. Add --wide for every field.", stderr=True)
+
+
 def _print_readings(readings: Sequence[Reading]) -> None:
     def details(reading: Reading) -> str:
         return pairs(beyond(reading.fields | ({"host": ""} if reading.host else {}), reading.kind))
 
     rows = ([r.kind, r.id, r.within, r.state, r.reason, r.host, details(r)] for r in map(_undisputed, readings))
-    print_table(["kind", "id", "within", "state", "reason", "host", "fields"], rows)
+    print_table([*_HEADINGS, "fields"], rows)
 
 
 def get(
@@ -176,18 +200,20 @@ def list_resources(
     limit: Limit = 1000,
     cursor: Annotated[str, typer.Option(help="`start`, or where the last page ended. See also --all.")] = "",
     everything: Annotated[bool, typer.Option("--all", help="Every page, all from one log position.")] = False,
+    wide: Annotated[bool, typer.Option("--wide", help="Every field, and not only the main ones that fit.")] = False,
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
     """List resources of one kind."""
     client = connect(config)
     wanted = Filter(kind=kind, state=state or "", host=host, project=project, subnet=subnet, limit=limit, cursor=cursor)
+    show = _print_readings if wide or kind == "scope" else partial(_print_columns, kind)
     if everything:
-        return _print_pages(_pages(client, replace(wanted, limit=PAGE_ROWS, cursor=cursor or "start")), json)
+        return _print_pages(_pages(client, replace(wanted, limit=PAGE_ROWS, cursor=cursor or "start")), json, show)
     listing = client.listing(wanted)
     if json:
         return print_json(listing)
-    _print_readings(listing.readings)
+    show(listing.readings)
     if listing.next:
         say(f"{len(listing.readings):,} of {listing.total:,}. For the next page: --cursor {listing.next}", stderr=True)
     elif listing.total > len(listing.readings) and not cursor:
@@ -206,11 +232,11 @@ def _pages(client: "Client", wanted: Filter) -> Iterator[Listing]:
         yield listing
 
 
-def _print_pages(pages: Iterator[Listing], json: bool) -> None:
+def _print_pages(pages: Iterator[Listing], json: bool, show: Callable[[Sequence[Reading]], None]) -> None:
     """Each as it comes, since there may be millions of rows. If one fails, the JSON stays unclosed."""
     if not json:
         for listing in pages:
-            _print_readings(listing.readings)
+            show(listing.readings)
         return
     out, first = sys.stdout.buffer, next(pages)
     out.write(b'{"total": %d, "index": %d, "next": "", "readings": [' % (first.total, first.index))

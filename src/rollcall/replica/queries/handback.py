@@ -12,7 +12,7 @@ from rollcall.replica.rules.world import World
 _SINCE_AN_EARLIER_ONE_S = 365 * 86_400.0  # Customers have used the cloud since the hand-back that left these hosts.
 _DOING = {
     "draining": "waits for requests and plans to end",
-    "closed": "waits for your reloaded database",
+    "closed": "has released no daemon",
     "releasing": "is releasing hosts",
     "stopped": "has stopped",
     "released": "has released every host that it can",
@@ -160,4 +160,4 @@ def notices(world: World) -> list[str]:
     release = world.state.handback.release
     why = f": {release.stop.why}" if release and release.stop else ""
     doing = _DOING[stage(world)]
-    return [f"Provisioning is closed, and the hand-back {doing}{why}. `rollcall handback` says what is next."]
+    return [f"Provisioning is closed, and the hand-back {doing}{why}. `rollcall recover --show` says what is next."]

@@ -93,5 +93,10 @@ def _matches(world: World, text: str) -> Iterator[Ref]:
 def search(world: World, text: str) -> list[Reading]:
     refs = list(islice(_matches(world, text), MAX_FOUND))
     found = [readings.read(world, ref) for ref in refs]
-    owners = dict.fromkeys(vm for reading in found for vm in related.owners(world, reading) if vm not in refs)
-    return found + [readings.read(world, vm) for vm in islice(owners, MAX_FOUND - len(found))]
+    listed, room, paired = set(refs), MAX_FOUND - len(found), list[Reading]()
+    for reading in found:  # An address may be in many subnets, so each is followed by its own VM.
+        owners = [vm for vm in dict.fromkeys(related.owners(world, reading)) if vm not in listed][:room]
+        paired += [reading, *(readings.read(world, vm) for vm in owners)]
+        listed.update(owners)
+        room -= len(owners)
+    return paired

@@ -38,10 +38,10 @@ export const qualifiedLink = ({ kind, id, within }) => [
 
 // Each tone has a sign of its own, so colour never carries a meaning alone.
 const TONES = {
-  good: ["live", "complete", "covered", "released", "settled", "created"],
-  partial: ["open", "reported", "connected", "rebuilding", "observing", "standby", "reserved", "changed"],
-  doubt: ["unknown", "blind", "unfenced", "turned-away", "disputed"],
-  bad: ["blocked", "silent", "clone", "declined", "rolled-back", "refused-command"],
+  good: ["live", "complete", "covered", "released", "settled", "created", "watched"],
+  partial: ["open", "reported", "connected", "rebuilding", "observing", "standby", "reserved", "changed", "working"],
+  doubt: ["unknown", "blind", "unfenced", "turned-away", "disputed", "asking"],
+  bad: ["blocked", "silent", "clone", "declined", "rolled-back", "refused-command", "stopped"],
 };
 const toneOf = (state) => Object.keys(TONES).find((tone) => TONES[tone].includes(state)) ?? "none";
 export const badge = (state, text = state) => el(`span.badge.${toneOf(state)}`, {}, text);

@@ -128,7 +128,9 @@ export function scopes(parameters) {
     ];
   };
   const about = "Open: provisioning works there. Complete: everyone has answered, and nothing in it is unknown.";
-  return [el("h1", {}, "Scopes"), note(about), when(read("scopes"), draw)];
+  const isIdle = live.status.phase === "standby";
+  const idle = isIdle && note("A standby opens no scope. ", link("standby", {}, "Readiness says what a rebuild would open."));
+  return [el("h1", {}, "Scopes"), note(about), idle, when(read("scopes"), draw)];
 }
 
 function auditTable(records) {

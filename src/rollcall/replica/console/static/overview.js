@@ -1,8 +1,9 @@
 // The first page: how far the rebuild has come, the map of racks, and the top of the queue.
 
-import { address, badge, byName, command, counted, el, empty, explainLink, joined } from "./dom.js";
+import { address, badge, byName, clock, command, counted, el, empty, explainLink, joined } from "./dom.js";
 import { link, note, number, prose, section, tally } from "./dom.js";
-import { handback, STAGES } from "./handback.js";
+import { handback, isReleasing, STAGES } from "./handback.js";
+import { recovery } from "./recovery.js";
 import { live, read, readQueue, when } from "./store.js";
 
 const TOP_ITEMS = 10;
@@ -16,6 +17,7 @@ const MEANINGS = {
   reported: "has reported, and has not yet answered a roll call",
   connected: "has not yet reported",
   unfenced: "reports, but an old management daemon could still act there",
+  watched: "its daemons are being released, and are watched for harm",
   released: "its own management daemons run again",
   silent: "has no connection",
   attested: "an operator vouched that it is off",
@@ -24,7 +26,7 @@ const MEANINGS = {
   clone: "two machines have its identity",
   retired: "an operator said that it is gone for good",
 };
-const CALM = ["covered", "reported", "connected", "retired", "released"];
+const CALM = ["covered", "reported", "connected", "retired", "watched", "released"];
 const PHASES = {
   empty: "No rebuild has been ordered.",
   standby: "Standing by: nobody is fenced, and nothing opens until a rebuild.",
@@ -43,13 +45,16 @@ export function hostState(host) {
   if (host.attested && host.status === "silent") return "attested";
   const reports = host.status === "covered" || host.status === "reported";
   if (!reports || host.fenced || !live.status.generation) return host.status;
-  return ["releasing", "released"].includes(live.status.handback) ? "released" : "unfenced";
+  if (!isReleasing()) return "unfenced";
+  const progress = read("handback").data;
+  if (progress?.unheld.includes(host.host)) return "unfenced";
+  return progress?.batch.includes(host.host) ? "watched" : "released";
 }
 
 // Neither a standby nor a hand-back provisions, so "blocked" would raise a false alarm.
 function title({ handback, phase, cloud }) {
   if (handback) return { stopped: "Hand-back stopped", done: "Handed back" }[handback] ?? "Handing back";
-  return phase === "standby" ? "Standing by" : `Cloud ${cloud}`;
+  return { standby: "Standing by", empty: "No rebuild yet", observing: "Only looking" }[phase] ?? `Cloud ${cloud}`;
 }
 
 function headline(status) {
@@ -74,7 +79,24 @@ function meter(label, done, total, meaning) {
   return el("div.card.meter", {}, el("h2", {}, label), count, bar, el("small", {}, meaning));
 }
 
+// A standby fences nobody and opens no scope, so its figures are those of its last rehearsal.
+function rehearsal({ hosts: { expected = 0, covered = 0, reported = 0 }, sample, backup_taken_at }) {
+  const figure = (label, value, meaning) =>
+    el("div.card.meter", {}, el("h2", {}, label), el("p", {}, el("strong", {}, value)), el("small", {}, meaning));
+  const share = sample && `${number(Math.floor(sample.recovered * 10_000) / 100)}%`;
+  return el(
+    "div.meters",
+    {},
+    meter("Hosts reporting", reported + covered, expected, "Each sends a list of all that it holds."),
+    backup_taken_at && figure("Last backup", clock(backup_taken_at).slice(0, 16), "In UTC."),
+    sample && figure("VMs that would be recovered", share, "If the database were lost now."),
+    sample && figure("Subnets that would close", number(sample.blocked), link("standby", {}, "Every check of readiness")),
+  );
+}
+
 function progress(status) {
+  if (status.handback) return null; // Hosts lose their fence and scopes close, which is no setback now.
+  if (status.phase === "standby") return rehearsal(status);
   const { expected = 0, fenced = 0, covered = 0, reported = 0 } = status.hosts;
   const saved = status.backup_parts - status.backup_missing.length;
   const scopes = ["blocked", "open", "complete"].map((state) =>
@@ -140,7 +162,7 @@ function holdup({ id, title, blocks, held: { blocked = 0, open = 0 } }) {
 }
 
 function holdups(status) {
-  const items = (status.settled && readQueue().data?.items) || [];
+  const items = (status.settled && status.phase !== "standby" && readQueue().data?.items) || [];
   const holding = items.filter(({ held }) => held.blocked || held.open);
   // A few stray hosts can hold up more scopes than a dark rack, which has far more customers.
   const widest = holding.reduce((a, b) => (b.projects.length > a.projects.length ? b : a), holding[0]);
@@ -166,6 +188,6 @@ function decisions(status) {
 export function overview() {
   const { status } = live;
   const racks = section("Racks", el("div", {}, holdups(status)), when(read("hosts"), map));
-  const columns = [racks, section("To decide", decisions(status))];
-  return [headline(status), handback(), progress(status), el("div.columns", {}, columns)];
+  const columns = [el("div", {}, handback(), racks), el("div", {}, recovery(), section("To decide", decisions(status)))];
+  return [headline(status), progress(status), el("div.columns", {}, columns)];
 }

@@ -14,7 +14,7 @@ const REST_FACTOR = 10;
 const RETRY_MS = 4000;
 const LASTS_MS = 12_000; // A conflict enters the queue up to 10 s after it appears, with no change in status.
 const AGE_MS = 30_000; // Reservations, and time itself, change answers with no change in status.
-const HANDBACK_MS = 2 * POLL_MS; // Its watch counts down.
+const HANDBACK_MS = 2 * POLL_MS; // Its watch counts down, as does the time left.
 const CURSOR_MS = 300_000; // The store keeps an unused one for twice as long.
 const MAX_KEPT = 30;
 
@@ -65,7 +65,7 @@ export function askAgain() {
 }
 
 function isOutdated(entry, now) {
-  const lastsMs = entry.name === "handback" ? HANDBACK_MS : AGE_MS;
+  const lastsMs = ["handback", "recovery"].includes(entry.name) ? HANDBACK_MS : AGE_MS;
   const hasAged = now - entry.at > (entry.data?.next ? CURSOR_MS : lastsMs);
   return hasAged || entry.version !== version || entry.visit !== visit;
 }
