@@ -154,3 +154,13 @@ def unguarded(reading: Reading, spans: dict[str, list[Span]], named: Iterable[Pa
     for id, free in points(reading.pool, pooled).items():
         left[id] = [span for span in sorted(free) if holds(left[id], span[0])]
     return {id: each for id, each in left.items() if each}
+
+
+def never_offered(reading: Reading) -> dict[str, list[Span]]:
+    """Returns, of each subnet, what the application would not give out although it is not taken.
+
+    That is what it withholds, and what a pooled subnet has no free row for."""
+    subnets = reading.rows["subnets"]
+    whole = {id: [usable(row["cidr"])] for id, row in subnets.items()}
+    offered, taken = unguarded(reading, whole), points(reading.ips, subnets)
+    return {id: without(whole[id], [*offered.get(id, ()), *taken[id]]) for id in subnets}

@@ -1,6 +1,7 @@
 """Reads a restored dump through a map."""
 
 import csv
+import ipaddress
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -11,11 +12,12 @@ from sys import intern
 from rollcall.common.display import one_line
 from rollcall.database.engines import engine_of
 from rollcall.database.session import Cells, Scratch, Session, SqlError
+from rollcall.maps import ranges
 from rollcall.maps.cloud import NAMED, Holder, Reading, Row
 from rollcall.maps.mapfile import READS, Map, Section
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.errors import BadInput
-from rollcall.model.tables import CANONICAL, COLUMNS, RESERVED_CHARACTERS
+from rollcall.model.tables import CANONICAL, COLUMNS, RESERVED_CHARACTERS, spread
 
 _ONLY_FOR_THE_REPAIR = ("locked", "pooled")
 _WITHOUT_RESERVED = dict.fromkeys(map(ord, RESERVED_CHARACTERS), "\N{REPLACEMENT CHARACTER}")
@@ -148,11 +150,26 @@ def convert(map: Map, dumps: list[Path], out: Path) -> list[str]:
     """Writes a dump as the tables of a backup, and returns what an operator should know of it."""
     with restored(map, only_dump(dumps)) as scratch, prepared(map, scratch) as session:
         reading = read(map, session)
+    _keep_back_what_it_does_not_offer(reading)
     for table in reading.columns.keys() & COLUMNS.keys():
         with (out / f"{table}.csv").open("w", newline="", encoding="utf-8") as file:
             csv.writer(file).writerows(_lines(reading, table))
     locked = sum(row["locked"] == "true" for row in reading.rows["vms"].values())
     return [f"{locked:,} of the dump's VMs are locked."] * bool(locked)
+
+
+def _keep_back_what_it_does_not_offer(reading: Reading) -> None:
+    """The store knows `pool` and `withheld` only as each subnet's `kept_back`."""
+    if not ("subnets" in reading.columns and reading.columns.keys() & {"pool", "withheld"}):
+        return
+    for id, spans in ranges.never_offered(reading).items():
+        row = reading.rows["subnets"][id]
+        words = ["-".join(dict.fromkeys(ranges.address(end) for end in span)) for span in spans]
+        # A standby refuses a backup whose `kept_back` has become empty, so it always has the range's own address.
+        network = ipaddress.ip_network(row["cidr"])
+        words += [str(network.network_address)] * (network.num_addresses > 2)
+        row.update(parts := spread("kept_back", " ".join([*row["kept_back"].split(), *words])))
+        reading.columns["subnets"] += (name for name in parts if name not in reading.columns["subnets"])
 
 
 def only_dump(dumps: list[Path]) -> Path:
