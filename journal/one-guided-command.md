@@ -19,4 +19,20 @@ Two answers leave no trace in the store: a declined seal, and going on with item
 
 **What failed.** The first draft called the roll after the hold, to refresh the queue. That has every agent read its whole machine, which the export does anyway, and the hold's outcome already comes with a report.
 
-**Not built.** It does not estimate the whole time left, and the console does not show its steps.
+## Seen from elsewhere
+
+The console could not follow a night, and a machine that died between the repair and the release took the only verdict with it. So the option that lost above came back, in a weaker form.
+
+- **The ledger shows what it can:** the fence, the hold, the roster, the closing and the release. So a recovery by hand is followed too.
+- **`recover` notes the rest,** such as the question that it waits on. No decision reads a note, and `recover` goes on if one fails. A note yields to the ledger once that shows a later step, and lapses with its generation.
+  A command that is killed cannot say so, and the console then shows only when it last spoke. A heartbeat would say more, but each is a line in the audit log.
+- **The store keeps the signed verdict,** and the two small files that go with it. Another machine uses it only if the database shows that repair's stamp. Otherwise it writes a new repair, so the script itself need not be kept.
+  The options are not kept: a URL may have a password, and a script's path from the store would be run on another operator's machine.
+
+**The order.** The hold now comes before the list of hosts, which a person may check for many minutes while the old daemons run free. That question is asked while the plan runs.
+
+**The time left** is a sum over the batches to come, by the function that sizes the real ones. Each takes what its lane's last watch took, or at first the manual's figures. On the simulated desk it is within 20 s at every moment of a release by the clock.
+The repair's time is that of the last rehearsal. A person's steps have no figure, and nor has OpenStack's own start.
+
+**Findings beside a dark host.** With tables, `compare` always finds that host's things `unknown`, and the operator had to copy lines to a file. `recover` now compares first, and asks if all that is left is `unknown`. It signs for exactly those lines.
+Any other finding can be mended, so it is never offered. That costs one more comparison.

@@ -16,3 +16,22 @@ One that would build a diskless VM fails, unless the site says that it only rese
 **Cost.** One `compare` for each `readiness`, in its forked child. The sample that the metrics use is as before.
 
 **Tests.** tests/standby/test_readiness.py.
+
+## What still read "Ready"
+
+We went through each way in which `recover` can end early, and planted it.
+
+| Planted | Before | Now |
+| --- | --- | --- |
+| An agent with another key, on a host that holds nothing | A warning | Fails, as does a wrong clock, another version or a failing disk |
+| A dump whose repair was never tried | A warning | Fails |
+| A daemon that nothing would start again, or that a guest would end with | Nothing, until the release stopped | The agent runs the release's own checks on its running daemons, and reports the first fault |
+| A mistake in a map's `handback` section | Nothing ran it | The rehearsal runs each on the scratch server |
+| A template that some hosts lack, or that cannot be used | Nothing | Named. It fails if no host is left |
+
+The agent's look walks every process and asks systemd, so it is repeated only when its daemons change, or after ten minutes.
+
+What one silent host would close fails nothing, and is no warning either: every subnet depends on some host, so no cloud could ever be plainly ready. The figure is counted from each subnet's registrar or reach.
+A test silences each host of twelve random clouds in turn, and compares it with the real forecast.
+
+**Not foreseen.** A hold that a migration bars at that moment, a guest that libvirt would destroy with its daemon's connection, and whether the night's machine has the key and a database server.

@@ -12,7 +12,7 @@ from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOpt
 from rollcall.cli.export import NorthboundOption
 from rollcall.cli.maps import MapOption
 from rollcall.cli.recover.board import Board, last_word, print_steps
-from rollcall.cli.recover.databases import Database, Mapped, OpenStack, Tables, option
+from rollcall.cli.recover.databases import Database, Mapped, MendedOpenStack, OpenStack, Tables, option
 from rollcall.cli.recover.night import Night
 from rollcall.cli.recover.operator import Answers, Commands
 from rollcall.model.errors import BadInput, Refused
@@ -42,8 +42,12 @@ def recover(
     repair: Annotated[Path, typer.Option(metavar="FOLDER", help="Where the repair is kept.")] = Path("repair"),
     database: Annotated[str, typer.Option(metavar="WHERE", help="With a map: as for `handback`.")] = "",
     defaults_file: DefaultsFileOption = None,
+    mend: Annotated[
+        Path | None, typer.Option(metavar="FILE", exists=True, dir_okay=False, help="openstack: as for `verify`.")
+    ] = None,
     accept: Annotated[
-        Path | None, typer.Option(metavar="FILE", exists=True, help="With tables: as for `handback`.")
+        Path | None,
+        typer.Option(metavar="FILE", exists=True, dir_okay=False, help="As for `verify`, or with tables `handback`."),
     ] = None,
     script: ControlPlaneOption = "",
     neutron: NeutronOption = "",
@@ -63,10 +67,10 @@ def recover(
     With --dump it repairs OpenStack, or with --map any other database. Otherwise it exports tables."""
     if (map or database) and not (map and dumps):
         raise BadInput("--map goes with --dump, and --database with both")
-    if (northbound or isolated) and (map or not dumps):
-        raise BadInput("--northbound and --isolated go with a --dump of OpenStack's")
-    if accept and dumps:
-        raise BadInput("--accept goes with tables. For a repair, give it to `rollcall verify`")
+    if (northbound or isolated or mend) and (map or not dumps):
+        raise BadInput("--northbound, --isolated and --mend go with a --dump of OpenStack's")
+    if accept and map:
+        raise BadInput("--accept goes with tables or OpenStack, since a map's repair leaves nothing to sign for")
     client, commands, given = connect(config), Commands(config, json), Answers(answers or ())
     if (recovery := client.recovery()).stage == "ended":
         return _conclude(
@@ -85,6 +89,9 @@ def recover(
     elif dumps:
         of_neutron = [*option("--northbound", northbound), *option("--isolated", *isolated or ())]
         kind = OpenStack(*shared, ["--format=openstack", *of_neutron])
+        if mend or accept:
+            to_verify = [*option("--northbound", northbound), *option("--mend", mend), *option("--accept", accept)]
+            kind = MendedOpenStack(*shared, kind.to_export, to_verify=to_verify)
     to_hand_back = [*option("--neutron", neutron), *option("--database", database)]
     to_hand_back += [
         *option("--defaults-file", defaults_file),

@@ -3,7 +3,7 @@
 import shutil
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
@@ -230,3 +230,16 @@ class OpenStack(_Repaired):
         if not self.answers.agrees("repair", question):
             raise Refused("The repair has not been applied.", code="not-confirmed")
         self.commands.run_locally(*self._restoring(), f"--repair={self.repair}")
+
+
+@dataclass
+class MendedOpenStack(OpenStack):
+    """Its repair verifies only with the operator's own SQL or signature, which `export` does not take."""
+
+    to_verify: list[Word] = field(default_factory=list)
+
+    def write(self) -> None:
+        dumps = option("--dump", *self.dumps)
+        self.commands.run("export", *self.to_export, *dumps, f"--out={self.repair}")
+        self.commands.run("verify", self.repair.absolute(), *dumps, *self.to_verify)
+        kept.keep(self.client, self.repair)
