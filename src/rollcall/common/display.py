@@ -29,11 +29,3 @@ def clock(unix_time: float) -> str:
 def one_line(text: str) -> str:
     """Returns the text with escapes in place of line breaks and whatever else does not print."""
     return text if text.isprintable() else "".join(c if c.isprintable() else ascii(c)[1:-1] for c in text)
-
-
-def about(seconds: float) -> str:
-    """Returns an estimate of a time, in words."""
-    hours, minutes = divmod(round(seconds / 60), 60)
-    if not (hours or minutes):
-        return "under a minute"
-    return "about " + " ".join([f"{hours} h"] * bool(hours) + [f"{minutes} min"] * bool(minutes))

@@ -33,3 +33,11 @@ class Recovery(View, kw_only=True):
     def due(self) -> Step | None:
         """Returns the first step that is not done."""
         return next((step for step in self.steps if step.state != "done"), None)
+
+
+def about(seconds: float) -> str:
+    """Returns an estimate of a time, in words."""
+    hours, minutes = divmod(round(seconds / 60), 60)
+    if not (hours or minutes):
+        return "under a minute"
+    return "about " + " ".join([f"{hours} h"] * bool(hours) + [f"{minutes} min"] * bool(minutes))

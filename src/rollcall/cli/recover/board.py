@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from rollcall.cli.common import say
 from rollcall.client import Client
-from rollcall.common.display import about, clock, one_line
+from rollcall.common.display import clock, one_line
 from rollcall.model.errors import Refused, RollcallError, Unavailable
-from rollcall.model.recovery import Recovery, Step
+from rollcall.model.recovery import Recovery, Step, about
 from rollcall.model.requests import MAX_TEXT, NoteRecovery, StepName
 
 _MARKS = {"done": "x", "working": ">", "asking": "?", "stopped": "!", "to-come": " "}

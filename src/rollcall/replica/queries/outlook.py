@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from rollcall.common.display import about
+from rollcall.model.recovery import about
 from rollcall.model.standby import Outlook
 from rollcall.replica.queries import time_left
 from rollcall.replica.rules.verdicts import verdicts
