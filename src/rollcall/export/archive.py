@@ -1,7 +1,7 @@
 """Reading the archive that the store streams: a zstd-compressed tar whose last member is the manifest."""
 
 import io
-import shutil
+import os
 import tarfile
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
@@ -12,13 +12,15 @@ import msgspec
 import zstandard
 
 from rollcall.export.staging import staged_folder
+from rollcall.export.threads import read_ahead
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.tables import COLUMNS, LIVE_ONLY
 
 TABLES = (*(table for table in COLUMNS if table not in LIVE_ONLY), "scopes")
 MANIFEST = "manifest.json"
 MEMBERS = frozenset((*(f"{table}.csv" for table in TABLES), "epoch.txt", MANIFEST))
-_COPY_BYTES = 1 << 20
+_COPY_BYTES, _SAVE_BYTES = 1 << 20, 16 << 20
+_PACKED_BYTES, _PIECES_AHEAD = 64 << 10, 16  # A piece then stays in the processor's cache.
 _UNCHECKED = "from another backup, and the reports have yet to show that this store's is of this cloud"
 
 
@@ -68,7 +70,7 @@ class Archive:
 
     def members(self) -> Iterator[tuple[str, BinaryIO]]:
         """Each can be read until the next is asked for."""
-        missing, stream = set(MEMBERS), io.BufferedReader(_Stream(_decompress(self._chunks)))
+        missing, stream = set(MEMBERS), io.BufferedReader(_Stream(read_ahead(_decompress(self._chunks), _PIECES_AHEAD)))
         try:
             with tarfile.open(
                 fileobj=stream, mode="r:"
@@ -93,11 +95,18 @@ class Archive:
     def tables(self) -> Iterator[tuple[str, BinaryIO]]:
         return ((name.removesuffix(".csv"), file) for name, file in self.members() if name.endswith(".csv"))
 
-    def extract(self, directory: Path) -> None:
-        """Into an existing scratch folder. A stream that broke off raises, and may leave some files there."""
+    def extract(self, directory: Path, *, to_keep: bool = False) -> None:
+        """Into an existing scratch folder. A stream that broke off raises, and may leave some files there.
+
+        With `to_keep`, the disk starts on the files while they are written, so that syncing them takes little."""
         for name, source in self.members():
             with (directory / name).open("wb") as file:
-                shutil.copyfileobj(source, file, _COPY_BYTES)
+                begun = 0
+                while piece := source.read(_COPY_BYTES):
+                    file.write(piece)
+                    if to_keep and (size := file.tell() - begun) >= _SAVE_BYTES:
+                        os.posix_fadvise(file.fileno(), begun, size, os.POSIX_FADV_DONTNEED)  # Dirty pages stay.
+                        begun += size
 
 
 @contextmanager
@@ -166,7 +175,7 @@ def _continues(new: Manifest, earlier: Manifest) -> bool:
 def unpack(chunks: Iterable[bytes], directory: Path) -> Manifest:
     """Write the export to `directory`, replacing an earlier one only once the new one is whole and on disk."""
     with replacing(directory, archive := Archive(chunks)) as staged:
-        archive.extract(staged)
+        archive.extract(staged, to_keep=True)
     return archive.manifest
 
 
@@ -182,7 +191,7 @@ def _decompress(chunks: Iterable[bytes]) -> Iterator[bytes]:
     """Any number of frames, of which the last must be whole."""
     decompressor = zstandard.ZstdDecompressor()
     frame = decompressor.decompressobj()
-    for chunk in chunks:
+    for chunk in (whole[at : at + _PACKED_BYTES] for whole in chunks for at in range(0, len(whole), _PACKED_BYTES)):
         while chunk:
             if frame.eof:
                 frame = decompressor.decompressobj()

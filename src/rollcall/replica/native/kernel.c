@@ -262,4 +262,5 @@ void look_up_pairs(const void *argument, size_t from, size_t to) {
 #include "reveal.c"
 #include "summary.c"
 #include "find.c"
+#include "lines.c"
 #include "arenas.c"

@@ -19,7 +19,6 @@ from typing import BinaryIO
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 import zstandard
 from numpy.typing import NDArray
 
@@ -52,6 +51,7 @@ from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts.troubles import is_leftover
 from rollcall.replica.rules.grants import owners, proofs
+from rollcall.replica.rules.moves import traced
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
 from rollcall.replica.store import cells, child
@@ -62,6 +62,7 @@ FORMAT = 1
 THREADS = 6  # Each holds several copies of a slice. The reader is no faster than these.
 SLICE_ROWS = 1 << 15  # Numbered in 16 bits.
 MOST_CELLS = 1 << 24  # In a slice, with the empty ones.
+FEW_KINDS = 64
 MOST_RECENT = 10_000  # Fewer than the ledger keeps of either kind.
 MANY_ROWS, MANY_SUBNETS = 500_000, 5000  # Either takes longer than forking does.
 _MEASURES = struct.Struct("<QQ")  # A file's size and rows.
@@ -72,6 +73,9 @@ class _File:
     size: int
     pieces: Iterable[bytes | memoryview]
     rows: int = 0
+
+
+_Placing = Callable[[Callable[[], _File]], Callable[[], _File]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -125,31 +129,47 @@ def _leave_out_earlier_holders(world: World, found: census.Survey) -> None:
         found.backup[numbers] = found.rest.backup[np.isin(found.rest.claim, numbers)] = -1
 
 
-def _extras(world: World, part: census.Census) -> _Extras:
+def _extras(world: World, part: census.Census, known: dict[object, _Extras]) -> _Extras:
+    """`known` has some that had few kinds, by those. Most slices of a large table have the same."""
     table, sides = part.table, ((world.claims.columns, part.claim), (world.backup.columns, part.backup))
     # No attributes hash to 0, and that must differ from no row in the backup.
     said, blank = np.zeros(len(part.claim), np.uint64), (part.backup >= 0).astype(np.uint16)
     may_lack = (part.claim >= 0) & (part.backup >= 0)
     for columns, rows in sides:
         said *= np.uint64(1_000_003)
-        said[rows >= 0] += columns.hashes(table, len(COLUMNS[table]), rows[rows >= 0])
+        there = rows >= 0
+        said[there] += columns.hashes(table, len(COLUMNS[table]), rows[there])
         may_lack &= (said != 0) | (table in blanks.NEVER_EMPTY)  # Any table's row may call a column unseen.
-        for name in COLUMNS[table][KEY_WIDTH[table] :]:
-            blank *= np.uint16(2)
-            blank[may_lack] += blanks.are_empty(columns, table, name, rows[may_lack])
-    _, first, places = np.unique(said * np.uint64(1_000_003) + blank, return_index=True, return_inverse=True)
-    ours, listed = (Attributes(columns, table, rows[first]) for columns, rows in sides)
+        blank <<= np.uint16(len(names := COLUMNS[table][KEY_WIDTH[table] :]))
+        for bit, name in enumerate(names if may_lack.any() else ()):
+            blank[may_lack] += blanks.are_empty(columns, table, name, rows[may_lack]).astype(np.uint16) << bit
+    mixed = said * np.uint64(1_000_003) + blank
+    runs = np.flatnonzero(np.append(True, mixed[1:] != mixed[:-1]))
+    distinct, first, places = np.unique(mixed[runs], return_index=True, return_inverse=True)
+    kind, key = places.astype(np.uint16).repeat(np.diff(runs, append=len(mixed))), None
+    if len(distinct) <= FEW_KINDS and (key := (table, part.claim[0] >= 0, distinct.tobytes())) in known:
+        return _Extras(kind, known[key].fields, known[key].unseen)
+    found = _of_kinds(world, part.only(runs[first]), blank[runs[first]], kind)
+    if key and len(known) < FEW_KINDS:
+        known[key] = found
+    return found
+
+
+def _of_kinds(world: World, first: census.Census, blank: NDArray[np.uint16], kind: NDArray[np.uint16]) -> _Extras:
+    """Returns a slice's extras, from one entry of each kind and the bits that say which of its columns are blank."""
+    table, sides = first.table, ((world.claims.columns, first.claim), (world.backup.columns, first.backup))
+    ours, listed = (Attributes(columns, table, rows) for columns, rows in sides)
 
     # Of the values, only `unseen` bears on what the backup fills in. So one example stands for all of its shape.
     present = (np.sign(at) for side in (ours, listed) for at in side.places.values())
-    marks = np.stack([blank[first], ours.numbered("unseen"), *present], axis=1).astype(np.uint16, order="C")
+    marks = np.stack([blank, ours.numbered("unseen"), *present], axis=1).astype(np.uint16, order="C")
     shapes = marks.view(f"V{marks[0].nbytes}").ravel()
     _, examples, shape, counts = np.unique(shapes, return_index=True, return_inverse=True, return_counts=True)
-    taken: dict[str, Numbers] = defaultdict(lambda: np.zeros(len(first), np.int64))
+    taken: dict[str, Numbers] = defaultdict(lambda: np.zeros(len(blank), np.int64))
     unseen: dict[str, list[int]] = {}
     from_backup = []
-    for entry, kinds in zip(first[examples].tolist(), np.split(np.argsort(shape), counts.cumsum()[:-1]), strict=True):
-        fields, names = _filled(world, table, int(part.claim[entry]), int(part.backup[entry]))
+    for entry, kinds in zip(examples.tolist(), np.split(np.argsort(shape), counts.cumsum()[:-1]), strict=True):
+        fields, names = _filled(world, table, int(first.claim[entry]), int(first.backup[entry]))
         for name in set(names) & set(COLUMNS[table]):
             unseen.setdefault(name, []).extend(kinds.tolist())
         for name in (name for name in fields if name not in COLUMNS[table]):
@@ -159,7 +179,7 @@ def _extras(world: World, part: census.Census) -> _Extras:
     values = pa.concat_arrays([ours.values, listed.values])
     by_column = {name: cells.from_texts(values.take(at)) for name, at in taken.items()}
     by_column["from_backup"] = cells.from_rows([from_backup], 1).take(shape)
-    return _Extras(places.astype(np.uint16), by_column, unseen)
+    return _Extras(kind, by_column, unseen)
 
 
 def _with_owners(world: World, part: census.Census, extras: _Extras) -> _Extras:
@@ -208,42 +228,25 @@ def _filled(world: World, table: str, claim: int, backup: int) -> tuple[dict[str
     return readings.filled(table, world.claims.columns.row(table, claim), old)
 
 
-def _own_columns(world: World, part: census.Census, extras: _Extras) -> pa.Array:
-    table, width, listed = part.table, len(COLUMNS[part.table]), world.backup.columns
+def _own_columns(world: World, part: census.Census, extras: _Extras) -> list[cells.Column]:
+    table, names, listed = part.table, COLUMNS[part.table], world.backup.columns
     side, rows = (world.claims.columns, part.claim) if part.claim[0] >= 0 else (listed, part.backup)
-    shown = cells.from_pool(side, side.matrix(table).take(rows, axis=0)[:, :width].ravel())
-    if extras.unseen:
-        wanted = np.stack([np.isin(extras.kind, extras.unseen.get(name, [])) for name in COLUMNS[table]], axis=1)
-        filled = cells.from_pool(listed, listed.matrix(table)[part.backup, :width][wanted])
-        shown = pc.replace_with_mask(shown, wanted.ravel(), filled)
+    codes = side.matrix(table).take(rows, axis=0)
+    shown = [cells.from_pool(side, codes[:, at]) for at in range(len(names))]
+    for name, kinds in extras.unseen.items():
+        at, wanted = names.index(name), np.isin(extras.kind, kinds)
+        filled = cells.from_pool(listed, listed.matrix(table)[part.backup[wanted], at])
+        shown[at] = shown[at].replaced(wanted, filled.spelled())
     if table in BY_VOLUME and (groups := world.claims.names.groups):
-        stored, own = (
-            pa.array([f"{name}\0" for name in names], shown.type) for names in (groups, (g[0] for g in groups.values()))
-        )
-        found = pc.index_in(shown, stored)
-        renamed = pc.and_(found.is_valid(), np.arange(len(shown)) % width == 0)
-        shown = pc.replace_with_mask(shown, renamed, own.take(found.filter(renamed)))
-    if table == "volumes" and world.state.operator.volume_kinds:
-        shown = _with_declared_kinds(world, shown)
+        shown[0] = shown[0].translated(shown[0], {name: group[0] for name, group in groups.items()})
+    if table == "volumes" and (volumes := world.state.operator.volume_kinds):  # `multiattach` is the last column.
+        declared = {volume: readings.declared_multiattach(world, volume) for volume in volumes}
+        shown[-1] = shown[-1].translated(shown[0], {volume: flag for volume, flag in declared.items() if flag})
     if table == "vms" and ("leftover" in extras.fields or (part.label == census.RESERVED).any()):
-        texts, places = side.values(table, width, rows)
-        wanted = np.zeros((len(rows), width), np.bool_)  # As in `readings.show`. The power is the last column.
-        wanted[:, -1] = np.array(list(map(is_leftover, texts)), np.bool_)[places] & (part.label == census.LIVE)
-        wanted[:, -1] |= part.label == census.RESERVED
-        shown = pc.if_else(wanted.ravel(), pa.scalar("stopped\0", shown.type), shown)
-    return cells.fields(shown, width)
-
-
-def _with_declared_kinds(world: World, shown: pa.Array) -> pa.Array:
-    """`shown` has the cells of volumes, row by row. `multiattach` is each one's last."""
-    width = len(COLUMNS["volumes"])
-    declared = ((volume, readings.declared_multiattach(world, volume)) for volume in world.state.operator.volume_kinds)
-    pairs = [(f"{volume}\0", f"{flag}\0") for volume, flag in declared if flag]
-    volumes, flags = (pa.array([pair[side] for pair in pairs], shown.type) for side in (0, 1))
-    found = pc.index_in(shown.take(np.arange(0, len(shown), width)), volumes)
-    wanted = np.zeros(len(shown), np.bool_)
-    wanted[width - 1 :: width] = found.is_valid().to_numpy(zero_copy_only=False)
-    return pc.replace_with_mask(shown, wanted, flags.take(found.drop_null()))
+        texts, places = side.values(table, len(names), rows)  # As in `readings.show`. The power is the last column.
+        is_left = np.array(list(map(is_leftover, texts)), np.bool_)[places] & (part.label == census.LIVE)
+        shown[-1] = shown[-1].replaced(is_left | (part.label == census.RESERVED), cells.cell("stopped"))
+    return shown
 
 
 def _only_named(world: World, found: census.Census) -> list[dict[str, str]]:
@@ -262,6 +265,7 @@ class _Resources:
         self._world, self._grounds = world, Grounds(world)
         self._disputes = _disputes(world)
         self._keepers: dict[int, str] = {}
+        self._known: dict[object, _Extras] = {}
         self._kept = Index.of(np.zeros(0, np.uint64))  # Their keys.
         self._unproven = set(carried_doubts.unproven_sharers(world))
         users = ((vm, claim) for volume, vm in self._unproven for claim in world.claims.find("attachments", (volume,)))
@@ -288,11 +292,11 @@ class _Resources:
         slices, measured, names = self._cut(found, SLICE_ROWS, set(chain(*marks)))
         columns = (*COLUMNS[table], *VERDICT_COLUMNS[:-1], *names)
         top = _text([columns, *(tuple(row.get(name, "") for name in columns) for row in bare)])
-        commas = sum(len(extras.kind) * (len(names) - len(extras.fields)) for extras, _ in measured)
-        jobs = zip(slices, (extras for extras, _ in measured), strict=True)
+        sizes = [size + len(extras.kind) * (len(names) - len(extras.fields)) for extras, size in measured]
+        jobs = zip(slices, (extras for extras, _ in measured), sizes, strict=True)
         return _File(
-            size=len(top) + sum(size for _, size in measured) + commas,
-            pieces=chain([top], map_ahead(lambda job: self._lines(job[0](), job[1], names), jobs, THREADS)),
+            size=len(top) + sum(sizes),
+            pieces=chain([top], map_ahead(lambda job: self._lines(job[0](), *job[1:], names), jobs, THREADS)),
             rows=len(bare) + sum(len(extras.kind) for extras, _ in measured),
         )
 
@@ -329,28 +333,31 @@ class _Resources:
     def _origin(self, part: census.Census) -> Numbers:
         if part.claim[0] < 0:
             return np.full(len(part.claim), len(self._origins) - 1)
-        return np.searchsorted(self._report_numbers, view(self._world.claims.report[part.table])[part.claim])
+        reports = view(self._world.claims.report[part.table])[part.claim]  # They ascend with the rows.
+        firsts = np.flatnonzero(np.append(True, reports[1:] != reports[:-1]))
+        return self._report_numbers.searchsorted(reports[firsts]).repeat(np.diff(firsts, append=len(reports)))
 
     def _measure(self, part: census.Census) -> tuple[_Extras, int]:
         """The size leaves out the columns that only other slices have."""
-        extras = self._with_marks(part, _extras(self._world, part))
+        extras = self._with_marks(part, _extras(self._world, part, self._known))
         if part.table == "volumes":
             extras = _with_owners(self._world, part, extras)
         if part.table == "vms" and self._disputes:
             extras = _with_column(extras, readings.DISPUTED, [self._disputes.get(n, "") for n in part.claim.tolist()])
-        size = cells.size(_own_columns(self._world, part, extras))
-        size += cells.size(self._labels, part.label) + cells.size(self._origins, self._origin(part))
-        return extras, size + sum(cells.size(column, extras.kind) for column in extras.fields.values())
+        return extras, cells.size(self._columns(part, extras, cells.side_by_side(list(extras.fields.values()))))
 
-    def _lines(self, part: census.Census, extras: _Extras, names: dict[str, int]) -> memoryview:
+    def _columns(self, part: census.Census, extras: _Extras, last: pa.Array) -> list[cells.Column]:
+        """`last` has the end of the line for each kind."""
+        verdict = cells.ready(self._labels, part.label), cells.ready(self._origins, self._origin(part))
+        return [*_own_columns(self._world, part, extras), *verdict, cells.ready(last, extras.kind)]
+
+    def _lines(self, part: census.Census, extras: _Extras, size: int, names: dict[str, int]) -> memoryview:
         own = {names[name]: column for name, column in extras.fields.items()}
-        last = cells.among_empty(own, len(names)).take(extras.kind)
-        verdict = self._labels.take(part.label), self._origins.take(self._origin(part))
-        return cells.lines([_own_columns(self._world, part, extras), *verdict, last])
+        return cells.lines(self._columns(part, extras, cells.among_empty(own, len(names))), size)
 
 
 def _text(rows: list[tuple[str, ...]]) -> memoryview:
-    return cells.lines([cells.from_rows(rows, len(rows[0]))])
+    return cells.lines([cells.ready(cells.from_rows(rows, len(rows[0])), np.arange(len(rows)))])
 
 
 def _from_dicts(columns: Iterable[str], rows: list[dict[str, str]]) -> _File:
@@ -432,19 +439,33 @@ def _elsewhere(make: Callable[[], _File]) -> Callable[[], _File]:
     return file
 
 
-def _tables(world: World) -> Iterator[tuple[str, _File]]:
-    """Yields them in the archive's order. Those of a large store are made side by side."""
-    resources, names = _Resources(world), ("hosts", "subnets", *JUDGED, "scopes")
-    makers: dict[str, Callable[[], _File]] = {
-        name: partial(resources.file, name) if name in JUDGED else partial(_small_table, world, name) for name in names
-    }
-    listed = sum(map(len, world.backup.columns.keys.values()))
+def _here(make: Callable[[], _File]) -> Callable[[], _File]:
+    return make
+
+
+def _placing(world: World) -> _Placing:
+    """Returns where files are made. Those of a large store are made side by side."""
+    rows = max(world.claims.rows, sum(map(len, world.backup.columns.keys.values())))
+    return _elsewhere if rows > MANY_ROWS or len(world.topology.subnet_names()) > MANY_SUBNETS else _here
+
+
+def _tables(world: World, place: _Placing) -> Iterator[tuple[str, _File]]:
+    """Yields them in the archive's order."""
+    makers = {name: place(partial(_small_table, world, name)) for name in ("hosts", "subnets")}
+    resources = _Resources(world)
+    traced.find(world)  # Or each process would.
+    makers |= {name: place(partial(resources.file, name)) for name in JUDGED if name != "ips"}
+    makers["scopes"] = place(partial(_small_table, world, "scopes"))
     with ThreadPoolExecutor(1) as beside:
-        if max(world.claims.rows, listed) > MANY_ROWS or len(world.topology.subnet_names()) > MANY_SUBNETS:
-            makers |= {name: _elsewhere(make) for name, make in makers.items() if name != "ips"}
-            makers["ips"] = beside.submit(makers["ips"]).result  # It is too large for a pipe.
-        for name, make in makers.items():
-            yield name, make()
+        addresses = partial(resources.file, "ips")  # They are too many for a pipe.
+        makers["ips"] = beside.submit(addresses).result if place is _elsewhere else addresses
+        for name in ("hosts", "subnets", *JUDGED, "scopes"):
+            yield name, makers[name]()
+
+
+def _unshown(world: World) -> _File:
+    text = msgspec.json.encode(unshown(world))
+    return _File(len(text), [text])
 
 
 def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
@@ -455,8 +476,9 @@ def _recent(records: list[AuditRecord]) -> dict[str, int | str]:
 
 
 def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]]:
-    state, counts = world.state, {}
-    for name, file in _tables(world):
+    state, counts, place = world.state, {}, _placing(world)
+    left_out = place(partial(_unshown, world))
+    for name, file in _tables(world, place):
         counts[name] = file.rows
         yield f"{name}.csv", file
     manifest = {"format": FORMAT, "index": state.index, "generation": state.epoch.generation, "rows": counts}
@@ -470,7 +492,9 @@ def _members(world: World, forecast: bool = False) -> Iterator[tuple[str, _File]
         manifest |= {"forecast": True, "rows": {}} if forecast else {"standby": True}
     manifest |= {"leaps": state.operator.leaps} if state.operator.leaps else {}
     manifest |= {"strangers_generation": heard} if (heard := state.epoch.strangers_generation) else {}
-    manifest["unshown"] = unshown(world)
+    if len(text := b"".join((file := left_out()).pieces)) != file.size:
+        raise RuntimeError("the reports that no table shows are incomplete")
+    manifest["unshown"] = msgspec.Raw(text)
     for name, text in (
         ("epoch.txt", b"%d\n" % state.epoch.generation),
         ("manifest.json", msgspec.json.encode(manifest)),

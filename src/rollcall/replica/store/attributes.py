@@ -22,7 +22,7 @@ class Attributes:
     def __init__(self, columns: Columns, table: str, rows: Numbers) -> None:
         """Row -1 has none."""
         there = np.flatnonzero(rows >= 0)
-        packed = pc.binary_slice(cells.from_pool(columns, columns.matrix(table)[rows[there], -1]), 0, -1)
+        packed = pc.binary_slice(cells.from_pool(columns, columns.matrix(table)[rows[there], -1]).spelled(), 0, -1)
         lists = pc.split_pattern(packed, ATTRIBUTE_SEPARATOR)
         pairs = pc.split_pattern(lists.values, VALUE_SEPARATOR, max_splits=1)
         self.values = pa.concat_arrays([pa.array([b""], packed.type), pairs.values, pa.array([b""], packed.type)])
