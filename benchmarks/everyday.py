@@ -48,7 +48,7 @@ class Fleet(Cloud):
         return None
 
 
-def build(cloud, seals):
+def build(cloud, seals, of_nodes):
     machines, racks, subnets = {}, {}, [row("subnets", "wide", "net-wide", "10.9.0.0/16", "", "")]
     for number, rack in enumerate(RACKS, 1):
         served = row("subnets", f"reg-{rack}", f"net-{rack}", f"10.{number}.0.0/16", rack, f"sw-{rack}")
@@ -58,7 +58,7 @@ def build(cloud, seals):
         own = {f"hv-{rack}-{n}": ("hypervisor", {"changes": []} if n else {}) for n in range(2)}
         links = [row("links", f"sw-{rack}", host) for host in own]
         own[f"sw-{rack}"] = "switch", {"subnets": [served], "links": links, "ips": [LEASE] * (number == 1)}
-        own[f"st-{rack}"] = "storage", {"volumes": volumes, "exports": [EXPORT] * (number == 1), "changes": []}
+        own[f"st-{rack}"] = "storage", {"volumes": volumes, "exports": [EXPORT] * (number == 1)} | of_nodes
         machines, racks = machines | own, racks | dict.fromkeys(own, rack)
     cloud.start(*cloud.replicas)
     cloud.add_agents(machines, racks=racks)
@@ -74,6 +74,13 @@ def reboot_without(cloud, host, table, lost):
     with cloud.editing(host) as tables:
         tables[table] = [cells for cells in tables[table] if cells != lost]
     cloud.start_agent(host)
+
+
+def restart(cloud, host):
+    cloud.kill(host)
+    cloud.start_agent(host)
+    until(lambda: state(cloud, "volume", f"{host}-0") == "live")
+    cloud.cli("epoch", "renew")
 
 
 def fail_one_scan(cloud, host):
@@ -93,6 +100,7 @@ FAULTS = {
     "one scan fails that may have used up changes": (lambda cloud: fail_one_scan(cloud, "hv-r1-1"), ()),
     "a storage node is off": (lambda cloud: cloud.kill("st-r1"), ("st-r1",)),
     "a hypervisor is off too": (lambda cloud: cloud.kill("hv-r2-0"), ("st-r1",)),
+    "the other node's agent restarts too": (lambda cloud: restart(cloud, "st-r2"), ("st-r1",)),
 }
 
 
@@ -127,10 +135,11 @@ def main():
     parser.add_argument("--rate", type=float, default=5, help="provisions a second")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--unsealed", action="store_true", help="leave out the `seal --all`")
+    parser.add_argument("--polled", action="store_true", help="the storage nodes' scripts print no `changes`")
     options, everything = parser.parse_args(), []
     dice, numbers = random.Random(options.seed), {kind: itertools.count() for kind in MIX}
     with tempfile.TemporaryDirectory() as folder, Fleet(Path(folder), gap_s=options.gap) as cloud:
-        build(cloud, not options.unsealed)
+        build(cloud, not options.unsealed, {} if options.polled else {"changes": []})
         print(f"seed {options.seed}")
         for name, (fault, touched) in FAULTS.items():
             everything += (answers := measure(cloud, fault, touched, options, dice, numbers))

@@ -1,24 +1,35 @@
 # A volume that a VM took from a silent hypervisor is given out
 
-**Found by** an independent tester (a model). Open, and 0.6.0 has it too.
+**Found by** an independent tester (a model). Fixed. 0.6.0 has it.
 
-**How it shows.** A hypervisor's agent is silent. A VM is made there with a volume, and begins a cold migration, for which its export is removed. A provision gets that volume. The VM lands, and the volume is attached twice.
+**How it showed.** A hypervisor's agent is silent. A VM is made there with a volume, and begins a cold migration, for which its export is removed. A provision gets that volume. The VM lands, and the volume is attached twice.
 That breaks promise 5.
 
-**Cause.** A volume is exported before it is attached, so a grant asks only about its present exports and the VMs that are known to have had it. Nobody has reported this VM. There are two cases.
+**Cause.** A volume is exported before it is attached, so a grant asked only about its present exports and the VMs that are known to have had it. Nobody has reported this VM.
+The tester showed the first two cases below. The third turned up in asking what the store must know for the second to be the only one left.
 
-| The export | The store has |
+| The export | The store had | The volume now waits |
+| --- | --- | --- |
+| Came and went between two scans of a script that prints no `changes` | Nothing | For every hypervisor to answer after the request |
+| Was seen to come and go | An ended export to a host that has not answered since | For that host |
+| Came and went while the node's agent was down or blind, or was told only to a store that has since been restored | Nothing | For every hypervisor to answer after the node's baseline, or until the node has watched for `gap_s` |
+
+Nodes under `rbd` and `tgt` were not affected, since their volumes wait for every hypervisor.
+
+**Fix.** rules/grants/in_flight.py. In all three cases only a hypervisor with a `gap_s` counts, since from any other a VM goes straight to a host that needs an export first. One that never reported has the fleet's largest.
+An attested or retired one counts until its wait ends, and the node must answer once more after that, since the VM may have only just landed. A host that still passes for reachable must answer too: it may have died a second ago.
+
+| Option | Verdict |
 | --- | --- |
-| Came and went between two scans of a node that lists no `changes`. The tester's had a `poll_s` of 30 | Nothing |
-| Was seen to come and go. This was meant to be the test's control, and failed | An ended export to a host that has not answered since. No rule of a grant looks at that |
+| Treat a node with no `changes` as one that may hide clients | Safe for the first case, but a fleet under libvirt would wait for nothing, an attestation would never help, and attachments would read `unknown` too |
+| Count the node's watch from its baseline | Every reconnection is a baseline, as is the rebuild itself. Beside a dark rack, all volumes would close for 300 s just when they are needed |
+| **Let the baseline say how far back it leaves nothing untold** (`Report.watched_s`) | Chosen. The agent knows its breaks, its script's `journal_s`, and whether it has dropped steps that this store never heard of |
+| End the second case by time as well | Not done. It holds only volumes that really were exported to the silent host |
 
-Nodes under `rbd` and `tgt` are not affected, since their volumes wait for every hypervisor.
+The host attribute `tells_changes` became its opposite, `polled`, which only a script sets. The simulated machines tell every change, and so now get the narrow doubts too, under the simulator's checks.
 
-**What might end it.** Neither has been tried.
+COST
 
-- For the second case, refuse while `verdicts.former_clients` names a host, and for its `gap_s` after it is attested or retired. That would hold only volumes that were exported to the silent host.
-- For the first, treat a node that lists no `changes` as one that may hide clients. Any silent hypervisor would then close all of its volumes.
+**What no rule can see.** A VM that is made and leaves between two scans of a *hypervisor* with no `changes`. The manual says to keep `poll_s` below that.
 
-Once the hypervisor's agent is back, and unsure of what left, [both cases are refused](../narrow-doubts.md).
-
-**Tests.** `test_a_volume_that_a_vm_took_from_a_silent_hypervisor_is_not_given_out` in tests/ledger/test_narrow_doubts.py has both as expected failures. Its control keeps the export.
+**Tests.** tests/ledger/test_narrow_doubts.py has five shapes, each refused, granted a gap after a write-off, and granted at once with no gap. Without the rule the first three of those tests fail for every shape.

@@ -11,6 +11,7 @@ from rollcall.model import blocks
 from rollcall.model.machine import Change, Scan
 from rollcall.model.protocol.agent import Order, Report
 from rollcall.model.signed import Generation, sign
+from rollcall.model.tables import make_row
 from tests.agent.fakes import OPERATOR, TODAY, Machine, guest, unflat
 from tests.agent.test_drivers import play, until
 from tests.agent.world import World
@@ -130,3 +131,18 @@ def test_a_damaged_file_of_them_stops_no_agent(tmp_path):
     path = left_by_a_release(tmp_path)
     path.write_bytes(path.read_bytes()[:-5])
     assert old_departures.read(tmp_path) == []
+
+
+def test_a_baseline_says_how_far_back_it_leaves_no_row_untold():
+    host = {"hosts": [make_row("hosts", {"host": "st1", "kind": "storage"})]}
+    export = {"exports": [make_row("exports", {"volume": "v", "host": "st1", "client": "hv1"})]}
+    inventory = Inventory()
+    inventory.apply(Scan(host, recalls_s=5), 100)
+    inventory.apply(Scan(None, [Change({}, export), Change(export, {})]), 110)
+    assert inventory.watched_s(0, 120) == 25
+    inventory.forget(inventory.version, 200)
+    assert inventory.watched_s(inventory.version, 200) == 105
+    assert inventory.watched_s(0, 200) == 90  # A restored store has missed the export, which the journal has dropped.
+    assert inventory.watched_s(inventory.version, 200) == 90
+    inventory.apply(Scan(None, lost_events=True, recalls_s=50), 210)
+    assert inventory.watched_s(inventory.version, 211) == 1

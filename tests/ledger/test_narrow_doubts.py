@@ -6,7 +6,6 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import census, queue
 from tests.ledger.desk import Desk, host_row, rows, vm
-from tests.open_bugs import bug
 from tests.sim.truth import merged
 
 IP = "10.0.0.5"
@@ -29,13 +28,14 @@ def start(desk, host, kernel):
     desk.send(gateway.Opened(number, hello, "serial"))
 
 
-def cloud(roster=True, tells_changes="true", **of_free):
+def cloud(roster=True, polled="", gap_s=0, watched_s=0, **of_free):
     desk = Desk(merged(PLAIN, rows(hosts=[host_row(*each) for each in RACKS.items()])), roster=roster)
     held = {"hv1": WEB, "sw1": SERVED | BINDING, "st1": merged(volume("used"), volume("free", **of_free), EXPORT)}
     for host, rack in RACKS.items():
         start(desk, host, "first")
-        own = host_row(host, rack) | {"tells_changes": tells_changes * (host == "st1")}
-        desk.report(host, merged(rows(hosts=[own]), held.get(host, {})))
+        own = host_row(host, rack) | {"polled": polled * (host == "st1")}
+        holding = agent.Holding(gap_s * host.startswith("hv"))
+        desk.report(host, merged(rows(hosts=[own]), held.get(host, {})), holding=holding, watched_s=watched_s)
     desk.settle()
     return desk
 
@@ -188,7 +188,7 @@ def paused(desk):
 
 
 @pytest.mark.parametrize(
-    "story", [exported_meanwhile, unwatched_too, paused, {"exports": "open-only"}, {"tells_changes": ""}]
+    "story", [exported_meanwhile, unwatched_too, paused, {"exports": "open-only"}, {"polled": "true"}]
 )
 def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken(story):
     desk = cloud() if callable(story) else cloud(**story)
@@ -199,18 +199,86 @@ def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken
     assert outcome(desk, volume="free", host="hv1") == "volume-unknown"
 
 
-OPEN = "export-between-two-scans"
+GAP_S = 40
+TO_HV2 = rows(exports=[{"volume": "free", "host": "st1", "client": "hv2"}])
 
 
-@pytest.mark.parametrize("export", ["stays", bug("was seen to end", OPEN), bug("fell between two scans", OPEN)])
+def seen_to_end(desk):
+    desk.report("st1", TO_HV2)
+    desk.report("st1", removed=TO_HV2)
+
+
+def node_restarts(desk, watched_s=0):
+    desk.cut("st1")
+    start(desk, "st1", "first")
+    desk.report("st1", watched_s=watched_s)
+
+
+# By what became of the export: the node, and what happens while hv2 is silent.
+UNREPORTED = {
+    "was seen to end": ({}, seen_to_end),
+    "was told as a change": ({}, exported_meanwhile),
+    "fell between two scans": ({"polled": "true"}, lambda desk: None),
+    "came while the node's agent was down": ({}, node_restarts),
+    "came before the node's journal begins": ({}, lambda desk: node_restarts(desk, GAP_S - 15)),
+}
+
+
+def beside_a_silent_hypervisor(node, story, gap_s=GAP_S):
+    desk = cloud(gap_s=gap_s, watched_s=GAP_S, **node)
+    desk.run(1.1)
+    desk.cut("hv2")
+    story(desk)
+    desk.roll_call()
+    desk.restart()
+    return desk
+
+
+@pytest.mark.parametrize("export", UNREPORTED)
 def test_a_volume_that_a_vm_took_from_a_silent_hypervisor_is_not_given_out(export):
     """The VM was born on hv2 after that fell silent, and is on its way to another host."""
-    desk = cloud(tells_changes="")
-    desk.cut("hv2")
-    exported = rows(exports=[{"volume": "free", "host": "st1", "client": "hv2"}])
-    if export != "fell between two scans":
-        desk.report("st1", exported)
-    if export == "was seen to end":
-        desk.report("st1", removed=exported)
-    desk.roll_call()
-    assert outcome(desk, volume="free", host="hv1") in ("volume-unknown", "volume-taken")
+    desk = beside_a_silent_hypervisor(*UNREPORTED[export])
+    found = desk.provision("new", volume="free", host="hv1")
+    assert (found.problem.code, found.problem.evidence) == ("volume-unknown", ["no answer from hv2"])
+
+
+@pytest.mark.parametrize("export", UNREPORTED)
+@pytest.mark.parametrize("word", [requests.Attest(hosts=["hv2"]), requests.Retire(hosts=["hv2"])])
+def test_that_volume_is_given_out_a_gap_after_the_hypervisor_is_written_off(export, word):
+    desk = beside_a_silent_hypervisor(*UNREPORTED[export])
+    desk.decide(word)
+    assert outcome(desk, volume="free", host="hv1") == "volume-unknown"
+    desk.run(GAP_S + 2)
+    assert outcome(desk, volume="free", host="hv1") == "created"
+
+
+@pytest.mark.parametrize("export", UNREPORTED)
+def test_no_vm_takes_a_volume_away_from_a_hypervisor_with_no_gap(export):
+    assert outcome(beside_a_silent_hypervisor(*UNREPORTED[export], gap_s=0), volume="free", host="hv1") == "created"
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        lambda desk: None,
+        lambda desk: node_restarts(desk, GAP_S),
+        lambda desk: (node_restarts(desk), desk.run(GAP_S + 4)),
+        lambda desk: desk.report("st1", passed=rows(exports=[{"volume": "free", "host": "st1", "client": "hv3"}])),
+    ],
+)
+def test_a_silent_hypervisor_holds_up_no_volume_that_was_surely_never_exported_to_it(story):
+    assert outcome(beside_a_silent_hypervisor({}, story), volume="free", host="hv1") == "created"
+
+
+@pytest.mark.parametrize("export", UNREPORTED)
+def test_a_hypervisor_that_is_not_yet_known_to_be_silent_must_answer_first(export):
+    node, story = UNREPORTED[export]
+    desk = cloud(gap_s=GAP_S, watched_s=GAP_S, **node)
+    slow = desk.connections.pop("hv2")
+    story(desk)
+    request = desk.ask("new", volume="free", host="hv1")
+    desk.run(1)
+    assert desk.read("vm", request.vm) != "live"
+    desk.connections["hv2"] = slow
+    desk.run(1)
+    assert desk.read("attachment", request.vm, "free") == "live"

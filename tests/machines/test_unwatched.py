@@ -255,7 +255,10 @@ def test_a_failed_scan_ends_no_earlier_doubt(watched):
 
 @pytest.mark.parametrize(("scripts", "tells"), [(["once"], True), (["bare"], False), (["once", "bare"], False)])
 def test_a_storage_node_says_whether_all_its_sources_tell_changes(machine, scripts, tells):
-    outputs = {"once": '{"changes": []}', "bare": '{"hosts": [{"tells_changes": true}]}'}
+    outputs = {
+        "once": '{"volumes": [{"volume": "a"}], "changes": []}',
+        "bare": '{"volumes": [{"volume": "b"}], "hosts": [{"polled": ""}]}',
+    }
     sources = ({"type": "exec", "command": ["echo", outputs[name]]} for name in scripts)
     (row,) = machine(*sources, kind="storage").scan().whole["hosts"]
-    assert ("tells_changes" in row[-1]) == tells
+    assert ("polled" not in row[-1]) == tells

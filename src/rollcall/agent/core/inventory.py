@@ -7,11 +7,12 @@ find it by its digest and send just what happened since.
 from collections import Counter, deque
 from dataclasses import dataclass, field
 from itertools import compress, groupby, islice
+from math import inf
 
 from rollcall.agent.core.holds import Holds
 from rollcall.agent.core.rows import Identity, Rows, count, digest, identity, weigh
 from rollcall.model import blocks
-from rollcall.model.machine import FREEING, Change, Scan, Why
+from rollcall.model.machine import FREEING, MAX_GAP_S, Change, Scan, Why
 from rollcall.model.made_up import any_made_up
 from rollcall.model.protocol.agent import Departure
 from rollcall.model.tables import Row, Tables
@@ -58,6 +59,8 @@ class Inventory:
         self.made_up = False  # Whether any row so far has had an id that is made up.
         self.holds = Holds()
         self.is_watching = False  # The last scan showed the machine.
+        self._whole_since = -inf  # Every store has been told, or will be, of each row that has left since then.
+        self._dropped_at = -inf  # The time of the last step that the journal has dropped.
         self._loaded = False
         self._steps: deque[_Step] = deque()
         self._journal_rows = 0
@@ -76,6 +79,8 @@ class Inventory:
     def apply(self, scan: Scan, at: float) -> None:
         self.legacy = sorted(scan.legacy)
         self.holds.begin(scan, at, self.is_watching)
+        if scan.lost_events or scan.unwatched or not self.is_watching:
+            self._whole_since = max(self._whole_since, at - (0 if scan.lost_events else scan.recalls_s))
         self.is_watching = self.is_watching if scan.whole is None else any(scan.whole.values())
         if scan.whole is not None or scan.changes:
             self._take(scan, at)
@@ -109,10 +114,17 @@ class Inventory:
         ):
             if self.oldest >= self.holds.first_step:
                 self.holds.doubt(now)
+            self._dropped_at = self._steps[0].at
             self._journal_rows -= self._steps.popleft().size
         self.holds.expire(now)
         if self._prepared_version < self.oldest:
             self.drop_prepared()
+
+    def watched_s(self, heard: int, now: float) -> float:
+        """Returns how far back a baseline leaves no row untold, for a store that has heard of the steps before this."""
+        if heard < self.oldest:
+            self._whole_since = max(self._whole_since, self._dropped_at)
+        return min(now - self._whole_since, MAX_GAP_S)
 
     def locate(self, wanted: bytes, not_before: int) -> int | None:
         """The earliest version with this digest: a later one would hide what came and went in between."""

@@ -158,7 +158,7 @@ class Session:
             self._recalled = True
             return Recall(self.number)
         if news or difference or not self.sequence:
-            return self._report(difference, self._scanned_round, inventory, audit)
+            return self._report(difference, self._scanned_round, inventory, audit, now)
         self.version = inventory.version
         return self._answer(self._scanned_round)
 
@@ -179,7 +179,9 @@ class Session:
             version = inventory.locate(self._base, 0)  # The store may have been rolled back to the same rows.
         return None if version is None else inventory.resume(version, self._heard)
 
-    def _report(self, difference: Difference, round: int, inventory: Inventory, audit: Audit) -> Report | Offer:
+    def _report(
+        self, difference: Difference, round: int, inventory: Inventory, audit: Audit, now: float
+    ) -> Report | Offer:
         self.sequence += 1
         self._answered, self._legacy, self._told_unfit = round, inventory.legacy, self.unfit
         self._holding = inventory.holds.told
@@ -205,6 +207,7 @@ class Session:
             notes=changes_of_notes(self._told_notes, self.notes),
             pending=for_report(self.pending - self._told_pending),
             queue_listed_by=self.queue_listed_by,
+            watched_s=inventory.watched_s(self._heard, now) if self.sequence == 1 else 0,
         )
         self._told_notes, self._told_pending, self._told_listing = self.notes, self.pending, self.queue_listed_by
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""

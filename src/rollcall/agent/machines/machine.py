@@ -21,11 +21,11 @@ from rollcall.model.machine import (
     DAEMONS_FAULT,
     DEFAULT_DNS,
     MACHINE,
+    POLLED,
     REPORT_FORMAT,
     REREADING,
     RESTARTING,
     SCRIPT_HOLDS,
-    TELLS_CHANGES,
     UNHOLDABLE,
     UNWITNESSED,
     ActionFailed,
@@ -38,7 +38,7 @@ from rollcall.model.signed import ON_DAEMONS, Action
 from rollcall.model.tables import ANY_NETWORK, COLUMNS, Row, Tables, make_row
 
 # Attributes of the `hosts` row to which every source may add.
-_LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits")
+_LISTS = ("held", "aliases", "known_as", "unsure", "unfiltered", "omits", POLLED)
 _OF_CREATES = ("migrations", "starts")  # These are true only of the VMs that their own source makes.
 _MAX_CHANGES = 100_000
 _REGISTRAR = COLUMNS["subnets"].index("registrar")
@@ -123,7 +123,7 @@ class Machine:
             self._lost_events or was_paused,
             legacy,
             gap_s=gap_s,
-            recalls_s=gap_s - unseen_s,
+            recalls_s=gap_s - unseen_s if gap_s else min((each.recalls_s for each in readings), default=0),
             unwatched=self._hides_visits(stretch),
             maybe_left=self._maybe_left,
             rests_s=self._rhythm.rests_s,
@@ -304,7 +304,6 @@ class Machine:
         fields[RESTARTING] = " ".join(restarting)
         fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
         fields[MACHINE] = processes.machine()
-        fields[TELLS_CHANGES] = "true" * (described.kind == "storage" and all(each.may_tell_once for each in readings))
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

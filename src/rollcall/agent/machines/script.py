@@ -21,7 +21,7 @@ from rollcall.model import builds, doubts
 from rollcall.model.addresses import GATEWAYS, address_words
 from rollcall.model.errors import BadInput
 from rollcall.model.gateways import GATEWAY_NAME, read_gateways
-from rollcall.model.machine import ActionFailed, Blind, Change, Queued, Why
+from rollcall.model.machine import POLLED, ActionFailed, Blind, Change, Queued, Why
 from rollcall.model.pending import CHANGED
 from rollcall.model.pools import read_kept_back
 from rollcall.model.signed import Action
@@ -140,6 +140,8 @@ class Script(Source):
             reading.say("omits", "cables")
         self._lists_changes |= "changes" in document
         reading.may_tell_once = self._lists_changes
+        if not self._lists_changes and any(map(reading.tables.get, ("volumes", "exports"))):
+            reading.say(POLLED, "true")
         extras = msgspec.json.decode(msgspec.json.encode(document), type=Extras)
         reading.changes = list(map(self._change, extras.changes))
         reading.lost_events, reading.recalls_s, reading.legacy = extras.lost_events, extras.journal_s, extras.legacy

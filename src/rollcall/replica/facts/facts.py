@@ -1,6 +1,6 @@
 """All the facts, wired together."""
 
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 from rollcall.model.protocol.agent import Report
@@ -72,6 +72,8 @@ class Facts:
         self.with_holds = {
             id for id, each in state.fleet.sources.items() if each.holding.holds or each.holding.arrivals
         }
+        # How many sources declare each `gap_s`, other than 0.
+        self.gaps_s = Counter(filter(None, (s.holding.gap_s for s in state.fleet.sources.values() if not s.retired)))
         self.stored_seen: tuple[object, int, int] = None, 0, 0  # How far `stored_volumes` has looked.
         self.answered_at = 0  # The last entry that brought an answer to a roll call.
         self.entry_format = 0  # Of the entry that is being applied.

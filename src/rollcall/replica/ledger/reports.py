@@ -60,7 +60,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         waits.note_end(state)
     if is_baseline:
         gaps.note_baseline(facts, source, hello, report, is_another_machine=is_another_machine)
-        source.record = hello.record
+        source.record, source.watched_s = hello.record, report.watched_s
     source.queue_listed_by = report.queue_listed_by[:32]
     source.heard = source.boot, report.version
     source.sequence, source.digest, source.last_report = report.sequence, report.digest, origin

@@ -20,6 +20,9 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
     """Call once the report's rows are in. A new process may hold again what an earlier one told of long ago."""
     before, source.holding, held = source.holding, told, facts.state.moves.holds
     (facts.with_holds.add if told.holds or told.arrivals else facts.with_holds.discard)(source.id)
+    if told.gap_s != before.gap_s:
+        _count_gap(facts, before.gap_s, -1)
+        _count_gap(facts, told.gap_s, 1)
     if told.is_unsure != before.is_unsure:
         facts.topology.redoubt(source.host)
         source.sure_round = source.round if told.is_unsure and facts.since(Switch.LAPSES_ARE_DATED) else 0
@@ -53,6 +56,13 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
 def drop(facts: Facts, source: Source) -> None:
     """It is retired. A wait takes the place of its holds."""
     take(facts, source, Holding(source.holding.gap_s, source.holding.is_unsure), restarted=True)
+    _count_gap(facts, source.holding.gap_s, -1)
+
+
+def _count_gap(facts: Facts, gap_s: float, change: int) -> None:
+    facts.gaps_s[gap_s] += change
+    if not (gap_s and facts.gaps_s[gap_s]):
+        del facts.gaps_s[gap_s]
 
 
 def _destination(facts: Facts, source: int, hold: Hold) -> int:

@@ -24,7 +24,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts import volume_kinds
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import forgotten, holders, novelty, owners, records, room
+from rollcall.replica.rules.grants import forgotten, holders, in_flight, novelty, owners, records, room
 from rollcall.replica.rules.moves import former_holders
 from rollcall.replica.rules.verdicts import by_path, foreign, identity, left_out, verdicts
 from rollcall.replica.rules.verdicts.unsure import hosts_resting_on, hosts_that_lost, may_have_volume, unproven_serial
@@ -528,6 +528,12 @@ def _other_holder(world: World, job: Job, volume: str, verdict: verdicts.Verdict
             return Obstacle("volume-unknown", message, next_step, silent)
         if not (windows := world.cover.anywhere("hypervisor", table="attachments")).answered(job.asked):
             return Obstacle("volume-unknown", message, "Try again.", (), True, None, max(job.asked, windows.baseline))
+    elif doubt := in_flight.doubt(world, row, job.asked):
+        message = f"A VM that nobody has reported may be migrating with volume {volume}: {doubt.because}"
+        if doubt.silent:
+            next_step = "Choose another volume, restore that host, or attest that it is off (`rollcall attest`)."
+            return Obstacle("volume-unknown", message, next_step, doubt.silent)
+        return Obstacle("volume-unknown", message, "Try again.", (), True, doubt.call, doubt.after)
     return None
 
 

@@ -8,7 +8,7 @@ from urllib.parse import quote
 import numpy as np
 
 from rollcall.model.ids import folder_mark
-from rollcall.model.machine import TELLS_CHANGES
+from rollcall.model.machine import POLLED
 from rollcall.model.made_up import GUESSED
 from rollcall.model.rows import AttachmentRow, ExportRow, IpRow, VolumeRow, may_hide_clients
 from rollcall.model.tables import Key, Row, row_key, unpack_attributes
@@ -129,7 +129,7 @@ def _unexported_since(world: World, volume: VolumeRow, own_client: str) -> float
     if may_hide_clients(volume) or not (node and node.reachable) or doubts:
         return inf
     row = world.state.map.reported_hosts.get(node.id)
-    if not (row and unpack_attributes(row.attributes).get(TELLS_CHANGES)):  # An export may fit between two scans.
+    if not row or unpack_attributes(row.attributes).get(POLLED):  # An export may fit between two scans.
         return inf
     exports = world.claims.find("exports", (volume.volume,))
     if any(not each.ending and each.row.client != own_client for each in exports):
