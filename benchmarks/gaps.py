@@ -41,6 +41,7 @@ class Answer(NamedTuple):
     done: float
     outcome: str
     ip: str
+    key: str
 
 
 def uneven(things):
@@ -56,15 +57,16 @@ async def send(path, kind, per_s, keys, ending):
     answers, pick = [], uneven(keys)
 
     async def one(due):
+        key = pick()
         try:
             if kind == "read":
-                outcome, ip = (await client.read(requests.Ref(kind="vm", id=pick()))).state, ""
+                outcome, ip = (await client.read(requests.Ref(kind="vm", id=key))).state, ""
             else:
-                result = await client.provision(new_vm(pick()))
+                result = await client.provision(new_vm(key))
                 outcome, ip = f"{result.outcome} {result.problem.code if result.problem else ''}".strip(), result.ip
         except RollcallError as error:
             outcome, ip = f"failed: {error.code}", ""
-        answers.append(Answer(kind, due, time.monotonic(), outcome, ip))
+        answers.append(Answer(kind, due, time.monotonic(), outcome, ip, key))
 
     async with AsyncClient.from_file(path) as client, asyncio.TaskGroup() as tasks:
         for due in itertools.takewhile(lambda _: not ending.exists(), itertools.count(time.monotonic(), 1 / per_s)):

@@ -11,22 +11,51 @@
   tasks:
     - ansible.builtin.import_tasks: tasks/site.yml
 
-- name: Install the program, and the replicas
+- name: Install the program
   hosts: rollcall_replicas:rollcall_nightly
   gather_facts: false
   become: true
   any_errors_fatal: true # No replica is stopped unless every machine has the new release ready.
   tasks:
     - when: rollcall.is_wanted
-      block:
-        - ansible.builtin.import_tasks: tasks/program.yml
-        - ansible.builtin.import_tasks: tasks/replicas.yml
+      ansible.builtin.import_tasks: tasks/program.yml
 
 - name: Make the agents' bundle
   hosts: rollcall_agents
   gather_facts: false
   tasks:
     - ansible.builtin.import_tasks: tasks/bundle.yml
+      when: rollcall.is_wanted
+
+# A new agent speaks to the last release's replicas, but not the other way round. The later play takes all that are left.
+- name: Upgrade the agents that run, before their replicas
+  hosts: rollcall_agents
+  gather_facts: false
+  become: true
+  strategy: free
+  ignore_errors: true # A host that failed here would be left out below, and it may be a replica.
+  ignore_unreachable: true
+  tasks:
+    - when:
+        - rollcall.is_wanted
+        - groups.rollcall_replicas | map('extract', hostvars) | selectattr('rollcall_is_outdated', 'true') | list
+      block:
+        - name: Look for an agent
+          ansible.builtin.raw: systemctl is-active --quiet rollcall-agent
+          register: rollcall_running
+          changed_when: false
+          failed_when: false
+
+        - ansible.builtin.import_tasks: tasks/agents.yml
+          when: rollcall_running.rc | default(1) == 0
+
+- name: Install the replicas
+  hosts: rollcall_replicas:rollcall_nightly
+  gather_facts: false
+  become: true
+  any_errors_fatal: true
+  tasks:
+    - ansible.builtin.import_tasks: tasks/replicas.yml
       when: rollcall.is_wanted
 
 - name: Install the agents

@@ -24,3 +24,13 @@
         {{ folder }}/bin/pip install --quiet --no-index --find-links {{ folder }}/wheels {{ folder }}/wheels/*.whl
         {{ folder }}/bin/rollcall --version
         rm -r {{ folder }}/wheels; sync -f {{ folder }}; touch {{ folder }}/whole
+
+- name: Look at which release is in use
+  ansible.builtin.stat: { path: /usr/local/bin/rollcall }
+  register: rollcall_in_use
+
+- name: Note whether that is another
+  ansible.builtin.set_fact:
+    rollcall_is_outdated: >-
+      {{ rollcall_in_use.stat.exists
+      and rollcall_in_use.stat.lnk_target | default('') != '/opt/rollcall-releases/' ~ rollcall_release ~ '/bin/rollcall' }}

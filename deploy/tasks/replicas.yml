@@ -1,11 +1,11 @@
 # Replicas of two releases refuse each other, so all stop before any starts anew.
 - name: Look at what is installed
   ansible.builtin.stat: { path: "{{ item }}" }
-  loop: [/usr/local/bin/rollcall, /var/lib/rollcall/server.toml, /etc/systemd/system/rollcall-server.service]
+  loop: [/var/lib/rollcall/server.toml, /etc/systemd/system/rollcall-server.service]
   register: rollcall_installed
 
 - name: Give a new replica its folder
-  when: inventory_hostname in groups.rollcall_replicas and not rollcall_installed.results[1].stat.exists
+  when: inventory_hostname in groups.rollcall_replicas and not rollcall_installed.results[0].stat.exists
   vars:
     number: "{{ rollcall_replica | default(groups.rollcall_replicas.index(inventory_hostname)) }}"
     folder: "{{ rollcall.site }}/replica-{{ number }}"
@@ -61,10 +61,13 @@
         group: rollcall
         mode: "600"
 
+- name: Write the service
+  when: inventory_hostname in groups.rollcall_replicas
+  ansible.builtin.copy: { src: "{{ playbook_dir }}/rollcall-server.service", dest: /etc/systemd/system/, mode: "644" }
+
+# The outage lasts from here until they have started.
 - name: Stop a replica of another release
-  when:
-    - rollcall_installed.results[2].stat.exists
-    - rollcall_installed.results[0].stat.lnk_target | default('') != '/opt/rollcall-releases/' ~ rollcall_release ~ '/bin/rollcall'
+  when: rollcall_installed.results[1].stat.exists and rollcall_is_outdated
   ansible.builtin.systemd: { name: rollcall-server, state: stopped }
 
 - name: Switch to this release
@@ -75,13 +78,9 @@
     force: true
     follow: false
 
-- when: inventory_hostname in groups.rollcall_replicas
-  block:
-    - name: Write the service
-      ansible.builtin.copy: { src: "{{ playbook_dir }}/rollcall-server.service", dest: /etc/systemd/system/, mode: "644" }
-
-    - name: Start it
-      ansible.builtin.systemd: { name: rollcall-server, state: started, enabled: true, daemon_reload: true }
+- name: Start it
+  when: inventory_hostname in groups.rollcall_replicas
+  ansible.builtin.systemd: { name: rollcall-server, state: started, enabled: true, daemon_reload: true }
 
 - name: Wait for a quorum
   delegate_to: localhost

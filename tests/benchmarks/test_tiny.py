@@ -57,6 +57,7 @@ LONG = {
     "relay": ["LAB relay 8"],
     "repair": ["recovery --hypervisors 4 --seed 1 --no-repair --save TMP/inputs", "repair TMP/inputs"],
     "sources": [f"LAB sources {system} 20" for system in ("northbound", "southbound", "rbd", "exec")],
+    "upgrade": ["upgrade --scale 0.01 --seed 1 --seconds 2 --provisions 5 --reads 50"],
 }
 long = pytest.mark.skipif(not os.environ.get("ROLLCALL_ALL_BENCHMARKS"), reason="`make test-benchmarks` runs it")
 

@@ -1,20 +1,15 @@
 """The build 0a492a1, whose snapshots, entries and links have the same version numbers as this code's."""
 
-import subprocess
-import sys
-from pathlib import Path
 from random import Random
 
+from tests.outsider import releases
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.test_upgrade import padded
 
 
 def build(folder):
     """Its `src` folder, ready to run."""
-    git = ["git", "-C", Path(__file__).parents[2], "archive", "0a492a1", "src", "hatch_build.py", "pyproject.toml"]
-    subprocess.run(["tar", "x", "-C", folder], input=subprocess.check_output(git), check=True)
-    subprocess.run([sys.executable, folder / "hatch_build.py"], check=True)
-    return folder / "src"
+    return releases.build("0.5.0", folder)
 
 
 def compact(cloud, host):

@@ -5,29 +5,20 @@ import contextlib
 import json
 import shutil
 import signal
-import subprocess
-import sys
 import time
-from pathlib import Path
 from random import Random
 
 import pytest
 
+import rollcall
 from rollcall.replica.formats.snapshot import MAGIC
+from tests.outsider import releases
 from tests.outsider.cloud import ORDER, Cloud, Load, slow, until, with_new_fields
 from tests.outsider.estate import row
 from tests.outsider.storm import RACKS, Storm
 from tests.outsider.test_storm import FIRST, judge
 
 pytestmark = slow
-RELEASES = {
-    "0.1.0": "ca76219",
-    "0.2.0": "a77cfeb",
-    "0.3.0": "911c35d",
-    "0.4.0": "a0bdc81",
-    "0.5.0": "0a492a1",
-    "0.6.0": "c22241d1",
-}
 SUBNETS = [row("subnets", "wide", "n1", "10.1.0.0/16", "", ""), row("subnets", "reg", "n2", "10.2.0.0/16", "", "sw")]
 HYPERVISORS = ["a", "b", "c", "d"]
 RANGES = [("wide", "10.1"), ("reg", "10.2")]
@@ -38,15 +29,10 @@ latest = pytest.mark.parametrize("old", ["0.3.0"], indirect=True)
 last_two = pytest.mark.parametrize("old", ["0.3.0", "0.4.0"], indirect=True)
 
 
-@pytest.fixture(params=RELEASES)
+@pytest.fixture(params=releases.COMMITS)
 def old(request, tmp_path_factory):
     """The `src` folder of a release, ready to run."""
-    folder = tmp_path_factory.mktemp("release")
-    git = ["git", "-C", Path(__file__).parents[2], "archive", RELEASES[request.param]]
-    subprocess.run(["tar", "x", "-C", folder], input=subprocess.check_output(git), check=True)
-    if (folder / "hatch_build.py").exists():
-        subprocess.run([sys.executable, folder / "hatch_build.py"], check=True)
-    return folder / "src"
+    return releases.build(request.param, tmp_path_factory.mktemp("release"))
 
 
 def padded(random, prefix, host):
@@ -256,6 +242,30 @@ def test_a_released_agent_is_refused_with_the_upgrade_step(tmp_path, old):
         cloud.add_agents({"a": ("hypervisor", {})}, source=old)
         until(lambda: any("Install one version of Rollcall" in cloud.log(number) for number in cloud.replicas))
         assert not cloud.read(0, "hosts")
+
+
+@pytest.mark.parametrize("old", [releases.LAST], indirect=True)
+def test_agents_go_first_and_serve_the_last_releases_store(tmp_path, old):
+    with Cloud(tmp_path, source=old) as cloud:
+        released_cluster(cloud, old, snapshot=False)
+        with Load(cloud, RANGES) as load:
+            for cells in cloud.hosts:
+                cloud.kill(cells["host"])
+                cloud.start_agent(cells["host"])
+                until(lambda cells=cells: version_of(cloud, cells["host"]) == rollcall.__version__)
+                load.goes_on()
+            for number in cloud.replicas:
+                cloud.kill(number)
+            cloud.start(*cloud.replicas)
+            cloud.ready()
+            load.goes_on()
+        load.judge()
+        assert {host["version"] for host in cloud.read(0, "hosts")} == {rollcall.__version__}
+        assert not cloud.tracebacks() and "wire version" not in "".join(map(cloud.log, cloud.replicas))
+
+
+def version_of(cloud, host):
+    return cloud.read(0, "read", kind="host", id=host)["fields"].get("agent_version")
 
 
 def vm_on(host, number):

@@ -8,13 +8,14 @@ import ssl
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import partial
+from pathlib import Path
 from typing import Any, Literal, Protocol
 
 from rollcall.agent.core.effects import Dial
 from rollcall.common.net import names, tcp, tls
 from rollcall.common.net.link import Link
 from rollcall.common.net.revocations import Revocations
-from rollcall.common.net.versions import AGENTS
+from rollcall.common.net.versions import AGENTS, AGENTS_PROTOCOL, EARLIER_AGENTS
 from rollcall.model.protocol.agent import MAX_REPORT_BYTES, FromAgentLink, Prolonged, Revoking, ToAgent, ToAgentLink
 from rollcall.model.signed import Signed
 
@@ -54,6 +55,13 @@ class Listener(Protocol):
     def on_prolonged(self, connection: "Connection", prolonged: Prolonged) -> None: ...
     def on_part(self, connection: "Connection") -> None: ...
     def on_close(self, connection: "Connection", reason: str, stalled: bool) -> None: ...
+
+
+def tls_context(credentials: Path) -> ssl.SSLContext:
+    """Returns the context for an agent's dials, which asks each gateway for its version."""
+    context = tls.context(credentials, server=False)
+    context.set_alpn_protocols([AGENTS_PROTOCOL])
+    return context
 
 
 class Connection:
@@ -131,6 +139,8 @@ class Connection:
 
     def _on_open(self, address: str, wire: Link[ToAgentLink]) -> None:
         peer = tls.peer(wire.transport)
+        if wire.transport.get_extra_info("ssl_object").selected_alpn_protocol() != AGENTS_PROTOCOL:
+            wire.version = EARLIER_AGENTS
         is_fit = peer.role in _ROLES and peer.serial not in self._listener.revocations.serials
         if wire is not self._wire and (self.peer.role or not is_fit):
             return wire.close()

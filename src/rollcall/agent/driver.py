@@ -17,7 +17,7 @@ import structlog
 from msgspec.structs import replace
 
 from rollcall.agent import old_departures, place
-from rollcall.agent.connection import Connection, Failures, Route
+from rollcall.agent.connection import Connection, Failures, Route, tls_context
 from rollcall.agent.core import lookout
 from rollcall.agent.core.core import REST_S, TICK_S, AgentCore
 from rollcall.agent.core.effects import Act, Dial, Effect, HangUp, Judged, Look, Now, Save, Send, StopDialling
@@ -98,7 +98,7 @@ class Agent:
         self._threads = Threads()
         self._savers = savers or self._threads
         self._probes = self._threads if collector.blocking else None
-        self._context = tls.context(config.credentials, server=False)
+        self._context = tls_context(config.credentials)
         self._trusted = Trusted(config.credentials)
         self.revocations, self._directory = self._trusted.revocations, self._trusted.directory
         self._routes: dict[int, Route] = {}
@@ -190,7 +190,7 @@ class Agent:
             with self._disk:
                 if not self._killed.is_set():
                     prolonging.keep(self._config.credentials, prolonged.certificate, prolonged.issuer)
-            return tls.context(self._config.credentials, server=False)
+            return tls_context(self._config.credentials)
 
         def kept(result: ssl.SSLContext | Exception) -> None:
             self._is_renewing = False

@@ -11,6 +11,7 @@ from typing import Any
 import typer
 from typer.core import TyperCommand, TyperOption
 
+from rollcall import __version__
 from rollcall.cli.common import Exit, exit_code, print_json, print_problem
 from rollcall.common import unwind
 from rollcall.model.errors import BadInput, RollcallError
@@ -103,9 +104,7 @@ _PLACES = {name: (section, place) for section, commands in COMMANDS.items() for 
 
 def _print_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
-
-        typer.echo(f"rollcall {version('rollcall')}")
+        typer.echo(f"rollcall {__version__}")
         raise typer.Exit
 
 

@@ -119,13 +119,13 @@ def hosts(
     if json:
         return print_json(found)
     print_table(
-        ["host", "kind", "rack", "status", "guard", "vms", "free vcpus", "free ram_mb", "detail"],
+        ["host", "kind", "rack", "status", "guard", "vms", "free vcpus", "free ram_mb", "version", "detail"],
         (
             [
                 *(host.host, host.kind, host.rack, host.status),
                 "attested" if host.attested else "fenced" if host.fenced else "",
                 *_load(host),
-                host.detail,
+                *(host.version, host.detail),
             ]
             for host in found
         ),

@@ -20,6 +20,7 @@ REPORT_FORMAT = "2"
 # The processes of neutron's server. Under OVN they change every host's network, with no agent in between.
 SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that run them.
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
+AGENT_VERSION = "agent_version"  # Likewise: its agent's release. 0.6.0 and earlier give none.
 POLLED = "polled"  # Likewise, of a storage node: a script does not list the exports that came and went between scans.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
 DAEMONS_FAULT = "daemons_fault"  # Likewise: why its running daemons could not be held, or started anew afterwards.

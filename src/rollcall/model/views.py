@@ -114,6 +114,7 @@ class HostView(View, kw_only=True):
     vms: int = 0
     free_vcpus: int = 0
     free_ram_mb: int = 0
+    version: str = ""  # Of its agent, by its last report. Empty for 0.6.0 and earlier.
 
 
 class Expiry(View, kw_only=True):

@@ -145,6 +145,9 @@ def test_an_upgrade_stops_every_replica_before_it_starts_one_and_keeps_the_store
     assert max(map(len, seen)) == 1 and len(set.union(*seen)) == 2
     assert (now := site.ask("status"))["store"] == before["store"] and now["backup"] == before["backup"]
     assert site.nodes["hv"].show("rollcall-agent", "MainPID") != agent
+    began_at = "ExecMainStartTimestampMonotonic"
+    replicas_at = min(int(site.nodes[each].show("rollcall-server", began_at)) for each in REPLICAS)
+    assert int(site.nodes["hv"].show("rollcall-agent", began_at)) < replicas_at, "agents go first"
     site.wait_for_the_vm()
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from rollcall import __version__
 from rollcall.agent.machines import processes, programs, settings
 from rollcall.agent.machines.deltas import Deltas, Parts
 from rollcall.agent.machines.hypervisor import image_cache, nova, qemu
@@ -18,6 +19,7 @@ from rollcall.agent.machines.rhythm import DUE_SHARE, Rhythm, Stretch
 from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_disks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import (
+    AGENT_VERSION,
     DAEMONS_FAULT,
     DEFAULT_DNS,
     MACHINE,
@@ -303,7 +305,7 @@ class Machine:
         fields[DAEMONS_FAULT] = self._legacy.foreseen_fault()
         fields[RESTARTING] = " ".join(restarting)
         fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
-        fields[MACHINE] = processes.machine()
+        fields[MACHINE], fields[AGENT_VERSION] = processes.machine(), __version__
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

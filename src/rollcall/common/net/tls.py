@@ -11,6 +11,7 @@ from urllib.parse import quote, unquote
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
+from rollcall.common.net.versions import AGENTS_PROTOCOL
 from rollcall.model.errors import BadInput
 
 if TYPE_CHECKING:
@@ -40,6 +41,7 @@ def context(credentials: Path, *, server: bool) -> ssl.SSLContext:
     tls.verify_mode = ssl.CERT_REQUIRED
     if server:
         tls.num_tickets = 0
+        tls.set_alpn_protocols([AGENTS_PROTOCOL])  # Only agents ask for it.
     else:
         tls.set_ecdh_curve("prime256v1")  # Some systems put P-384 first, which triples the cost of a handshake.
     try:

@@ -53,6 +53,7 @@ _MARKS = frozenset(
         "resizing",
         "default_dns",
         "unopened",
+        "polled",
         "restarting",
         "dhcp_ranges",
         "in_trash",

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator
 from itertools import chain, compress, islice
 from operator import attrgetter, not_
 
+from rollcall.model.machine import AGENT_VERSION
+from rollcall.model.made_up import attribute
 from rollcall.model.signed import Generation, contents
 from rollcall.model.tables import COLUMNS, Row, unpack_attributes
 from rollcall.model.views import HostView, Phase, ReplicaView, Status
@@ -86,6 +88,7 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
         status=host_status(sources),
         fenced=can_be_fenced and is_fenced(sources),
         attested=name in world.state.operator.attested,
+        version=attribute(known.row, AGENT_VERSION) if known.reported else "",
     )
     if view.status == "silent" and world.state.operator.attested.get(name) is False:
         view.attested, view.detail = (
@@ -148,7 +151,7 @@ def hosts_in_slices(world: World) -> Iterator[list[HostView]]:
         return [
             HostView(
                 host=name, kind=p[0], rack=rack, status=status, fenced=fenced,
-                vms=p[1], free_vcpus=p[2], free_ram_mb=p[3],
+                vms=p[1], free_vcpus=p[2], free_ram_mb=p[3], version=attribute(p[4], AGENT_VERSION),
             )
             for name, rack, status, p in islice(columns, HOSTS_PER_SLICE)
             if p and name not in special

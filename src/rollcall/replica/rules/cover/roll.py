@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE
+from rollcall.model.tables import Row
 from rollcall.model.views import HostStatus
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.fleet.host import Host, take_first
@@ -38,7 +39,7 @@ ANSWERING = "hundreds of hosts that are about to answer a roll call"
 _MOST_FRESH = 200  # More are not named: each batch of answers to the first roll call would list them again.
 _FEW = 150  # Hosts. Below this a loop is quicker than numpy's calls.
 
-Plain = tuple[str, int, int, int]  # A host's kind and VMs, and the vcpus and RAM that those leave.
+Plain = tuple[str, int, int, int, Row]  # A host's kind and VMs, the vcpus and RAM that those leave, and its row.
 Lists = tuple[tuple[str, ...], ...]
 _Named = dict[int, tuple[bytes, tuple[str, ...]]]  # By mark: the places that have it, and their names.
 _NO_LISTS: Lists = ((),) * len(LISTED)
@@ -222,10 +223,10 @@ class Roll:
             return None
         vms, vcpus, ram = self._topology.map.usage.get(source.id, (0, 0, 0))
         if host.kind != "hypervisor":
-            return host.kind, vms, 0, 0
+            return host.kind, vms, 0, 0, row
         if blanks.lacking("hosts", row):  # Its room depends on the backup.
             return None
-        return "hypervisor", vms, int(row.vcpus or 0) - vcpus, int(row.ram_mb or 0) - ram
+        return "hypervisor", vms, int(row.vcpus or 0) - vcpus, int(row.ram_mb or 0) - ram, row
 
     def part(self, hosts: Iterable[str]) -> Part:
         """Those that are not expected count for nothing."""
