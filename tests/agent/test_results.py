@@ -122,6 +122,13 @@ def test_daemons_must_show_as_held_or_free(action, works):
     assert carried_out(world, agent, order, (own, after)) == ("done" if works else "uncertain")
 
 
+@each_word
+def test_a_reboot_is_done_only_on_its_actuators_word_and_runs_once(error):
+    world, agent, order = prepared("reboot", error, DB)
+    for _ in range(2):
+        assert carried_out(world, agent, order) == ("uncertain" if error else "done")
+
+
 @pytest.mark.parametrize("action", CHANGED)
 def test_one_in_which_its_agent_dies_is_pending(action):
     world, agent, order = prepared(action)

@@ -40,4 +40,4 @@ def test_a_stop_says_beforehand_if_no_start_could_follow(is_silent):
     if is_silent:
         desk.cut("b")
     title = plans.draft(desk.world, requests.Goal(goal="stop", ref=VM)).title
-    assert title.endswith("cannot be started again while the store waits for b") == is_silent
+    assert ("cannot be started again while the store waits for b." in title) == is_silent

@@ -9,7 +9,7 @@ from rollcall.model.protocol import agent
 from rollcall.model.requests import Goal, Ref
 from rollcall.replica.queries import plans
 from rollcall.replica.queries.queue import queue
-from tests.ledger.desk import host_row, rows, vm
+from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.ledger.test_grounds import ADDRESS, VM, answer, approved, ending, refusal, sent, start
 from tests.ledger.test_second_thoughts import cloud
 from tests.sim.estates import changed
@@ -40,6 +40,18 @@ def carry_out(desk, goal):
         obey(desk, step.host)
     assert ending(desk, file) == "done"
     return [(step.action, step.resource, step.host) for step in file.plan.steps]
+
+
+def test_a_running_vm_is_rebooted_beside_a_silent_hypervisor():
+    desk = Desk(rows(hosts=map(host_row, "abc")))
+    desk.join("a", vm("v", "a"), vm("off", "a", "stopped"), vm("twin", "a"))
+    desk.join("b", vm("twin", "b"))
+    desk.settle()
+    goals = {name: Goal(goal="reboot", ref=Ref(kind="vm", id=name)) for name in ("v", "off", "twin")}
+    assert carry_out(desk, goals["v"]) == [("reboot", "v", "a")] and desk.read("vm", "v") == "live"
+    assert [refusal(desk, goals[name]) for name in ("off", "twin")] == ["not-running", "several-copies"]
+    desk.cut("a")
+    assert refusal(desk, goals["v"]) == "host-unreachable"
 
 
 def conflict(desk):

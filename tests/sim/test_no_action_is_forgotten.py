@@ -106,10 +106,9 @@ CASES = {
 
 
 def test_no_action_is_left_out():
-    """Each scan tells which daemons run, and a host with one that does is given nothing."""
-    assert (
-        CASES.keys() == CHANGED.keys() == {each for kind in get_args(Action) for each in get_args(kind)} - {*ON_DAEMONS}
-    )
+    """Each scan tells which daemons run, and a host with one that does is given nothing. A reboot changes no row."""
+    actions = {each for kind in get_args(Action) for each in get_args(kind)}
+    assert CASES.keys() == CHANGED.keys() == actions - {*ON_DAEMONS, "reboot"}
 
 
 def begun(action, *, has_ended):

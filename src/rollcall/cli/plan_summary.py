@@ -27,7 +27,7 @@ def by_customer(plan: Plan, most: int | None) -> list[str]:
             done.setdefault(project, Counter())[what(step)] += 1
 
     def weight(project: str) -> tuple[int, ...]:
-        kinds = ("delete a running", "delete", ("stop", "start", "link", "detach", "unplug", "unassign"), "")
+        kinds = ("delete a running", "delete", ("stop", "start", "reboot", "link", "detach", "unplug", "unassign"), "")
         return tuple(-sum(n for name, n in done[project].items() if name.startswith(kind)) for kind in kinds)
 
     ranked = sorted(sorted(done), key=weight)

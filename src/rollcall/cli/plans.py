@@ -109,7 +109,7 @@ def choices(
     raise Refused(f"No row of {file} has a letter in `keep` that can be followed.", code="nothing-to-do")
 
 
-def _on_one(goal: Literal["stop", "start", "delete", "link-down", "link-up"], kind: Kind, help: str) -> None:
+def _on_one(goal: Literal["stop", "start", "reboot", "delete", "link-down", "link-up"], kind: Kind, help: str) -> None:
     @app.command(goal, help=help)
     def command(
         id: Annotated[str, typer.Argument(metavar=kind.upper())],
@@ -141,6 +141,7 @@ def _in_bulk(goal: Literal["leftovers", "unhold"], help: str) -> None:
 
 _on_one("stop", "vm", "Stop a VM. It keeps its addresses and volumes.")
 _on_one("start", "vm", "Start a stopped VM, if no other copy runs and nothing else uses its volumes or addresses.")
+_on_one("reboot", "vm", "Reset a running VM in place, as its reset button would. It waits for no other host.")
 _on_one("link-down", "port", "Cut a VM's port off its network. It keeps its addresses.")
 _on_one("link-up", "port", "Connect a port again.")
 _on_one("delete", "vm", "Delete a VM, with its ports, addresses and attachments.")

@@ -88,7 +88,7 @@ def effect(action: Action, rows: Tables) -> Change:
         return Change(
             {"ports": ports}, {"ports": [make_row("ports", row_fields("ports", row) | link) for row in ports]}
         )
-    if action in ON_DAEMONS:
+    if action in (*ON_DAEMONS, "reboot"):
         return Change()
     return Change(removed=rows, why=_CAUSES.get(action, ""))
 

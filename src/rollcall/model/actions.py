@@ -72,13 +72,14 @@ def subject(action: Changing, target: Mapping[str, list[Row]], find: Find) -> Ta
     """All that `action` would change on a host, sorted. Only the identifying columns of `target` are read.
 
     `stop` and `start` change a VM's power, and `link-down` and `link-up` a port's link. Their further rows are what
-    that puts into use or out of it. `hold` and `unhold` touch no row. Every other action removes exactly these rows.
+    that puts into use or out of it. A `reboot` leaves its VM's row as it is, and `hold` and `unhold` touch none.
+    Every other action removes exactly these rows.
     """
     found: Tables = {}
-    if action in ("stop", "start", "delete"):
+    if action in ("stop", "start", "reboot", "delete"):
         for vm, *_ in target.get("vms", ()):
             found["vms"] = list(find("vms", 0, vm))
-            if action != "stop":
+            if action in ("start", "delete"):
                 found["ports"] = list(find("ports", 2, vm))
                 found["ips"] = [row for port in found["ports"] for row in find("ips", 2, port[0])]
                 found["attachments"] = list(find("attachments", 1, vm))

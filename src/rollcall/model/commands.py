@@ -6,7 +6,8 @@ import shlex
 _ID_AT: dict[tuple[str, ...], int] = {
     **{(verb,): 2 for verb in ("explain", "get", "resolve")},
     **{(verb,): 1 for verb in ("seal", "search", "approve", "apply")},
-    **{("plan", verb): 2 for verb in ("stop", "start", "link-down", "link-up", "delete", "detach", "choices")},
+    **{("plan", verb): 2 for verb in ("stop", "start", "reboot", "link-down", "link-up", "delete", "detach")},
+    ("plan", "choices"): 2,
     ("subnet", "add"): 2,
     ("reservation", "cancel"): 2,
 }

@@ -411,14 +411,14 @@ class Goal(Request, frozen=True, kw_only=True):
     resolve: end the conflict on `ref`, keeping `keep` (a VM's or port's host, an address's port, a volume's VM).
     conflicts: end those of the class `like`, keeping the side that the rule `keep` names; only on `hosts`, if given.
     choices: end the conflicts in `choices`. It is refused if any has changed since.
-    stop, start, delete: a VM. link-down, link-up: a port. detach: an attachment. Each only on `hosts`, if given.
+    stop, start, reboot, delete: a VM. link-down, link-up: a port. detach: an attachment. Only on `hosts`, if given.
     hold, unhold: legacy daemons on `hosts`, or wherever that applies.
     leftovers: unbind addresses and unexport volumes that nothing holds; only in the subnet `ref`, if given.
     """
 
     goal: Literal[
         "resolve", "conflicts", "choices", "leftovers", "hold", "unhold",
-        "stop", "start", "link-down", "link-up", "delete", "detach",
+        "stop", "start", "reboot", "link-down", "link-up", "delete", "detach",
     ]  # fmt: skip
     ref: Ref | None = None
     keep: KnownOrEmpty = ""

@@ -29,7 +29,7 @@ Creating = Literal["create", "bind", "export"]
 # These change something live. `unplug` removes a port, `unassign` takes an address off one, and `hold` and `unhold`
 # act on legacy daemons.
 Changing = Literal[
-    "stop", "start", "link-down", "link-up", "hold", "unhold",
+    "stop", "start", "reboot", "link-down", "link-up", "hold", "unhold",
     "delete", "detach", "unplug", "unassign", "unbind", "unexport",
 ]  # fmt: skip
 # Only a hand-back does this: it kills the held daemons, for their supervisor to start anew.

@@ -119,6 +119,18 @@ def test_a_link_or_a_start_whose_saved_half_fails_is_half_done(hv1):
     assert virsh(hv1, "domif-getlink", A.name, A.mac).split()[1] == "down"
 
 
+def test_a_reboot_resets_a_running_guest_in_its_own_qemu(hv1):
+    boot(hv1, A)
+    before = virsh(hv1, "domid", A.name)
+    with watch(hv1) as machine, ThreadPoolExecutor(1) as pool:
+        event = pool.submit(virsh, hv1, "event", A.name, "reboot", "--timeout", "60")
+        wait_for("the reset", lambda: machine.change("reboot", vms=[(A.vm,)]) or event.done())
+        assert "events received: 1" in event.result() and virsh(hv1, "domid", A.name) == before
+        virsh(hv1, "suspend", A.name)
+        with pytest.raises(ActionFailed, match="does not run"):
+            machine.change("reboot", vms=[(A.vm,)])
+
+
 def again(order, how):
     return order | {"vms": [make_row("vms", row_fields("vms", order["vms"][0]) | {AGAIN: how})]}
 

@@ -92,6 +92,8 @@ class Attempt:
         action = self.order.action
         if action in ON_DAEMONS:
             return self.certain and not (self.legacy if action == "hold" else action == "unhold" and rows.says("held"))
+        if action == "reboot":  # No row shows it, so only the actuator can tell.
+            return self.certain and not self.is_queued
         if action == "export" and _hides_its_clients(self.rows["exports"][0], rows) and self.certain:
             return True
         return all(shows_result(action, table, self._states(table, row, rows)) for table, row in self._given())
@@ -106,7 +108,7 @@ class Attempt:
 
     def _is_untouched(self, rows: Rows) -> bool:
         if not is_creating(self.order):
-            return bool(self.rows) and all(rows.has(*each) for each in self._given())
+            return bool(self.rows) and self.order.action != "reboot" and all(rows.has(*each) for each in self._given())
         return self.left is None and not any(rows.has_identity(identity(*each)) for each in self._given())
 
 

@@ -47,7 +47,7 @@ _REGISTRAR = COLUMNS["subnets"].index("registrar")
 LONGEST_COUNTED_POLL_S = 3.0  # An operator who sets a longer `poll_s` adds the rest to the age of answers.
 # What a plan may ask of each kind of machine. Its row names those that no source can do, so that none is offered.
 _PLANNED = {
-    "hypervisor": ("delete", "detach", "link-down", "link-up", "start", "stop", "unassign", "unplug"),
+    "hypervisor": ("delete", "detach", "link-down", "link-up", "reboot", "start", "stop", "unassign", "unplug"),
     "switch": ("unassign", "unbind", "unplug"),
     "storage": ("unexport",),
 }

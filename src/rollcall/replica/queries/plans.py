@@ -27,6 +27,7 @@ _KINDS = {"resolve": tuple(readings.TABLE), "detach": ("attachment",), "link-dow
 _THE_REST = f" (the first {MAX_STEPS:,} steps: apply it, and draft again for the rest)"
 FULL = "the plan is full: apply it, and draft again"
 CONTRARY = "the side to keep of one conflict is the side to go of another"
+_IN_PLACE = "To restart it, use `rollcall plan reboot`"
 _ONE_HOST = "Name one with --host."
 _LEFT_OUT = {
     "no-holder": "no host has the side to keep",
@@ -64,6 +65,8 @@ def _of_one(world: World, goal: Goal) -> Plan:
     sides = _sides(rows, table, key, goal.keep) if goal.goal == "resolve" else {}
     if goal.goal == "start":
         return _plan(world, title, _start(world, steps, key, claims, title))
+    if goal.goal == "reboot":
+        return _plan(world, title, _reboot(world, steps, key, claims, title))
     moves: list[Move]
     if sides and goal.reversible:
         moves = steps.reversible(table, sides, goal.keep)
@@ -90,7 +93,7 @@ def _cannot_be_undone(world: World, steps: list[Step]) -> str:
     if not (silent := windows.missing + windows.attested):
         return ""
     others = f" and {len(silent) - 1:,} more" * (len(silent) > 1)
-    return f". Take care: it cannot be started again while the store waits for {silent[0]}{others}"
+    return f". Take care: it cannot be started again while the store waits for {silent[0]}{others}. {_IN_PLACE}"
 
 
 def _refuse_strangers(world: World, goal: Goal, table: str, key: Key) -> None:
@@ -128,6 +131,19 @@ def _start(world: World, steps: Steps, key: Key, copies: list[Claim], title: str
         message = f"Nothing shows that VM {key[0]} or its volumes are not in use elsewhere. That needs: {silent[0]}."
         raise Refused(message, code="state-unknown", next_step="See what `rollcall queue` says of that.")
     return [step]
+
+
+def _reboot(world: World, steps: Steps, key: Key, copies: list[Claim], title: str) -> list[Step]:
+    """It puts nothing into use that is not in use already, so it needs no other host's word."""
+    running = [copy for copy in copies if copy.row.power == "running"]
+    if running[1:]:
+        hosts = [copy.source.host for copy in running[:_MAX_NAMED]]
+        raise Refused("It has several running copies.", code="several-copies", evidence=hosts, next_step=_ONE_HOST)
+    if not running:
+        _refuse_unknown(verdicts.judge(world, "vms", key), title)
+        next_step = "`rollcall plan start` starts one that is stopped."
+        raise Refused(f"VM {key[0]} does not run.", code="not-running", next_step=next_step)
+    return [steps.step("reboot", running[0])]
 
 
 def _refuse_unknown(verdict: verdicts.Verdict, title: str) -> None:

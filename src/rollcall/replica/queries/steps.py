@@ -22,12 +22,15 @@ from rollcall.replica.rules.verdicts import unsure, verdicts
 
 Move = tuple[Changing, Claim]
 _BY_HAND = {"unassign": "Change the address in the guest or in its network service, or plan to delete one of the VMs."}
-_BY_HAND |= dict.fromkeys(("start", *ON_LINKS), "Do it by hand, or add it to the `actions` of that host's script.")
+_BY_HAND |= dict.fromkeys(
+    ("start", "reboot", *ON_LINKS), "Do it by hand, or add it to the `actions` of that host's script."
+)
 _REMOVAL: dict[str, Changing] = {"vms": "delete", "ports": "unplug", "volumes": "detach", "attachments": "detach"}
 # By action: the table of its claim, the column that names the resource, and what it does to that row.
 _ACTIONS = {
     "stop": ("vms", 0, "stop VM {0} ({2})"),
     "start": ("vms", 0, "start VM {0} ({2})"),
+    "reboot": ("vms", 0, "reboot VM {0} ({2}) by a reset, which loses what it has not saved,"),
     "link-down": ("ports", 0, "take down the link of port {0} of VM {2}"),
     "link-up": ("ports", 0, "bring up the link of port {0} of VM {2}"),
     "delete": ("vms", 0, "delete the {6} VM {0} ({2}), with its ports,"),

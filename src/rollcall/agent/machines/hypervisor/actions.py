@@ -27,7 +27,17 @@ from rollcall.model.machine import AGAIN, ActionFailed
 from rollcall.model.signed import Action
 from rollcall.model.tables import ANY_NETWORK, MAX_FIELD_BYTES, NO_NETWORK, Tables, make_row, row_fields, spread
 
-ACTIONS: tuple[Action, ...] = ("create", "stop", "start", "link-down", "link-up", "delete", "detach", "unplug")
+ACTIONS: tuple[Action, ...] = (
+    "create",
+    "stop",
+    "start",
+    "reboot",
+    "link-down",
+    "link-up",
+    "delete",
+    "detach",
+    "unplug",
+)
 _NEUTRON = "neutron-openvswitch-agent"
 _CALL_WITHIN_S = 3600  # Long, since killing the caller would not recall the call.
 _PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {calls.__name__} import main; main()"

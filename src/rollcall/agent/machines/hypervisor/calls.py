@@ -115,9 +115,9 @@ def _carry_out(call: Call) -> None:
         elif action in ON_LINKS:
             for port in fields_of(rows, "ports"):
                 _set_link(_existing(connection, port["vm"]), port, down=action == "link-down")
-        elif action == "start":
+        elif action in ("start", "reboot"):
             for vm, *_ in rows.get("vms", ()):
-                _start(_existing(connection, vm))
+                (_start if action == "start" else _reboot)(_existing(connection, vm))
         else:
             end = partial(_stop, call.shutdown_s) if action == "stop" else partial(_delete, Path(call.state))
             for vm, *_ in rows.get("vms", ()):
@@ -198,6 +198,16 @@ def _start(handle: libvirt.virDomain) -> None:
         if fromstring(handle.XMLDesc()).find(f"metadata/{{{_AUTOSTART_NAMESPACE}}}*") is not None:
             handle.setAutostart(True)
             _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, None)
+
+
+def _reboot(handle: libvirt.virDomain) -> None:
+    """Resets the guest. Its QEMU stays, with its disks and cards, so this works on a guest that hangs."""
+    with preparing():
+        if handle.state()[0] != libvirt.VIR_DOMAIN_RUNNING:
+            raise ActionFailed("the VM does not run")
+        if fromstring(handle.XMLDesc()).findtext("on_reboot", "restart") != "restart":
+            raise ActionFailed("its domain's `on_reboot` is not `restart`, so a reset could stop it")
+    handle.reset()
 
 
 def _set_link(handle: libvirt.virDomain, port: Fields, *, down: bool) -> None:
