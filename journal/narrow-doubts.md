@@ -48,7 +48,10 @@ So a row is given up only if its use was seen to end. Otherwise all the lost row
 ## A host that is off
 
 Only a person can say that nothing else will give out addresses, so this still takes one `seal --all`, and the runbook now asks for it in time. Not built: an item in the queue, which would stand for ever where
-nobody wants a seal; a seal that waits for a subnet's next whole roll call; and not awaiting nodes whose sources cannot report addresses.
+nobody wants a seal; and a seal that waits for a subnet's next whole roll call.
+
+A storage node is the exception. If its sources are all `rbd` or `tgt`, its answer could name no address, so a grant no longer waits for it once it has been covered in this generation.
+That does not hold if it has any old daemon but cinder's, which a reboot might set free to hand out addresses. Reads wait for it as before.
 
 ## Measured
 

@@ -282,3 +282,20 @@ def test_a_hypervisor_that_is_not_yet_known_to_be_silent_must_answer_first(expor
     desk.connections["hv2"] = slow
     desk.run(1)
     assert desk.read("attachment", request.vm, "free") == "live"
+
+
+@pytest.mark.parametrize(
+    ("only_stores", "is_covered", "answer"),
+    [("true", True, "created"), ("", True, "subnet-blocked"), ("true", False, "subnet-blocked")],
+)
+def test_a_silent_node_that_can_report_no_address_closes_no_subnet(only_stores, is_covered, answer):
+    desk = Desk(merged(PLAIN, rows(hosts=[host_row("hv1"), host_row("st1")])))
+    desk.join("hv1")
+    desk.connect("st1")
+    desk.report("st1", rows(hosts=[host_row("st1") | {"only_stores": only_stores}]))
+    if not is_covered:
+        desk.cut("st1")
+    desk.settle()
+    if is_covered:
+        desk.cut("st1")
+    assert outcome(desk, subnet="plain") == answer

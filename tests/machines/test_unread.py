@@ -184,3 +184,12 @@ def test_two_routers_may_both_permit_an_address_that_the_backup_calls_shared(por
     desk.join("hv1", seen)
     desk.settle()
     assert desk.read("ip", floating["ip"], SUBNET) == "live"
+
+
+@pytest.mark.parametrize("has_a_script", [False, True])
+def test_only_a_node_whose_sources_can_report_no_address_says_so(machine, monkeypatch, has_a_script):
+    monkeypatch.setattr(Targets, "_sizes", lambda _: {})
+    monkeypatch.setattr(Targets, "_targets", lambda _: [])
+    script = {"type": "exec", "command": ["echo", '{"hosts": [{"only_stores": true}]}']}
+    (row,) = machine({"type": "tgt"}, *[script] * has_a_script, kind="storage").scan().whole["hosts"]
+    assert ("only_stores" in row[-1]) != has_a_script

@@ -22,6 +22,7 @@ SERVER_ROLE = "neutron-server"  # Among the `roles` of the backup's hosts that r
 SCRIPT_HOLDS = "script_holds"  # In the row of a host whose script can hold and release daemons.
 AGENT_VERSION = "agent_version"  # Likewise: its agent's release. 0.6.0 and earlier give none.
 POLLED = "polled"  # Likewise, of a storage node: a script does not list the exports that came and went between scans.
+ONLY_STORES = "only_stores"  # Likewise: none of its sources can report an address, and it has no daemon but cinder's.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
 DAEMONS_FAULT = "daemons_fault"  # Likewise: why its running daemons could not be held, or started anew afterwards.
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.

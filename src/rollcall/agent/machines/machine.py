@@ -23,6 +23,7 @@ from rollcall.model.machine import (
     DAEMONS_FAULT,
     DEFAULT_DNS,
     MACHINE,
+    ONLY_STORES,
     POLLED,
     REPORT_FORMAT,
     REREADING,
@@ -306,6 +307,8 @@ class Machine:
         fields[RESTARTING] = " ".join(restarting)
         fields[REREADING] = str(sum(reading.rereading for reading in readings) or "")
         fields[MACHINE], fields[AGENT_VERSION] = processes.machine(), __version__
+        only_stores = described.kind == "storage" and all(isinstance(s, settings.Storage) for s in described.sources)
+        fields[ONLY_STORES] = "true" * (only_stores and {*active, *held, *restarting} <= {"cinder-volume"})
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

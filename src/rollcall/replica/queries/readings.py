@@ -54,6 +54,7 @@ _MARKS = frozenset(
         "default_dns",
         "unopened",
         "polled",
+        "only_stores",
         "restarting",
         "dhcp_ranges",
         "in_trash",

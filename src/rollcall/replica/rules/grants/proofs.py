@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from rollcall.model.commands import command
+from rollcall.model.machine import ONLY_STORES
 from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE, MAX_NOTES
 from rollcall.model.request_ids import has_derived_vm
@@ -282,9 +283,18 @@ def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     return "sealed"
 
 
+def _only_stores(world: World, host: str) -> bool:
+    """Returns whether it has said in this generation that it could neither report an address nor hand one out."""
+    topology = world.topology
+    if not (source := topology.agent(host)) or not source.counted or host in topology.unsure:
+        return False
+    row = world.state.map.reported_hosts.get(source.id)
+    return bool(row and ONLY_STORES in row.attributes and attribute(row, ONLY_STORES))
+
+
 def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
     state, name, reach = world.state, subnet.name, world.cover.reach(subnet)
-    if reach.missing:
+    if not all(_only_stores(world, host) for host in reach.missing):
         suspended = (world.has_unbound(name) and name not in state.evidence.untrusted_registrars) or (
             world.claimants.stray(subnet) is not None and name not in state.evidence.untrusted_reaches
         )
