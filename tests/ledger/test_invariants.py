@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from rollcall.model import views
 from rollcall.model.signed import Signed
 from rollcall.replica.facts import check
-from rollcall.replica.facts.gaps import Suspension
 from rollcall.replica.facts.handback import Batch, Release
+from rollcall.replica.facts.history.state import Suspension
 from rollcall.replica.facts.plans import Run
 from rollcall.replica.facts.requests.state import Phase
 from tests.ledger.desk import Desk, host_row, rows

@@ -16,8 +16,9 @@ from rollcall.replica.decide import history as ledger_history
 from rollcall.replica.decide.operator import release
 from rollcall.replica.decide.plans import last_calls
 from rollcall.replica.decide.provision import jobs
-from rollcall.replica.facts import eras, majority, operator, suspension
+from rollcall.replica.facts import operator
 from rollcall.replica.facts.fleet import ranges, sessions
+from rollcall.replica.facts.history import eras, majority, suspension
 from rollcall.replica.facts.moves import holds as held
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, terms

@@ -13,7 +13,7 @@ from rollcall.replica.facts.entries import Entry
 from rollcall.replica.facts.fleet.described import Described
 from rollcall.replica.facts.fleet.state import Connection, Source
 from rollcall.replica.facts.fleet.topology import Topology
-from rollcall.replica.facts.majority import Tally
+from rollcall.replica.facts.history.majority import Tally
 from rollcall.replica.facts.requests.reserved import Reserved
 from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.macs import Macs

@@ -11,8 +11,8 @@ from rollcall.replica.facts.backup.state import BackupState
 from rollcall.replica.facts.deeds import Deed, Deeds
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.fleet.state import Fleet, Map
-from rollcall.replica.facts.gaps import Gaps
 from rollcall.replica.facts.handback import HandBack
+from rollcall.replica.facts.history.state import Gaps
 from rollcall.replica.facts.moves.state import Moves
 from rollcall.replica.facts.operator import Operator
 from rollcall.replica.facts.plans import Plans

@@ -9,10 +9,10 @@ from typing import BinaryIO, Literal
 from rollcall.model.protocol import log
 from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.facts import Effects
+from rollcall.replica.facts.history import losses
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
-from rollcall.replica.ledger import gaps
 from rollcall.replica.rules.world import World
 
 FORMAT_OF_0_5 = 3
@@ -46,7 +46,7 @@ class Replay:
         if self.entry_format == FORMAT_OF_0_5:
             _doubt_begun_creates(self._world.state)
         self._catch_up()
-        gaps.note_upgrade(self._world.state, self.entry_format)
+        losses.note_upgrade(self._world.state, self.entry_format)
         snapshot.write(self._world, file := BytesIO())
         return file.getvalue()
 

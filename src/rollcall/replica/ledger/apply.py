@@ -6,15 +6,16 @@ from rollcall.model.protocol import gateway, leases, log, notes
 from rollcall.model.protocol.agent import Proof, Report
 from rollcall.model.signed import is_agent_revoked
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import clock, entries, eras, suspension
+from rollcall.replica.facts import clock, entries
 from rollcall.replica.facts.backup import stored_volumes
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions, versions
+from rollcall.replica.facts.history import eras, losses, suspension
 from rollcall.replica.facts.moves import waits
 from rollcall.replica.facts.requests import outcomes, reservations
 from rollcall.replica.facts.rows import renaming
 from rollcall.replica.facts.switches import Switch
-from rollcall.replica.ledger import backup, decisions, gaps, prefetch, reports, restored, rulings, standby, trimming
+from rollcall.replica.ledger import backup, decisions, prefetch, reports, restored, rulings, standby, trimming
 
 
 def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Trimmed], None] | None = None) -> None:
@@ -76,7 +77,7 @@ def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:
             sessions.call(facts, entry.hosts)
             state.fleet.seal_call = state.index if entry.for_seal else state.fleet.seal_call
         case entries.Waited() if entry.cold == state.gaps.cold:
-            state.gaps.unvouched.clear()
+            state.gaps.wait_no_longer()
         case entries.BackupPart():
             backup.add(facts, entry)
         case entries.Begin() | entries.Decide():
@@ -121,7 +122,7 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
         if item.connection not in connections:
             sessions.open_connection(facts, name, item)
             if not is_agent_revoked(item.hello.host, item.serial, state.epoch.revoked):
-                gaps.note_hello(facts, item.hello)
+                losses.note_hello(facts, item.hello)
     elif isinstance(item, gateway.Answered):
         answering = [
             state.fleet.sources[each.source] for each in map(connections.get, item.connections) if each and each.source

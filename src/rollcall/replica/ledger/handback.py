@@ -5,13 +5,14 @@ from rollcall.model.machine import SCRIPT_HOLDS, UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
 from rollcall.model.signed import ON_DAEMONS, Permit, contents
-from rollcall.replica.facts import clock, effects, eras
+from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Source, Task
 from rollcall.replica.facts.handback import Batch, HandBack, Proposal, Release, Starts
+from rollcall.replica.facts.history import eras, losses
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger import gaps, resources
+from rollcall.replica.ledger import resources
 
 
 def record(facts: Facts, effect: effects.OfHandBacks) -> None:
@@ -43,12 +44,12 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
 def _give_up_the_generation(facts: Facts) -> None:
     """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
     state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
-    gaps.end_incident(facts)
+    losses.end_incident(facts)
     epoch.last_generation = epoch.generation
     epoch.signed, epoch.generation, epoch.has_settled = None, 0, False
     operator.sealed = {}
     state.evidence.untrusted_registrars, state.evidence.untrusted_reaches = {}, {}
-    state.evidence.proved, state.evidence.given_up, state.gaps.suspension = 0, state.index, None
+    state.evidence.proved, state.evidence.given_up = 0, state.index
     for source in state.fleet.sources.values():
         source.windows, source.counted = [], False
         if not source.retired:

@@ -5,10 +5,11 @@ import numpy as np
 from rollcall.model.rows import HostRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.columns.column import view
-from rollcall.replica.facts import effects, suspension, witnesses
+from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.history import suspension, witnesses
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import second_hand

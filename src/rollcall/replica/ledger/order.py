@@ -4,8 +4,9 @@ from rollcall.model.signed import Signed, is_agent_revoked
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import allowance, sessions
+from rollcall.replica.facts.history import losses
 from rollcall.replica.facts.switches import Switch
-from rollcall.replica.ledger import gaps, standby
+from rollcall.replica.ledger import standby
 
 
 def record(facts: Facts, effect: effects.OfTheOrder) -> None:
@@ -55,7 +56,7 @@ def _ask_the_blind(facts: Facts) -> None:
 
 def _advance(facts: Facts, effect: effects.Advanced) -> None:
     state, epoch = facts.state, facts.state.epoch
-    gaps.note_advance(facts, effect.generation)
+    losses.note_advance(facts, effect.generation)
     standby.end(facts)
     epoch.ordered, epoch.signed, epoch.has_settled = True, effect.signed, False
     epoch.generation, epoch.highest_generation = effect.generation, max(epoch.highest_generation, effect.generation)

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from rollcall.model.machine import UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.signed import Signed
-from rollcall.replica.facts import effects, entries, majority
+from rollcall.replica.facts import effects, entries
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.facts.fleet.state import Connection
+from rollcall.replica.facts.history import majority
 from rollcall.replica.ledger import order
 
 

@@ -5,17 +5,17 @@ from msgspec.structs import replace
 from rollcall.model.places import Place
 from rollcall.model.protocol.agent import Report
 from rollcall.model.views import AuditRecord
-from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import allowance, displaced, pending, sessions
 from rollcall.replica.facts.fleet.state import Connection, SavedReport, Source
+from rollcall.replica.facts.history import losses, majority
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import dropped, renaming
 from rollcall.replica.facts.rows.changes import change_rows
 from rollcall.replica.facts.rows.state import Provenance
 from rollcall.replica.facts.switches import Switch
-from rollcall.replica.ledger import gaps, tasks
+from rollcall.replica.ledger import tasks
 
 
 def save(facts: Facts, connection: Connection, source: Source, report: Report) -> None:
@@ -59,7 +59,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         source.windows = []
         waits.note_end(state)
     if is_baseline:
-        gaps.note_baseline(facts, source, hello, report, is_another_machine=is_another_machine)
+        losses.note_baseline(facts, source, hello, report, is_another_machine=is_another_machine)
         source.record, source.watched_s = hello.record, report.watched_s
     source.queue_listed_by = report.queue_listed_by[:32]
     source.heard = source.boot, report.version
@@ -68,9 +68,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
     majority.note_report(facts.tally, source)
     if report.sequence == 1:
         source.baseline = state.fleet.round_wanted = state.index
-        state.gaps.unvouched.discard(source.id)
-        suspension.note_baseline(facts, source)
-        witnesses.note_baseline(facts, source)
+        losses.note_acceptance(facts, source)
     if report.round:
         sessions.answer(facts, (source,), report.round)
     if firsts:

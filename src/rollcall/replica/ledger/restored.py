@@ -3,8 +3,9 @@
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.facts import Facts
-from rollcall.replica.facts.gaps import BY_AN_OPERATOR
-from rollcall.replica.ledger import gaps, order
+from rollcall.replica.facts.history import losses
+from rollcall.replica.facts.history.state import BY_AN_OPERATOR
+from rollcall.replica.ledger import order
 
 
 def carry_over(facts: Facts, entry: entries.Restored) -> None:
@@ -14,8 +15,8 @@ def carry_over(facts: Facts, entry: entries.Restored) -> None:
     epoch.hear_of(entry.highest_generation)
     if state.index == entry.snapshot + 1:
         if epoch.signed:
-            state.gaps.rolled_back = BY_AN_OPERATOR
+            state.gaps.note_later_history(BY_AN_OPERATOR)
         else:
-            gaps.note_loss(facts)
+            losses.note_loss(facts)
         what = f"Restored the snapshot of log position {entry.snapshot}"
         facts.audit(AuditRecord(index=state.index, at=state.at, kind="decision", who=entry.who, what=what))

@@ -8,10 +8,10 @@ from rollcall.model.protocol.agent import Blinded, Declined, Position
 from rollcall.model.protocol.gateway import EVERY_CONNECTION, Opened, Renew, Standing
 from rollcall.model.protocol.leases import RUN_OUT_S, UNNAMED, Holders
 from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION, is_agent_revoked
-from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
+from rollcall.replica.facts.history import suspension, witnesses
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
@@ -233,7 +233,7 @@ def _begin_session(state: State, source: Source, connection: Connection) -> None
     source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
     source.lapse = None
     if not source.record and _has_kept_its_credentials(source, connection):
-        state.gaps.recovered[source.id] = source.session
+        state.gaps.note_kept_credentials(source.id, source.session)
 
 
 def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
@@ -306,7 +306,7 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
         if not message.unproven and _knows_better(facts, source, message):
             if not state.gaps.rolled_back:
                 state.raise_barrier()
-            state.gaps.rolled_back = source.host
+            state.gaps.note_later_history(source.host)
     else:
         return
     source.session = source.sequence = source.baseline = 0

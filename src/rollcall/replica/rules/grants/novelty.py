@@ -1,4 +1,4 @@
-"""Whether this store can know that a VM's id is new, although its history may lack a part. See `facts.witnesses`.
+"""Whether this store can know that a VM's id is new, although its history may lack a part. See `history.witnesses`.
 
 | The id | Is new |
 | --- | --- |
@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from rollcall.model.request_ids import has_derived_vm
 from rollcall.model.requests import Provision
-from rollcall.replica.facts import majority, witnesses
+from rollcall.replica.facts.history import majority, witnesses
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.world import World
 
@@ -73,7 +73,7 @@ def unwitnessed(world: World, request: Provision, host: str) -> int:
 
 
 def untold_return(world: World, host: str) -> int:
-    """When the operator's word on this host was undone, if no witness has synced that. See `facts.suspension`."""
+    """When the operator's word on this host was undone, if no witness has synced that. See `history.suspension`."""
     since = world.state.gaps.returned.get(host, 0)
     return since if since and not witnesses.has_synced(world, since) else 0
 

@@ -14,10 +14,10 @@ from rollcall.model.requests import Provision
 from rollcall.model.rows import IpRow, SubnetRow, may_hide_clients
 from rollcall.model.tables import ANY_SUBNET, Key
 from rollcall.model.views import Problem
-from rollcall.replica.facts import majority
 from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.history import majority
 from rollcall.replica.facts.requests import terms
 from rollcall.replica.facts.requests.reserved import Holder
 from rollcall.replica.facts.requests.state import Job, Phase, Reservation

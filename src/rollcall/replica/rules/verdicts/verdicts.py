@@ -8,7 +8,7 @@ from rollcall.model.tables import ANY_SUBNET, KINDS, Key, unpack_attributes
 from rollcall.model.views import State
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.gaps import BY_AN_OPERATOR, BY_AN_OVERRIDE
+from rollcall.replica.facts.history.state import BY_AN_OPERATOR, BY_AN_OVERRIDE
 from rollcall.replica.facts.proofs import Proof
 from rollcall.replica.facts.rows import cards, second_hand
 from rollcall.replica.facts.rows.claim import Claim, last_mention

@@ -14,9 +14,9 @@ operator says: that word can be lost too. A copy from before the rebuild has non
 from collections.abc import Iterator
 
 from rollcall.model.protocol.agent import Hello, Position
-from rollcall.replica.facts import majority
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.history import majority
 from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
 

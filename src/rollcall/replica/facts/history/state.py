@@ -1,8 +1,4 @@
-"""What is stored of the history that may be lost.
-
-When all replicas start at once, every disk may be an old copy. The store does not try to tell that from a power cut.
-Each such cold start begins an *era*, with a random name, so no two histories have one era in common.
-"""
+"""What is stored of the history that may be lost."""
 
 import msgspec
 
@@ -21,7 +17,7 @@ class Suspension(msgspec.Struct):
 
 
 class Inquiry(msgspec.Struct):
-    """The era began with no generation. Only agents can tell whether a lost history had one. See `ledger.gaps`."""
+    """The era began with no generation. Only agents can tell whether a lost history had one. See `losses`."""
 
     generations: list[int]  # This history's: its last before the era, and each since.
     unheard: set[str]  # Hosts that had reported before the era, and have not said since what they remember.
@@ -30,7 +26,7 @@ class Inquiry(msgspec.Struct):
 
 
 class Gaps(msgspec.Struct):
-    era: str = ""
+    era: str = ""  # A random name, so that no two histories have one era in common.
     cold: int = 0  # Where it began.
     may_hide_grants: bool = False  # A lost history, or another store, may have had a generation and made VMs.
     inquiry: Inquiry | None = None  # Until a loss is known.
@@ -56,6 +52,21 @@ class Gaps(msgspec.Struct):
 
     def assume_a_loss(self) -> None:
         self.unsearched, self.to_vouch = self.cold, {}
+
+    def note_later_history(self, witness: str) -> None:
+        """Closes the store until the epoch is advanced, on the word of this host or of `BY_AN_OPERATOR`."""
+        self.rolled_back = witness
+
+    def note_kept_credentials(self, source: int, session: int) -> None:
+        self.recovered[source] = session
+
+    def wait_no_longer(self) -> None:
+        """Lets provisions go ahead without the agents that have not come back since the cold start."""
+        self.unvouched.clear()
+
+    def note_nothing_queued(self, host: str) -> None:
+        """Takes the operator's word that no forgotten step will land there."""
+        self.forgetful.discard(host)
 
     @property
     def is_first_to_serve(self) -> bool:

@@ -1,12 +1,12 @@
-"""The beginning of an era. See `gaps`."""
+"""The beginning of an era."""
 
 from rollcall.model.actions import has_run
 from rollcall.model.protocol.log import OVERRIDDEN
 from rollcall.model.request_ids import era_name
-from rollcall.replica.facts import suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import pending, sessions
-from rollcall.replica.facts.gaps import BY_AN_OVERRIDE, Inquiry
+from rollcall.replica.facts.history import suspension, witnesses
+from rollcall.replica.facts.history.state import BY_AN_OVERRIDE, Inquiry
 from rollcall.replica.facts.requests import unreported
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
 from rollcall.replica.facts.state import State

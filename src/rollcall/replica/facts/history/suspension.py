@@ -10,10 +10,10 @@ once a `majority` has obeyed and remembers no other rebuild.
 """
 
 from rollcall.model.protocol.agent import Hello
-from rollcall.replica.facts import majority, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.gaps import Suspension
+from rollcall.replica.facts.history import majority, witnesses
+from rollcall.replica.facts.history.state import Suspension
 from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
 

@@ -1,14 +1,14 @@
-"""What the store learns after a cold start of a history that is lost. See `facts.gaps`.
+"""What the store learns after a cold start of a history that is lost.
 
 Only a history with a generation serves requests. A state that has none may be an earlier copy of one that did.
 Each agent that such a history reached remembers a generation which this one never signed.
 """
 
 from rollcall.model.protocol.agent import Hello, Position, Report
-from rollcall.replica.facts import majority, suspension, witnesses
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.sessions import nonce_at
 from rollcall.replica.facts.fleet.state import Source
+from rollcall.replica.facts.history import majority, suspension, witnesses
 from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
 
@@ -61,10 +61,17 @@ def note_baseline(facts: Facts, source: Source, hello: Hello, report: Report, *,
         state.gaps.forgetful.add(source.host)
 
 
+def note_acceptance(facts: Facts, source: Source) -> None:
+    """Notes that its agent has accepted this history. Call it once the baseline is saved."""
+    facts.state.gaps.unvouched.discard(source.id)
+    suspension.note_baseline(facts, source)
+    witnesses.note_baseline(facts, source)
+
+
 def end_incident(facts: Facts) -> None:
     """No agent syncs a position until the next."""
     gaps, evidence = facts.state.gaps, facts.state.evidence
-    gaps.witnesses, gaps.obeyed, gaps.forgetful = set(), None, set()
+    gaps.witnesses, gaps.obeyed, gaps.forgetful, gaps.suspension = set(), None, set(), None
     if evidence.proved > gaps.unsearched:
         gaps.unsearched = 0
     elif evidence.lost > evidence.given_up:  # Only this shows a loss under 0.5.0.
