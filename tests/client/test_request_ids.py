@@ -58,3 +58,15 @@ def test_but_not_if_an_earlier_attempt_may_have_acted(replicas, provision):
 def test_nor_is_an_id_that_the_caller_gave_ever_changed(provision, id, outcome):
     result = provision(replace(WANTED, request=id))
     assert (result.request, result.outcome) == (id, outcome)
+
+
+@pytest.mark.parametrize(("reserve", "outcome"), [(False, "created"), (True, "lapsed")])
+def test_a_request_that_met_only_a_starting_store_gets_the_new_era(replicas, provision, reserve, outcome):
+    """A store may have saved a reservation before it found that it had no quorum."""
+
+    async def starts(*_, **__):
+        replicas.script(provision=after_the_cold_start)
+        raise Unavailable("its store is starting", code="no-quorum")
+
+    replicas.script(provision=starts)
+    assert provision(replace(WANTED, reserve=reserve)).outcome == outcome

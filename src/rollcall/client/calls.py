@@ -44,6 +44,7 @@ class Call(Generic[T]):
     one_pass: bool = False  # Return such an answer as soon as each replica has had its turn.
     unknown: Callable[[views.Problem], T] | None = None  # Makes the result for a write that got no answer.
     ignored: Callable[[T], bool] = lambda _: False  # If every attempt gets such an answer, it raises `Ignored`.
+    is_void_without_quorum: bool = False  # So an attempt that got `no-quorum` counts as ignored too.
     lands_late: bool = False  # The store remembers no refusal of it, so a copy that is still out may take effect.
 
     @property
@@ -243,7 +244,7 @@ def request_id(era: str) -> str:
 def first_provision(request: requests.Provision, era: str) -> Call[views.Provisioned]:
     """Under a new id that nobody else knows. So if this call is ignored, as when the era is over, no other can act."""
     call = provision(replace(request, request=request_id(era)))
-    return dataclasses.replace(call, ignored=lambda result: result.ignored)
+    return dataclasses.replace(call, ignored=lambda result: result.ignored, is_void_without_quorum=not request.reserve)
 
 
 def provision(request: requests.Provision) -> Call[views.Provisioned]:

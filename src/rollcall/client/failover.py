@@ -230,7 +230,8 @@ class Failover(Generic[T]):
     def _declined(self, server: str, reply: Reply, now: float) -> None:
         error = reply.error()
         self._troubles[server] = error.message
-        self._maybe_received |= not 400 <= reply.status < 500
+        is_void = self._call.is_void_without_quorum and error.code == "no-quorum"
+        self._maybe_received |= not (400 <= reply.status < 500 or is_void)
         self._unanswered |= reply.status >= 500 and error.code != "no-quorum"
         if isinstance(error, Unavailable):
             if reply.status == SHED and reply.retry_after.isdecimal():
