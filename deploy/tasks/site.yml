@@ -19,7 +19,9 @@
     - name: Create the cluster's keys and folders
       when: rollcall.is_wanted
       ansible.builtin.command:
-        argv: "{{ [rollcall.command, 'init', rollcall.site] + addresses | map('regex_replace', '^', '--host=') | list }}"
+        argv: >-
+          {{ [rollcall.command, 'init', rollcall.site, '--dns-name=' ~ rollcall_dns_name | default('')]
+          + addresses | map('regex_replace', '^', '--host=') | list }}
         creates: "{{ rollcall.site }}/authority/site.json"
       vars:
         addresses: "{{ groups.rollcall_replicas | map('extract', hostvars, ['rollcall', 'address']) }}"

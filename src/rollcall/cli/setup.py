@@ -23,6 +23,9 @@ def init(
     port: Annotated[int, typer.Option(min=1, max=65_400, help="The first of each replica's six ports.")] = 7400,
     bind: Annotated[str, typer.Option(metavar="HOST", help="Listen here instead of on each replica's --host.")] = "",
     gateways: Annotated[int, typer.Option(min=0, max=256, help="Gateway processes for each replica.")] = 2,
+    dns_name: Annotated[
+        str, typer.Option(metavar="NAME", help="A name that you keep pointing at the replicas. Every config gets it.")
+    ] = "",
     json: JsonOption = False,
 ) -> None:
     """Create a cluster: its CA, the operator's key, and a folder for each replica and each role of client."""
@@ -31,7 +34,7 @@ def init(
     hosts = hosts or [layout.LOOPBACK] * (3 if replicas is None else replicas)
     if len(hosts) not in (3, 5) or replicas not in (None, len(hosts)):
         raise BadInput("a cluster has 3 or 5 replicas: give that many --host, or --replicas for loopback")
-    site = layout.init(directory, layout.place(hosts, port), gateways=gateways, bind=bind)
+    site = layout.init(directory, layout.place(hosts, port), gateways=gateways, bind=bind, dns_name=dns_name)
     servers = [site.server_config(number) for number in range(len(hosts))]
     if json:
         clients = {role: site.client_config(role) for role in layout.CLIENT_ROLES}

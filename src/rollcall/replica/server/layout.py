@@ -6,6 +6,7 @@ SITE/clients/ROLE/    client.toml and credentials/; for `operate` also operator.
 """
 
 import itertools
+import re
 import secrets
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -19,7 +20,7 @@ import msgspec
 from rollcall.common import config, disk
 from rollcall.common.config import AgentConfig, ClientConfig, GatewayConfig, Peer, ServerConfig, split_address
 from rollcall.common.net import issued, lasting_documents, pki, succession
-from rollcall.common.net.directory import Directory
+from rollcall.common.net.directory import Directory, Service
 from rollcall.common.net.revocations import Revocations
 from rollcall.model.errors import BadInput
 from rollcall.model.replicas import BASE_PORT, join_address
@@ -28,12 +29,14 @@ from rollcall.model.signed import Signed
 
 CLIENT_ROLES = ("read", "provision", "operate")
 LOOPBACK = "127.0.0.1"
+_DNS_NAME = re.compile(r"(?=.{1,253}$)[\w-]{1,63}(\.[\w-]{1,63})*", re.ASCII)
 
 
 class _Record(msgspec.Struct, frozen=True):
     format: Literal[1]
     cluster: str
     replicas: list[Addresses]
+    dns_name: str = ""
 
 
 def place(hosts: Sequence[str], port: int = BASE_PORT) -> list[Addresses]:
@@ -56,6 +59,7 @@ class Site:
     authority: pki.Authority
     cluster: str
     replicas: list[Addresses]  # Those that `init` made.
+    dns_name: str = ""  # The operator keeps it pointing at the replicas, for whoever is away while they all move.
 
     @cached_property
     def changes(self) -> Directory:
@@ -81,6 +85,11 @@ class Site:
     def members(self) -> dict[int, Addresses]:
         return {number: each for number, each in sorted(self.everyone.items()) if number not in self.changes.removed}
 
+    def _addresses(self, service: Service) -> list[str]:
+        """Returns each member's, and then the site's name with the first one's port."""
+        found = list(filter(None, (getattr(each, service) for each in self.members.values())))
+        return found + [join_address(self.dns_name, split_address(first)[1]) for first in found[:1] if self.dns_name]
+
     def place(self, host: str, number: int, port: int | None, others: Iterable[Addresses]) -> Addresses:
         """For a new replica. Without a port, it gets ten that no replica on its host has had."""
         taken = {address for each in others for address in msgspec.structs.astuple(each)}
@@ -101,7 +110,7 @@ class Site:
             record = msgspec.json.decode(path.read_bytes(), type=_Record)
         except (OSError, msgspec.DecodeError) as error:
             raise BadInput(f"cannot use {path}: {error}", next_step="Name the folder that `init` wrote.") from error
-        return cls(directory, pki.Authority.load(path.parent), record.cluster, record.replicas)
+        return cls(directory, pki.Authority.load(path.parent), record.cluster, record.replicas, record.dns_name)
 
     def server_config(self, replica: int) -> Path:
         return self.directory / f"replica-{replica}" / "server.toml"
@@ -115,7 +124,8 @@ class Site:
 
         own = self.members[replica]
         credentials = folder / "credentials"
-        self.authority.issue(credentials, "replica", str(replica), hosts={split_address(own.api)[0], "localhost"})
+        names = {split_address(own.api)[0], "localhost", self.dns_name} - {""}
+        self.authority.issue(credentials, "replica", str(replica), hosts=names)
         if replica >= len(self.replicas):  # Its own admission tells it that its number is no slip of the pen.
             Directory(credentials).learn(self.changes.admission_of(replica), checked=True)
         site_members.write(credentials, self.changes.documents)
@@ -135,7 +145,7 @@ class Site:
     ) -> Path:
         split_address(listen_agents)
         self._issue(folder, "gateway", name)
-        stores = list(stores) or [replica.store for replica in self.members.values()]
+        stores = list(stores) or self._addresses("store")
         gateway = GatewayConfig(stores=stores, listen_agents=listen_agents, processes=processes)
         return _save(gateway, folder / "gateway.toml")
 
@@ -150,7 +160,7 @@ class Site:
     def agent_gateways(self, named: Sequence[str]) -> list[str]:
         for address in named:
             split_address(address)
-        return list(named) or [replica.agents for replica in self.members.values() if replica.agents]
+        return list(named) or self._addresses("agents")
 
     def write_client(
         self, folder: Path, role: str, name: str, *, signs: bool = False, days: float = pki.CERTIFICATE_DAYS
@@ -158,7 +168,7 @@ class Site:
         """With `signs`, the client gets a copy of the operator's key."""
         self._issue(folder, role, name, days)
         issued.Record(self.directory / "authority").add(folder / "credentials")
-        client = ClientConfig(servers=[replica.api for replica in self.members.values()])
+        client = ClientConfig(servers=self._addresses("api"))
         if signs:
             client.operator_key = Path("operator.key")
             pki.write_private(folder / client.operator_key, pki.key_pem(self.authority.operator_key))
@@ -182,7 +192,9 @@ def require_empty(folder: Path) -> None:
         raise BadInput(f"{folder} is not an empty folder. Nothing was changed.", next_step="Name a new folder.")
 
 
-def init(directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int = 2, bind: str = "") -> Site:
+def init(
+    directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int = 2, bind: str = "", dns_name: str = ""
+) -> Site:
     """Create a cluster; by default three replicas on loopback. `bind` is a host to listen on instead of their own."""
     from rollcall.replica.log import admin  # Few commands need the log's code.
 
@@ -190,11 +202,13 @@ def init(directory: Path, replicas: Sequence[Addresses] = (), *, gateways: int =
     for replica in replicas:
         for address in filter(None, msgspec.structs.astuple(replica)):
             split_address(address)
+    if dns_name and not _DNS_NAME.fullmatch(dns_name):
+        raise BadInput(f"{dns_name[:100]!r} is no DNS name", next_step="Give it with no port, as in store.example.net.")
     require_empty(directory)
     cluster = secrets.token_hex(8)
-    site = Site(directory, pki.Authority.create(f"rollcall {cluster}"), cluster, replicas)
+    site = Site(directory, pki.Authority.create(f"rollcall {cluster}"), cluster, replicas, dns_name)
     site.authority.save(directory / "authority")
-    (directory / "authority" / "site.json").write_bytes(msgspec.json.encode(_Record(1, cluster, replicas)))
+    (directory / "authority" / "site.json").write_bytes(msgspec.json.encode(_Record(1, cluster, replicas, dns_name)))
     disk.sync(directory / "authority" / "site.json")
     disk.sync(directory / "authority")
     for number in range(len(replicas)):
