@@ -19,7 +19,7 @@ from rollcall.model.northbound import plain_row
 from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.ovn.running import Running
 from rollcall.openstack.ovn.wiring import Wiring, differences
-from rollcall.openstack.repair.steps import TABLES
+from rollcall.openstack.repair.inputs import TABLES
 from tests.machines.samples import find
 from tests.openstack.samples import read_table
 from tests.openstack.tenants import Tenants

@@ -7,8 +7,9 @@ from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.ovn import wiring
 from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.ovn.running import Running
+from rollcall.openstack.repair.inputs import TABLES
 from rollcall.openstack.repair.neutron.northbound.routers import _spans
-from rollcall.openstack.repair.steps import TABLES, write_repair
+from rollcall.openstack.repair.steps import write_repair
 from tests.open_bugs import bug
 from tests.openstack.samples import locked, section
 from tests.openstack.tenants import DUMP, IDS, Tenants, dump_text

@@ -1,10 +1,11 @@
 """`rollcall export`."""
 
 import shlex
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from enum import StrEnum
 from functools import cache
 from pathlib import Path
@@ -16,14 +17,17 @@ import typer
 from rollcall.cli.common import ConfigOption, JsonOption, connect, find_config, print_json, say
 from rollcall.cli.maps import MapOption
 from rollcall.common.config import ClientConfig, load
-from rollcall.model.errors import BadInput
+from rollcall.model.errors import BadInput, Refused
 from rollcall.model.northbound import SLOW
 
 if TYPE_CHECKING:
     from rollcall.backup.verdict import Verdict
     from rollcall.client import Client
     from rollcall.export.archive import Archive, Manifest
+    from rollcall.openstack.repair.inputs import Inputs
+    from rollcall.openstack.verify.rehearsal import Rehearsal
 
+_Prepared = tuple["Inputs", "Rehearsal | None"]
 _LONGEST_PAUSE_S = 120
 _EXPORTED = "Exported generation {generation} at log index {index} to {out} ({format})."
 
@@ -89,24 +93,27 @@ def export(
     ] = False,
     config: ConfigOption = None,
     as_json: JsonOption = False,
+    wait: Annotated[
+        bool, typer.Option("--wait", help="openstack: read the files now, and go on at a line of input.")
+    ] = False,
 ) -> None:
     """Write the rebuilt database, with provenance, from one log position."""
     from rollcall.export.archive import Archive, unpack
     from rollcall.export.threads import read_ahead
 
     if map:
-        if not (dumps and out) or form is not Format.CSV or url or isolated or lock_all or northbound:
+        if not (dumps and out) or form is not Format.CSV or url or isolated or lock_all or northbound or wait:
             raise BadInput("--map goes with --dump and --out, and with no --format or option of one")
         return _repair_through_a_map(config, map, dumps, out, after, delete, as_json)
     if after:
         raise BadInput("--after goes with --map")
     _check(form, out, url, dumps or [])
     repairs = {"--delete": delete, "--isolated": isolated, "--lock-all": lock_all, "--northbound": northbound}
-    for option, value in (repairs | {"--verify": verify}).items():
+    for option, value in (repairs | {"--verify": verify, "--wait": wait}).items():
         if value and not dumps:
             raise BadInput(f"{option} goes with --format openstack")
     if dumps and out:
-        return _repair(config, dumps, out, delete, isolated or [], lock_all, northbound, verify, as_json)
+        return _repair(config, dumps, out, delete, isolated or [], lock_all, northbound, verify, wait, as_json)
     chunks = read_ahead(connect(config).export())
     if form is Format.CSV and out:
         manifest = unpack(chunks, out)
@@ -198,28 +205,30 @@ def _repair(
     lock_all: bool,
     northbound: Path | None,
     verify: bool,
+    wait: bool,
     as_json: bool,
 ) -> None:
     from rollcall.client.handback import closed_for_a_repair
     from rollcall.client.rebuild import operator_key
     from rollcall.export.archive import MANIFEST, Manifest
-    from rollcall.openstack.repair.steps import REPORT, write_repair
-    from rollcall.openstack.verify.rehearsal import rehearsing
+    from rollcall.openstack.repair.steps import REPORT, write_from
     from rollcall.openstack.verify.steps import verify_on
 
     key = operator_key(load(find_config(config), ClientConfig)) if verify else None
-    server = rehearsing(dumps) if verify else nullcontext()
     client = connect(config)
-    closed = closed_for_a_repair(client) if verify else nullcontext(0)
-    with closed as acted, exporting(client, northbound) as take_export, server as rehearsal:
-        export = cache(take_export)  # The repair calls it, once it has begun to read the dumps.
-        counts = write_repair(export, dumps, out, delete, isolated, lock_all=lock_all, northbound=northbound)
+    with ExitStack() as stack:
+        ready = stack.enter_context(_awaiting_the_word(dumps, northbound, verify)) if wait else None
+        acted = stack.enter_context(closed_for_a_repair(client)) if verify else 0
+        take_export = stack.enter_context(exporting(client, northbound))
+        inputs, rehearsal = ready or stack.enter_context(_preparing(dumps, northbound, verify))
+        export = cache(take_export)
+        counts = write_from(inputs, export, out, delete, isolated, lock_all=lock_all)
         done = _done(Format.OPENSTACK, str(out), msgspec.json.decode((export() / MANIFEST).read_bytes(), type=Manifest))
         if not as_json:
             say(_EXPORTED.format_map(done))
             for heading, count in counts.items():
                 say(f"  {heading}: {count:,}")
-        verdict = verify_on(rehearsal, take_export, out, key, northbound, acted=acted) if rehearsal else None
+        verdict = verify_on(rehearsal, take_export, out, key, inputs.northbound, acted=acted) if rehearsal else None
     if as_json:
         print_json(done | {"repair": counts} | ({"verdict": msgspec.structs.asdict(verdict)} if verdict else {}))
     elif verdict:
@@ -227,6 +236,34 @@ def _repair(
         say(f"Read {out / REPORT}, then run `rollcall backup restore` on the dump, with {out} as its --repair.")
     else:
         say(f"Read {out / REPORT}, then run `rollcall verify` on {out}.")
+
+
+@contextmanager
+def _preparing(dumps: list[Path], northbound: Path | None, verify: bool) -> Iterator[_Prepared]:
+    """Begins all that needs no export: reading the files, and loading a scratch server if it is to verify."""
+    from rollcall.openstack.repair.inputs import reading
+    from rollcall.openstack.verify.rehearsal import rehearsing
+
+    with reading(dumps, northbound) as inputs, rehearsing(dumps) if verify else nullcontext() as rehearsal:
+        yield inputs, rehearsal
+
+
+@contextmanager
+def _awaiting_the_word(dumps: list[Path], northbound: Path | None, verify: bool) -> Iterator[_Prepared | None]:
+    """Prepares, and waits for a line of input. It gives nothing if a file has changed meanwhile."""
+    from rollcall.backup.openstack.dump.aside import uncollected
+
+    with uncollected():
+        with _preparing(dumps, northbound, verify) as (inputs, rehearsal):
+            inputs.prepare()
+            if sys.stdin.isatty():
+                say("The files are read. Press Enter once the daemons are held.", stderr=True)
+            if not sys.stdin.readline():
+                raise Refused("The input has ended without a line. Nothing was changed.", code="not-confirmed")
+            if not inputs.have_changed():
+                yield inputs, rehearsal
+                return
+        yield None
 
 
 def _repair_through_a_map(

@@ -31,15 +31,20 @@ def of_version(ips: Iterable[str], cidr: str) -> list[str]:
     return [ip for ip in ips if (":" in ip) == (":" in cidr)]
 
 
+def _dns(servers: Iterable[str]) -> tuple[str, ...]:
+    return tuple(ip for ip in servers if ip not in NO_SERVER.values())
+
+
 class _Profile(msgspec.Struct, frozen=True):
     parent_name: str = ""
     tag: int = 0
 
 
 class Recorded(wiring.Wiring):
-    def __init__(self, neutron: Database, release: str, default_dns: Sequence[str] = ()) -> None:
+    def __init__(self, neutron: Database, release: str) -> None:
         super().__init__()
-        self._neutron, self.release, self._default_dns = neutron, release, default_dns
+        self._neutron, self.release = neutron, release
+        self._without_dns: list[str] = []  # The subnets in `dhcp` that name no server.
         self.subnets = {row.id: row for row in neutron.rows(schema.Subnet)}
         self._allocations = grouped(neutron.rows(schema.IpAllocation), lambda row: row.port_id)
         self.policies = self._policies()
@@ -50,6 +55,12 @@ class Recorded(wiring.Wiring):
         self._read_routers()
         self._read_floating_ips()
         del self._neutron, self._allocations  # They are larger than the rest, which may pass to another process.
+
+    def use_default_dns(self, servers: Sequence[str]) -> None:
+        """Give neutron's default servers, which no table has, to the subnets that name none."""
+        for subnet in self._without_dns:
+            dns = _dns(of_version(servers, self.subnets[subnet].cidr))
+            self.dhcp[subnet] = msgspec.structs.replace(self.dhcp[subnet], dns=dns)
 
     def _policies(self) -> dict[str, wiring.Limits]:
         limits: dict[str, set[tuple[str, str, int]]] = {row.id: set() for row in self._neutron.rows(records.QosPolicy)}
@@ -79,11 +90,12 @@ class Recorded(wiring.Wiring):
         for subnet in self.subnets.values():
             if subnet.enable_dhcp == "1" and subnet.ipv6_address_mode != "slaac":
                 own_routes = {(range_of(each.destination), each.nexthop) for each in routes[subnet.id]}
-                named = [each.address for each in servers[subnet.id]] or of_version(self._default_dns, subnet.cidr)
+                if not servers[subnet.id]:
+                    self._without_dns.append(subnet.id)
                 self.dhcp[subnet.id] = wiring.Dhcp(
                     cidr=range_of(subnet.cidr),
                     gateway=subnet.gateway_ip,
-                    dns=tuple(ip for ip in named if ip not in NO_SERVER.values()),
+                    dns=_dns(each.address for each in servers[subnet.id]),
                     routes=owners_routes(own_routes, subnet.gateway_ip),
                     is_stateless=subnet.ipv6_address_mode == "dhcpv6-stateless",
                 )

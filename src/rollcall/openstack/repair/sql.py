@@ -84,7 +84,8 @@ class Script:
 
     def extend(self, draft: "Draft") -> None:
         """Make the draft's changes, as if they had been made here."""
-        assert not draft.resources, "those are numbered in order"
+        assert not (draft.resources and self.resources), "those are numbered in order"
+        self.resources += draft.resources
         for method, arguments in draft.calls:
             getattr(self, method)(*arguments)
 

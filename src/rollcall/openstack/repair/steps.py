@@ -3,27 +3,25 @@
 import shutil
 import tempfile
 from collections.abc import Callable, Collection, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.aside import aside, size_of, uncollected
-from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.backup.openstack.dump.aside import is_large, uncollected
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.verdict import VERDICT
 from rollcall.backup.withheld import LISTED, WITHHELD, file_stem, listing
 from rollcall.common import disk
+from rollcall.common.forks import Fork
 from rollcall.model.errors import BadInput
-from rollcall.openstack.ovn import records
-from rollcall.openstack.ovn.recorded import Recorded
 from rollcall.openstack.repair import safeguards, sql
-from rollcall.openstack.repair.branches import Rule, branch
+from rollcall.openstack.repair.branches import Rule, Written, blank, branch, join, without_vms, written
 from rollcall.openstack.repair.cinder.volumes import Volumes
 from rollcall.openstack.repair.evidence import Evidence
 from rollcall.openstack.repair.gone import Gone
+from rollcall.openstack.repair.inputs import Inputs, reading, refusing_bad_values
 from rollcall.openstack.repair.neutron import ovn, unread
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.agents import Agents
@@ -61,7 +59,6 @@ _PUTTING_BACK = (
     "Puts back a project's security rules. Remove those that its owner has deleted since the dump. "
     "If a VM has started in one of the groups by now, also set the group's description, so that its host hears of it."
 )
-TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
 
 class Premises(msgspec.Struct):
@@ -72,7 +69,6 @@ class Premises(msgspec.Struct):
     index: int = 0  # The export's log position.
 
 
-@uncollected()
 def write_repair(
     export: Path | Callable[[], Path],
     dumps: list[Path],
@@ -92,7 +88,39 @@ def write_repair(
     `lock_all` locks every VM in its owner's name, since the locks that are newer than the dump are lost.
     `northbound` is a copy of OVN's northbound database.
     """
-    work = _read_inputs(export, dumps, delete, northbound)
+    with reading(dumps, northbound) as inputs:
+        return write_from(inputs, export, out, delete, isolated, lock_all=lock_all)
+
+
+@uncollected()
+def write_from(
+    inputs: Inputs,
+    export: Path | Callable[[], Path],
+    out: Path,
+    delete: Path | None = None,
+    isolated: Collection[str] = (),
+    *,
+    lock_all: bool = False,
+) -> dict[str, int]:
+    """Do the same, with inputs whose reading has begun. Their copy of OVN is then still fit to verify by."""
+    work = _begin(inputs, export() if callable(export) else export, delete)
+    if is_large(work.databases.size):
+        # The rules' objects end with the fork, which is far quicker than freeing each.
+        with closing(Fork(partial(_compose, work, isolated, lock_all))) as fork:
+            del work
+            files, counts = fork.result()
+    else:
+        files, counts = _compose(work, isolated, lock_all)
+        if inputs.northbound:
+            inputs.northbound.forget()
+    if delete and (out / GONE).exists() and delete.samefile(out / GONE):  # That one is the operator's now.
+        del files[GONE]
+    write_files(out, {name: [text] for name, text in files.items()})
+    return counts
+
+
+def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dict[str, str], dict[str, int]]:
+    """Return the files, without their last line breaks, and the counts."""
     evidence, gone = work.evidence, work.gone
     release = release_of(work.databases)
     work.findings[Topic.LOST] += work.databases.notes
@@ -106,10 +134,8 @@ def write_repair(
     segments.prepare()
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
-    try:
-        _repair(work, hypervisors, segments, Locks(work, lock_all=lock_all))
-    except (ValueError, msgspec.DecodeError) as error:
-        raise BadInput(f"the export or the dump holds a value that its column cannot have: {error}") from error
+    with refusing_bad_values():
+        work.spent = _repair(work, hypervisors, Locks(work, lock_all=lock_all))
     unread.note_unread(work)
     note_unconfirmed(work)
     ovn.require_stopped_servers(work, isolated)
@@ -128,8 +154,7 @@ def write_repair(
     premises = Premises(sorted(isolated), sorted(behind), msgspec.convert(evidence.manifest.get("index", 0), int))
     heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title), ENTRIES: report_json(work, title)}
-    if not (delete and (out / GONE).exists() and delete.samefile(out / GONE)):  # That one is the operator's now.
-        files[GONE] = gone.lines()
+    files[GONE] = gone.lines()
     # Also if they are empty, or an earlier dump's values would pass for this one's.
     withheld = {f"{WITHHELD}/{file_stem(project)}.sql": each.script for project, each in work.withheld.items()}
     files[LISTED] = [listing({project: each.lines for project, each in work.withheld.items()})]
@@ -139,42 +164,47 @@ def write_repair(
         (RELEASE, work.release, "Remove each volume that cinder's logs show to be transferred since the backup."),
     ):
         files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
-    write_files(out, files | {SCRIPT: [*heading, *sql.SESSION, *work.script.lines]})
-    return {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
+    files[SCRIPT] = [*heading, *sql.SESSION, *work.script.lines]
+    counts = {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
+    return {name: "\n".join(lines) for name, lines in files.items()}, counts
 
 
-def _read_inputs(
-    export: Path | Callable[[], Path], dumps: list[Path], delete: Path | None, northbound: Path | None
-) -> Work:
-    with aside(partial(Databases, dumps, TABLES), size_of(*dumps)) as databases, ovn.reading(northbound) as vouched_by:
-        evidence = Evidence(export() if callable(export) else export)
-        if delete and not evidence.hosts_whole:
-            raise BadInput(
-                "nothing can be marked deleted, because the list of hosts is not proven whole",
-                code="hosts-not-whole",
-                next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
-            )
-        return Work(evidence, gone=Gone(delete), databases=databases(), northbound=vouched_by(evidence))
+def _begin(inputs: Inputs, export: Path, delete: Path | None) -> Work:
+    evidence = Evidence(export)
+    if delete and not evidence.hosts_whole:
+        raise BadInput(
+            "nothing can be marked deleted, because the list of hosts is not proven whole",
+            code="hosts-not-whole",
+            next_step="See `rollcall queue`. Once every host is listed, `rollcall roster confirm` says so.",
+        )
+    gone, databases = Gone(delete), inputs.hand_over()
+    return Work(evidence, databases, gone, inputs.northbound.vouched_by(evidence) if inputs.northbound else None)
 
 
-def _repair(work: Work, hypervisors: Hypervisors, segments: Segments, locks: Locks) -> None:
-    """VMs come first: what becomes of a port or an attachment depends on its VM."""
+def _repair(work: Work, hypervisors: Hypervisors, locks: Locks) -> object:
+    """What becomes of a port or an attachment depends on its VM's place. So the VMs are first only placed.
+
+    It returns the rules' objects, since freeing those now would hold up the script."""
     with ExitStack() as stack:
 
-        def begin(*rules: Rule) -> list[Callable[[], None]]:
-            return [stack.enter_context(branch(work, rule)) for rule in rules]
+        def begin(source: Work, *rules: Rule) -> list[Callable[[], Written]]:
+            return [stack.enter_context(branch(source, rule)) for rule in rules]
 
-        recorded = stack.enter_context(aside(ovn.recording(work), work.databases.size if work.northbound else 0))
+        (records,) = begin(work, lambda own: Servers(without_vms(own), hypervisors, locks).repair())
         revision = safeguards.advance_revisions(work)
-        servers = Servers(work, hypervisors, locks)
-        servers.repair()
-        storage = begin(_repair_volumes)
-        give_safe_values(work)
-        ports = repair_neutron(work, segments, revision, recorded() if work.northbound else None)
-        for join in begin(partial(order_cards, ports=ports), *cache_rules(work, ports)) + storage:
-            join()
+        servers = Servers(placed := without_vms(blank(work)), hypervisors, locks)
+        servers.place()
+        work.servers, work.deleted, work.restored = placed.servers, placed.deleted, placed.restored
+        safe_values, storage = begin(work, give_safe_values, _repair_volumes)
+        own = blank(work)
+        own.doubts, own.doubted_aside = placed.doubts, lambda: records()["doubts"]
+        ports = repair_neutron(own, Segments(own), revision)
+        cards = begin(work, partial(order_cards, ports=ports), *cache_rules(work, ports))
+        for part in (records, safe_values, lambda: written(own), *cards, storage):
+            join(work, part())
     locks.repair(servers.rows)
     hypervisors.repair(servers.cell_ids)
+    return ports, servers
 
 
 def _repair_volumes(work: Work) -> None:
@@ -182,11 +212,10 @@ def _repair_volumes(work: Work) -> None:
     order_volumes(work)
 
 
-def repair_neutron(work: Work, segments: Segments, revision: int, recorded: Recorded | None = None) -> Ports:
+def repair_neutron(work: Work, segments: Segments, revision: int) -> Ports:
     segments.lift()
     if work.northbound:
-        recorded = recorded or ovn.recording(work)()
-        ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, recorded))
+        ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, ovn.recording(work)))
     else:
         ports = _follow_hosts(work, revision)
     agents = Agents(work)

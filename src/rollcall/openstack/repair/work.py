@@ -3,6 +3,7 @@
 import re
 import uuid
 from collections import defaultdict
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import cached_property
@@ -106,8 +107,11 @@ class Work:
     deleted: dict[str, Database] = field(default_factory=dict)  # The VMs that this repair marks deleted, by cell.
     restored: set[str] = field(default_factory=set)  # Those that the dump has as deleted, and that are no more.
     doubts: dict[str, dict[str, Doubt]] = field(default_factory=dict)  # By VM, then by reason.
+    # Waits for the VMs that a branch doubts. Of one that is not in `servers`, `doubts` has all.
+    doubted_aside: Callable[[], Container[str]] = frozenset
     crowded: dict[str, str] = field(default_factory=dict)  # Hosts on which a VM takes more than its record says.
     stopped: dict[str, tuple[str, str]] = field(default_factory=dict)  # What `keep_stopped` was given.
+    spent: object = None  # What the rules are done with, and is too large to free on the way.
     leaps: int = (
         1  # How often a revision has been advanced, at least, if it is older than the last repair that was used.
     )
@@ -126,6 +130,9 @@ class Work:
 
     def doubt(self, vm: str, doubt: Doubt, why: str) -> None:
         self.doubts.setdefault(vm, {})[why] = doubt
+
+    def is_in_doubt(self, vm: str) -> bool:
+        return vm in self.doubts or (vm in self.servers and vm in self.doubted_aside())
 
     def writer(self, database: Database) -> Writer:
         return Writer(self.script, database.name)

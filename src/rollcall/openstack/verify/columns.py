@@ -3,7 +3,7 @@
 from typing import ClassVar
 
 from rollcall.backup.openstack import schema
-from rollcall.openstack.repair import steps
+from rollcall.openstack.repair import inputs
 
 
 class Instance(schema.Instance, frozen=True):
@@ -107,7 +107,7 @@ class Worker(schema.SoftDeleted, frozen=True):
 
 SEGMENTS: tuple[type[Flat], ...] = (Flat, Vlan, Vxlan, Geneve, Gre)
 TABLES: tuple[type[schema.Record], ...] = (
-    *steps.TABLES,
+    *inputs.TABLES,
     *(BindingLevel, SubnetPool, Subport),
     *SEGMENTS,
     *(Instance, BlockDevice, Interface, RequestSpec, HostMapping, Provider, Consumer, Attachment, Snapshot, Worker),

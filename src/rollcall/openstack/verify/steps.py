@@ -73,7 +73,7 @@ def verify_on(
     take_export: Callable[[], Path],
     repair: Path,
     key: Ed25519PrivateKey | None,
-    northbound: Path | None = None,
+    northbound: Path | ovn.Copy | None = None,
     mend: Path | None = None,
     accept: Path | None = None,
     acted: int = 0,
@@ -94,13 +94,13 @@ def verify_on(
     agreed = _accepted(repair, accept) if accept else set()
     require_current(repair, premises.index, acted)
     tried = rehearsal.begin(f"{IS_VERIFIED}{head}{end}{tail}", f"{repair / SCRIPT}{f' with {mend}' if mend else ''}")
-    with ovn.reading(northbound) as vouched_by:
+    with ovn.reading(northbound) as copy:
         evidence = Evidence(take_export())
         if key and (evidence.manifest.get("standby") or evidence.manifest.get("forecast")):
             message = "no repair is verified while the store stands by, because nothing is fenced"
             raise Refused(message, code="standby", next_step="For a trial, run `rollcall readiness --dump DUMP`.")
         forget_verification(repair)
-        running = vouched_by(evidence)
+        running = copy.vouched_by(evidence) if copy else None
     work = Work(evidence, tried.result(), Gone(None), running)
     locks, locked, unlike = _compare(work, rehearsal, premises.behind)
     found = {sql.one_line(each.line).strip(): each for each in unlike}
@@ -187,7 +187,7 @@ def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
 
 def _unlike_ovn(work: Work) -> Iterator[str]:
     if work.northbound:
-        recorded = ovn.recording(work)()
+        recorded = ovn.recording(work)
         yield from (f"{row}: it is in OVN, and cannot be read" for row in sorted(work.northbound.unread))
         plugged = {port for port, fact in work.evidence.ports.items() if fact.reported and not is_provisioned(port)}
         yield from differences(work.northbound, recorded, plugged)

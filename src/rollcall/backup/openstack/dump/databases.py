@@ -1,11 +1,11 @@
 """The databases in a set of dumps. They are told apart by their tables, since sites name them as they like."""
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import chain, combinations, repeat
 from operator import attrgetter
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import zstandard
@@ -28,6 +28,7 @@ from rollcall.database.mysql.statements import Statement, Wanted, read_dump
 from rollcall.model.errors import BadInput
 
 R = TypeVar("R", bound=Record)
+T = TypeVar("T")
 D = TypeVar("D", bound=SoftDeleted)
 
 SIGNATURES = {service: kinds[0].table for service, kinds in OF_SERVICE.items()}
@@ -111,6 +112,7 @@ class Databases:
     ) -> None:
         """`selected` are rows from a server, in place of any file's."""
         self.notes: list[str] = []
+        self.ahead: dict[object, Any] = {}  # What was built while there was time, by the function that builds it.
         self._all: list[Database] = []
         self._latest: dict[str | Path, Database] = {}  # By name, or by file for one that has none.
         wanted = wanted_of(kinds)
@@ -128,6 +130,10 @@ class Databases:
     def size(self) -> int:
         """Return the bytes that the rows take at rest."""
         return sum(len(batch) for each in self._all for batches in each.batches.values() for batch in batches)
+
+    def take(self, build: Callable[["Databases"], T]) -> T:
+        """Return what the function makes of these databases. It may have been made ahead, and is the caller's own."""
+        return self.ahead.pop(build, None) or build(self)
 
     def _add(self, batches: Iterable[Batch]) -> None:
         for path, name, table, is_definition, packed in batches:

@@ -12,10 +12,12 @@ from itertools import product
 from sys import intern
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Databases
+from rollcall.model.errors import BadInput
 from rollcall.model.tables import ANY_SUBNET
 from rollcall.openstack.repair.entries import made_safe, withheld
 from rollcall.openstack.repair.evidence import Address, Fact
-from rollcall.openstack.repair.neutron.networks import Networks, Subnet, unlinked
+from rollcall.openstack.repair.neutron.networks import Networks, Subnet, dumped_subnets, unlinked
 from rollcall.openstack.repair.sql import Columns, Raw, literal
 from rollcall.openstack.repair.work import Topic, Work, is_provisioned
 
@@ -26,23 +28,42 @@ MAX_LISTED_IN_ALL = 1 << 21
 OFFSETS = "rollcall_offsets"
 
 
+class Allocations:
+    """The dump's addresses, by subnet and by port."""
+
+    def __init__(self, databases: Databases) -> None:
+        neutron = databases.one("neutron")
+        self.subnets = {subnet.id: subnet for subnet in dumped_subnets(neutron)}
+        self.holders: dict[str, dict[str, str]] = defaultdict(dict)  # subnet -> address -> port
+        self.of_port: dict[str, list[tuple[Subnet, str]]] = defaultdict(list)
+        for row in neutron.rows(schema.IpAllocation):
+            if subnet := self.subnets.get(row.subnet_id):
+                port = self.holders[subnet.id][row.ip_address] = intern(row.port_id)
+                self.of_port[port].append((subnet, row.ip_address))
+            else:
+                raise BadInput(f"the dump gives {row.ip_address} to a port, but lacks its subnet {row.subnet_id}")
+        by_ipam = {subnet.ipam: subnet.id for subnet in self.subnets.values()}
+        self.withheld = {  # The subnets in which an address is taken, and no port has it.
+            by_ipam[row.ipam_subnet_id]
+            for row in neutron.rows(schema.IpamAllocation)
+            if row.ipam_subnet_id in by_ipam and row.ip_address not in self.holders[by_ipam[row.ipam_subnet_id]]
+        }
+
+
 class Addresses:
     def __init__(self, work: Work, networks: Networks) -> None:
         self.work, self.networks, self.sql = work, networks, networks.sql
         database = work.databases.one("neutron")
         self.subnets = {subnet.id: subnet for subnets in networks.subnets.values() for subnet in subnets}
-        self.holders: dict[str, dict[str, str]] = defaultdict(dict)  # subnet -> address -> port
-        self.of_port: dict[str, list[tuple[Subnet, str]]] = defaultdict(list)
-        for row in database.rows(schema.IpAllocation):
-            if row.subnet_id not in networks.deleted:
-                self.holders[row.subnet_id][row.ip_address] = intern(row.port_id)
-                self.of_port[row.port_id].append((self.subnets[row.subnet_id], row.ip_address))
-        by_ipam = {subnet.ipam: subnet.id for subnet in self.subnets.values()}
+        dumped = work.databases.take(Allocations)
+        self.holders, self.of_port = dumped.holders, dumped.of_port
+        self.changed: set[str] = set()  # The ports whose addresses may not be the dump's.
+        for subnet in dumped.subnets.values():
+            if (new := None if subnet.id in networks.deleted else self.subnets[subnet.id]) != subnet:
+                self._replace(subnet, new)
         self._withheld_before = {
-            by_ipam[row.ipam_subnet_id]
-            for row in database.rows(schema.IpamAllocation)
-            if row.ipam_subnet_id in by_ipam and row.ip_address not in self.holders[by_ipam[row.ipam_subnet_id]]
-        } | {uuid for uuid in self.subnets if unlinked(uuid) in networks.links}
+            uuid for uuid in self.subnets if uuid in dumped.withheld or unlinked(uuid) in networks.links
+        }
         self._floating: dict[tuple[str, str], list[schema.FloatingIp]] = defaultdict(list)
         self._floats_on: dict[tuple[str, str], str] = {}  # By each floating IP's own port and address: its router.
         self.routed: set[tuple[str, str]] = set()  # Each router with the floating addresses that it is to have.
@@ -53,6 +74,13 @@ class Addresses:
                 self.routed.add((floating.router_id, floating.floating_ip_address))
         self.admitted: dict[str, set[str]] = defaultdict(set)  # By project: what rules admit for a former member.
         self._listed = 0
+
+    def _replace(self, old: Subnet, new: Subnet | None) -> None:
+        """For a subnet that the repair has changed, or deleted with its addresses."""
+        for port in set((self.holders[old.id] if new else self.holders.pop(old.id, {})).values()):
+            held = ((new if subnet is old else subnet, ip) for subnet, ip in self.of_port[port])
+            self.of_port[port] = [(subnet, ip) for subnet, ip in held if subnet]
+            self.changed.add(port)
 
     def lift(self) -> None:
         """Comes first. `withhold` then puts back what still applies, in the same transaction."""
@@ -90,10 +118,12 @@ class Addresses:
         else:
             self.work.note(Topic.CORRECTED, f"{ip} passes from port {holder} to port {port.id}")
             self.of_port[holder].remove((subnet, ip))
+            self.changed.add(holder)
             self.sql.update("ipallocations", {"subnet_id": subnet.id, "ip_address": ip}, {"port_id": port.id})
             self._stop_forwarding(holder, ip)
         self.holders[subnet.id][ip] = port.id
         self.of_port[port.id].append((subnet, ip))
+        self.changed.add(port.id)
         return True
 
     def _stop_forwarding(self, port: str, ip: str) -> None:
@@ -127,6 +157,7 @@ class Addresses:
         """`withhold` takes it again, unless it has been released."""
         self._stop_forwarding(port, ip)
         self.of_port[port].remove((subnet, ip))
+        self.changed.add(port)
         del self.holders[subnet.id][ip]
         self.sql.delete("ipallocations", {"subnet_id": subnet.id, "ip_address": ip})
         self.sql.delete("ipamallocations", _ipam_key(subnet, ip))

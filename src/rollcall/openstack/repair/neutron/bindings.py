@@ -97,6 +97,8 @@ class Bindings:
 
     def _bind(self, row: schema.Port, fact: Fact, host: str) -> schema.Binding:
         old = self.of(row.id)
+        if not old.profile and self.is_bound_to(row.id, host) and len(self._rows[row.id]) == 1:
+            return old
         profile = _OBJECTS.decode(old.profile or "{}")
         was_moving = profile.pop("migrating_to", None) is not None or len(self._rows.get(row.id, ())) > 1
         new = replace(old, host=host, profile=json.dumps(profile) if profile else "")

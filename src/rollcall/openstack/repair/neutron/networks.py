@@ -3,12 +3,14 @@
 import dataclasses
 import ipaddress
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import chain, count
 
 from msgspec.structs import replace
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Database
 from rollcall.model import dhcp
 from rollcall.model.addresses import canonical_ip
 from rollcall.model.ids import subnet_id
@@ -86,6 +88,15 @@ def unlinked(subnet: str) -> str:
     return "withheld" + subnet[8:]
 
 
+def dumped_subnets(neutron: Database) -> Iterator[Subnet]:
+    links = {row.neutron_subnet_id: row.id for row in neutron.rows(schema.IpamSubnet)}
+    for row in neutron.rows(schema.Subnet):
+        ipam = links.get(row.id) or links.get(unlinked(row.id), "")
+        is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")
+        cidr = ipaddress.ip_network(row.cidr, strict=False)
+        yield Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless, row.segment_id)
+
+
 def insert_resource(sql: Writer, table: str, row: Columns, revision: int) -> None:
     """Every resource of neutron's has a row of standard attributes."""
     about = {"resource_type": table, "created_at": NOW, "updated_at": NOW, "description": "Recovered by Rollcall"}
@@ -119,11 +130,7 @@ class Networks:
         self.subnets: dict[str, list[Subnet]] = defaultdict(list)  # By address space.
         self.deleted: set[str] = set()  # The dump's subnets whose place a newer one has.
         self.lost: list[Range] = []  # Newer subnets whose network nothing tells.
-        for row in database.rows(schema.Subnet):
-            ipam = self.links.get(row.id) or self.links.get(unlinked(row.id), "")
-            is_stateless = row.ipv6_address_mode in ("slaac", "dhcpv6-stateless")
-            cidr = ipaddress.ip_network(row.cidr, strict=False)
-            subnet = Subnet(row.id, row.network_id, cidr, row.gateway_ip, ipam, is_stateless, row.segment_id)
+        for subnet in dumped_subnets(database):
             self.subnets[subnet.space].append(subnet)
         self.dumped: dict[str, list[Subnet]] = defaultdict(list)  # By network.
         for subnet in chain.from_iterable(self.subnets.values()):

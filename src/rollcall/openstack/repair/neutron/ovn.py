@@ -12,6 +12,7 @@ from pathlib import Path
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.aside import aside, size_of
+from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.machine import DEFAULT_DNS, NEUTRON_SERVERS, NO_DNS, SERVER_ROLE
@@ -27,14 +28,34 @@ OVN = "@ovn"  # Stands for every process of neutron's server, in a cloud whose n
 _IF_LOST = f"Only if it is lost too, keep neutron's servers stopped, and give --isolated={OVN} in its place."
 
 
+class Copy:
+    """A copy of the northbound database, whose reading has begun."""
+
+    def __init__(self, path: Path, running: Callable[[], Running]) -> None:
+        self._path, self._reading = path, running
+        self._running: Running | None = None
+
+    def read(self) -> Running:
+        self._running = self._running or self._reading()
+        return self._running
+
+    def vouched_by(self, evidence: Evidence) -> Running:
+        """Returns what it has, if this export vouches for that."""
+        return _vouched(evidence, self._path, self.read())
+
+    def forget(self) -> None:
+        """Has it read anew for its next user, since the last may have changed what it was given."""
+        self._running, self._reading = None, partial(Running, self._path)
+
+
 @contextmanager
-def reading(copy: Path | None) -> Iterator[Callable[[Evidence], Running | None]]:
-    """Begin to read any copy of the northbound database. Gives a function that returns it, if an export vouches."""
-    if not copy:
-        yield lambda _: None
+def reading(copy: Path | Copy | None) -> Iterator[Copy | None]:
+    """Begin to read any copy of the northbound database, unless that has begun."""
+    if not isinstance(copy, Path):
+        yield copy
         return
     with aside(partial(Running, copy), size_of(copy)) as running:
-        yield lambda evidence: _vouched(evidence, copy, running())
+        yield Copy(copy, running)
 
 
 def _vouched(evidence: Evidence, copy: Path, running: Running) -> Running:
@@ -78,9 +99,16 @@ def default_dns(work: Work) -> list[str] | None:
     return said.pop().removeprefix(NO_DNS).split() if len(said) == 1 else None
 
 
-def recording(work: Work) -> Callable[[], Recorded]:
-    """Return a function, fit for another process, that works out what neutron would write into OVN."""
-    return partial(Recorded, work.databases.one("neutron"), release_of(work.databases), default_dns(work) or ())
+def recorded(databases: Databases) -> Recorded:
+    """Return what neutron would write into OVN, if it had no default DNS servers."""
+    return Recorded(databases.one("neutron"), release_of(databases))
+
+
+def recording(work: Work) -> Recorded:
+    """Return what neutron would write into OVN."""
+    found = work.databases.take(recorded)
+    found.use_default_dns(default_dns(work) or ())
+    return found
 
 
 def require_held_servers(work: Work, isolated: Collection[str]) -> None:

@@ -160,7 +160,7 @@ class Security:
             locked={
                 row.id
                 for row in others
-                if row.device_id in work.doubts and not evidence.ports.get(row.id, Fact()).reported
+                if not evidence.ports.get(row.id, Fact()).reported and work.is_in_doubt(row.device_id)
             },
             unread=unread,
             stopped={*self._read, *self._unread, *self._guessed} - running.keys() - unread,

@@ -37,6 +37,7 @@ _SHELVED_AGAIN = (
 # During these, nova has renamed the VM's folder, and the copy that takes its place may be missing or partial.
 _COPYING_TASKS = ("resize_migrating", "resize_migrated", "resize_finish", "resize_reverting")
 _CUT_SHORT = "its resize may have been cut short. If a host has a folder {}_resize, put that back before starting it"
+_SHELVED_IMAGE = "shelved_image_id"
 _UNKNOWN_BASE = "Set image_ref to the image whose id has, as its SHA-1, the name of the file that its disk rests on"
 
 
@@ -44,20 +45,27 @@ class Servers:
     def __init__(self, work: Work, hypervisors: Hypervisors, locks: Locks) -> None:
         self.work, self.hypervisors, self.locks = work, hypervisors, locks
         self.api = work.databases.one("nova_api")
-        self.flavors, self.placement = Flavors(self.api), Placement(work)
         self.cell_ids = _cell_ids(work, self.api)
         self.rows = {row.uuid: (cell, row) for cell in self.cell_ids for row in cell.rows(schema.Instance)}
-        self.numbers = {(cell, int(row.id)) for cell, row in self.rows.values()}
-        mappings = self.api.rows(schema.InstanceMapping)
-        self.mapped = {row.instance_uuid for row in mappings if row.cell_id and row.queued_for_delete != "1"}
         zones = Counter((row.host, row.availability_zone) for _, row in self.rows.values() if row.availability_zone)
         self.zones = {host: zone for (host, zone), _ in reversed(zones.most_common())}
         recorded = [row.image_ref for _, row in self.rows.values()]
         self.images = images.Images(recorded + [fact["image"] for fact in work.evidence.vms.values()])
+        notes = (
+            row for cell in self.cell_ids for row in cell.with_values(schema.SystemMetadata, "key", [_SHELVED_IMAGE])
+        )
+        self.snapshots = {row.instance_uuid: row.value for row in notes if not is_deleted(row)}  # Of shelved VMs.
+        self._is_only_placing = False
+
+    def _read_records(self) -> None:
+        work = self.work
+        self.flavors, self.placement = Flavors(self.api), Placement(work)
+        self.numbers = {(cell, int(row.id)) for cell, row in self.rows.values()}
+        mappings = self.api.rows(schema.InstanceMapping)
+        self.mapped = {row.instance_uuid for row in mappings if row.cell_id and row.queued_for_delete != "1"}
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
         self.properties: dict[str, dict[str, str]] = defaultdict(dict)  # Also those that add nothing.
         self.respecified: set[str] = set()
-        self.snapshots: dict[str, str] = {}  # Of shelved VMs.
         self.own_devices: dict[str, list[schema.BlockDevice]] = defaultdict(list)  # The mappings that name no volume.
         self.own_buses: dict[str, dict[str, str]] = defaultdict(dict)  # Theirs, by device.
         self.derived: dict[str, Derived] = {}
@@ -83,15 +91,25 @@ class Servers:
                 is_hardware = note.key in instances.USUAL_HARDWARE and note.value
                 if is_hardware or properties.adds_something(note.key, note.value):
                     self.hardware[note.instance_uuid][note.key] = note.value
-                elif note.key == "shelved_image_id":
-                    self.snapshots[note.instance_uuid] = note.value
             for device in cell.rows(schema.BlockDevice):
                 if not device.volume_id:
                     self.own_devices[device.instance_uuid].append(device)
                     if device.disk_bus and not is_deleted(device):
                         self.own_buses[device.instance_uuid][device.device_name] = device.disk_bus
 
+    def place(self) -> None:
+        """Only find the VMs that nova is to have, and the doubts about all others. What it writes is not whole."""
+        self._is_only_placing = True
+        self._decide()
+
     def repair(self) -> None:
+        self._read_records()
+        self._decide()
+        self._clear_pending_work()
+        for cell in self.cell_ids:
+            instances.request_own_sizes(self.work.writer(self.api), self.work.writer(cell))
+
+    def _decide(self) -> None:
         evidence = self.work.evidence
         for uuid in sorted(self.rows.keys() | evidence.vms.keys() | evidence.resizing.keys() - {ANY_VM}):
             fact = evidence.vms.get(uuid, Fact())
@@ -102,9 +120,6 @@ class Servers:
             if uuid in self.rows and not is_deleted(self.rows[uuid][1]):
                 self._check_task(self.rows[uuid][1], fact)
             self._check_folder(uuid, fact)
-        self._clear_pending_work()
-        for cell in self.cell_ids:
-            instances.request_own_sizes(self.work.writer(self.api), self.work.writer(cell))
 
     def _check_task(self, row: schema.Instance, fact: Fact) -> None:
         """The repair drops the task, by which nova would have put the disk back. A guest that runs has its disk."""
@@ -153,6 +168,10 @@ class Servers:
             fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built, self.locks.has_locked(uuid)
         )
         self.work.servers[uuid] = server
+        if row and is_new:
+            self.work.restored.add(uuid)
+        if self._is_only_placing:
+            return
         if row is None:
             self._add(server, hypervisor)
             if fact["power"] == "stopped" and self.work.evidence.has_blind_spot:
@@ -473,7 +492,8 @@ class Servers:
         for table in instances.CHILD_TABLES:
             sql.update(table, {"instance_uuid": row.uuid, "deleted": 0}, GONE)
         self.work.writer(self.api).update("instance_mappings", {"instance_uuid": row.uuid}, {"queued_for_delete": 1})
-        self.placement.free(row.uuid)
+        if not self._is_only_placing:
+            self.placement.free(row.uuid)
 
     def _clear_pending_work(self) -> None:
         """An evacuation on record, even a `done` one, makes its source host destroy the domain when it starts."""

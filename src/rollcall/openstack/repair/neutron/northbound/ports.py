@@ -121,7 +121,8 @@ class OvnPorts(Ports):
             self._place(row, wired, changes)
         if port not in self.rows and about.name:
             self.sql.update("ports", {"id": port}, {"name": label(about.name)})
-        self._follow_addresses(row, {address.partition("/")[0] for address in wired.addresses})
+        if "addresses" in changes or port in self.addresses.changed:
+            self._follow_addresses(row, {address.partition("/")[0] for address in wired.addresses})
         self._follow_settings(port, wired, changes)
         self._follow_status(self.rows.get(port) or self.added[port])
 
