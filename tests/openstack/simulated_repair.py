@@ -213,7 +213,8 @@ def export(folder, database, machines, reports, dark, *, is_hybrid=False):
 
 def repair(database, evidence, machines, **settings):
     """Returns the work of a repair of the ports, which is yet to be applied."""
-    work = Work(evidence, SimpleNamespace(one=lambda _: database, all=lambda _: [database]), Gone(None), **settings)
+    databases = SimpleNamespace(one=lambda _: database, all=lambda _: [database], take=lambda build: build(databases))
+    work = Work(evidence, databases, Gone(None), **settings)
     for name, fact in evidence.ports.items():
         if fact.reported:
             vm, project = evidence.vms[fact["vm"]], machines.ports[name].project

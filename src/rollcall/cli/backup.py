@@ -71,7 +71,11 @@ def restore(
     ] = False,
     repair: Annotated[
         Path | None,
-        typer.Option(metavar="FOLDER", file_okay=False, help="Also apply this verified repair of OpenStack."),
+        typer.Option(
+            metavar="FOLDER",
+            file_okay=False,
+            help="Also apply this repair of OpenStack. With --aside, before it is verified.",
+        ),
     ] = None,
     unchecked: UncheckedOption = False,
     as_json: JsonOption = False,
@@ -82,8 +86,6 @@ def restore(
     from rollcall.database.mysql.aside import load_aside, move_into_place
     from rollcall.database.mysql.client import operators_server
 
-    if aside and repair:
-        raise BadInput("give --aside while the repair is being written, and --repair once it is verified")
     server, only = operators_server(defaults_file), only or []
 
     def load(is_aside: bool) -> restoring.Restored:
@@ -91,20 +93,21 @@ def restore(
         return how(files, server, connections, only, unchecked=unchecked, seems_limited=seems_limited)
 
     if repair:
-        from rollcall.openstack.verify.restoring import restore_repaired
+        from rollcall.openstack.verify.restoring import repair_ahead, restore_repaired
 
-        restored = restore_repaired(files, repair, server, only, load)
+        if aside:
+            restored = repair_ahead(files, repair, server, only, lambda: load(True))
+        else:
+            restored = restore_repaired(files, repair, server, only, load)
     else:
         restored = load(True) if aside else move_into_place(files, server, only) or load(False)
     if as_json:
         print_json(restored)
         return
     names = ", ".join(restored.databases)
-    say(
-        f"Loaded {names} aside. Once the repair is verified, run this with --repair in place of --aside."
-        if aside
-        else f"Restored {names}{f', with the repair in {repair}' if repair else ''}."
-    )
+    repaired = f", with the repair in {repair}" if repair else ""
+    then = "Once the repair is verified, run this with --repair and without --aside."
+    say(f"Loaded {names} aside{repaired}. {then}" if aside else f"Restored {names}{repaired}.")
     for lacking, used in restored.collations.items():
         say(f"This server lacks the collation {lacking}, so the tables have {used}.", color="yellow")
     if restored.left_out:

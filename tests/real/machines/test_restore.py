@@ -163,8 +163,8 @@ def test_a_portion_that_gave_way_to_a_lock_is_loaded_again_once(awkward, server,
 def test_what_is_loaded_aside_has_no_true_name_until_it_is_restored_and_then_is_the_same(server):
     assert not command(server, samples.DUMP, "--aside").returncode
     assert not re.search(rb"^USE `(?!rollcall_aside_)", dumped(server), re.MULTILINE)
-    assert "already loaded aside" in command(server, samples.DUMP, "--aside").stderr
     inserts = server.execute(["SHOW GLOBAL STATUS LIKE 'Com_insert'"], "a query")
+    assert not command(server, samples.DUMP, "--aside").returncode
     assert not command(server, samples.DUMP).returncode
     assert server.execute(["SHOW GLOBAL STATUS LIKE 'Com_insert'"], "a query") == inserts
     with scratch_server() as other:
@@ -193,12 +193,23 @@ def test_nothing_is_moved_into_place_unless_it_is_the_dump_and_there_is_room(
     assert dumped(server) == before
 
 
+def test_each_nights_load_aside_replaces_the_last(awkward, server, tmp_path):
+    (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept"))
+    aside.load_aside([dump], server, 2)
+    dump.write_bytes(dump.read_bytes().replace(b"(7)", b"(8)"))
+    aside.load_aside([dump], server, 2)
+    aside.move_into_place([dump], server)
+    assert server.execute(["SELECT n FROM kept.t"], "a query").split() == ["n", "8"]
+
+
 def test_a_load_aside_that_broke_off_is_not_moved_and_says_how_to_begin_again(awkward, server, tmp_path):
     (dump := tmp_path / "kept.sql").write_bytes(dumped(awkward, "kept").replace(b"(7)", b"(7,7)"))
     with pytest.raises(BadInput, match="fails"):
         aside.load_aside([dump], server, 2)
     with pytest.raises(Refused, match="has not finished") as refusal:
         aside.move_into_place([dump], server)
+    with pytest.raises(Refused, match="has not finished"):  # It may still be running.
+        aside.load_aside([dump], server, 2)
     server.execute(shlex.split(refusal.value.next_step.partition("mariadb -e")[2]), "the advice")
     assert aside.move_into_place([dump], server) is None
 
@@ -277,6 +288,44 @@ def test_a_restore_with_a_repair_gives_what_its_one_transaction_gives(server, re
     done = command(server, tenants.DUMP, "--repair", repair, *options)
     assert not done.returncode, done.stderr
     assert timeless(server) == repaired
+
+
+def count_of(server, statement):
+    return int(server.execute([f"SHOW GLOBAL STATUS LIKE 'Com_{statement}'"], "a query").split()[-1])
+
+
+def test_a_script_that_was_applied_ahead_needs_only_its_rest(server, repair, repaired):
+    for _ in range(2):
+        done = command(server, tenants.DUMP, "--aside", "--repair", repair)
+        assert not done.returncode, done.stderr
+    assert not re.search(rb"^USE `(?!rollcall_aside_)", dumped(server), re.MULTILINE)
+    inserts = count_of(server, "insert")
+    assert not command(server, tenants.DUMP, "--repair", repair).returncode
+    assert timeless(server) == repaired and count_of(server, "insert") == inserts + 1  # The stamp.
+
+
+@pytest.mark.parametrize("then", ["the verified repair", "the dump alone"])
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("o''b", "o''c"),
+        ("\nCOMMIT;", "\nDELETE FROM `cinder`.`volume_attachment`;\nCOMMIT;"),
+        ("\nCOMMIT;", "\nUPDATE `cinder`.`none` SET n = 1 WHERE n = 0;\nCOMMIT;"),
+    ],
+)
+def test_no_script_that_was_applied_ahead_gets_the_true_names_unless_it_is_verified(
+    server, repair, repaired, tmp_path, old, new, then
+):
+    (tmp_path / "repair.sql").write_text((repair / "repair.sql").read_text().replace(old, new))
+    assert bool(command(server, tenants.DUMP, "--aside", "--repair", tmp_path).returncode) == ("none" in new)
+    assert aside.changed_ahead(server)
+    if then == "the verified repair":
+        assert not command(server, tenants.DUMP, "--repair", repair).returncode and timeless(server) == repaired
+    else:
+        assert not command(server, tenants.DUMP).returncode
+        with scratch_server() as other:
+            other.restore(tenants.DUMP)
+            assert dumped(server) == dumped(other)
 
 
 def test_an_update_of_every_row_goes_in_slices_and_each_row_is_in_one(server, repair, repaired, monkeypatch):

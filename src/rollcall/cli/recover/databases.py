@@ -1,7 +1,7 @@
 """The steps that depend on the kind of database: writing its repair, and putting that in place."""
 
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -13,11 +13,13 @@ from rollcall.cli.common import say
 from rollcall.cli.export import how_to_apply
 from rollcall.cli.recover import kept
 from rollcall.cli.recover.board import Board
-from rollcall.cli.recover.operator import Answers, Commands, Word
+from rollcall.cli.recover.operator import Answers, Commands, Run, Word
 from rollcall.client import Client
 from rollcall.database.applied import require_applied
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import DatabaseKind
+
+_LOADING = "The dump is loaded into your database server, under other names."
 
 
 def option(name: str, *values: Word | None) -> list[Word]:
@@ -155,8 +157,14 @@ class _Repaired:
             return False
         return self.client.handback().stage != "open"
 
+    def _exporting(self) -> list[Word]:
+        return ["export", *self.to_export, *option("--dump", *self.dumps), f"--out={self.repair}", "--verify"]
+
+    def _export(self) -> None:
+        self.commands.run(*self._exporting())
+
     def write(self) -> None:
-        self.commands.run("export", *self.to_export, *option("--dump", *self.dumps), f"--out={self.repair}", "--verify")
+        self._export()
         kept.keep(self.client, self.repair)
 
     def _require_applied(self) -> None:
@@ -204,26 +212,48 @@ class Mapped(_Repaired):
 class OpenStack(_Repaired):
     name = "a repair of OpenStack's databases"
     kind: DatabaseKind = "openstack"
+    _beside: ExitStack = field(default_factory=ExitStack)  # The commands that work on the database server.
+    _is_loaded: Callable[[], bool] | None = None
+    _run_export: Run | None = None
 
     def _restoring(self) -> list[Word]:
         return ["backup", "restore", *option("--defaults-file", self.defaults_file), *map(Path.absolute, self.dumps)]
 
     @contextmanager
     def preparing(self, board: Board) -> Iterator[None]:
-        with ExitStack() as stack:
-            if self._can_be_loaded_aside():
-                stack.enter_context(board.beside("The dump is loaded into your database server, under other names."))
-                stack.enter_context(self.commands.beside(*self._restoring(), "--aside"))
-            yield
+        """Reads and loads the dump from now on. See journal/repair-from-the-loss-on.md."""
+        with self._beside:
+            if self._has_a_server():
+                self._beside.enter_context(board.beside(_LOADING))
+                self._is_loaded = self._beside.enter_context(self.commands.beside(*self._restoring(), "--aside"))
+            with self.commands.ahead(*self._exporting()) as self._run_export:
+                yield
 
-    def _can_be_loaded_aside(self) -> bool:
+    def _export(self) -> None:
+        """Has the script applied aside as soon as it is written, while the same command verifies it."""
+        from rollcall.openstack.repair.steps import SCRIPT
+
+        def version() -> object:
+            return (path := self.repair / SCRIPT).exists() and path.stat().st_mtime_ns
+
+        def apply_ahead() -> None:
+            if self._is_loaded and self._is_loaded() and version() != earlier:
+                self._is_loaded = None
+                command = self.commands.beside(*self._restoring(), "--aside", f"--repair={self.repair}")
+                self._beside.enter_context(command)
+
+        earlier = version()
+        return self._run_export(apply_ahead) if self._run_export else super()._export()
+
+    def _has_a_server(self) -> bool:
         from rollcall.database.mysql.aside import databases_aside
         from rollcall.database.mysql.client import operators_server
 
         try:
-            return not databases_aside(operators_server(self.defaults_file))
+            databases_aside(operators_server(self.defaults_file))
         except BadInput:  # The server may be yet to be set up, and only a later step needs it.
             return False
+        return True
 
     def put_in_place(self) -> None:
         question = f"Have you read {self.repair / 'report.txt'}, and are OpenStack's services still stopped?"

@@ -1,11 +1,12 @@
 """The two things that a recovery needs of the operator's terminal: answers, and commands that are run in full view."""
 
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import IO, Literal, get_args
 
@@ -18,7 +19,8 @@ from rollcall.model.errors import BadInput, Refused
 
 Question = Literal["lost", "hold", "hosts", "seal", "queue", "reloaded", "accept", "repair", "again"]
 Word = str | Path
-_LOOK_S = 15.0
+Run = Callable[[Callable[[], None]], None]
+_LOOK_S, _GLANCE_S = 15.0, 0.1
 
 
 class Answers:
@@ -68,12 +70,33 @@ class Commands:
     def run(self, *words: Word, tolerated: Exit = Exit.OK, meanwhile: Callable[[], None] = lambda: None) -> None:
         """Ends the recovery with the command's own exit code if that fails."""
         with self._started([*words, *self._config]) as process:
-            while process.returncode is None:
-                try:
-                    process.wait(_LOOK_S)
-                except subprocess.TimeoutExpired:
-                    meanwhile()
+            self._attend(process, meanwhile, _LOOK_S)
         self._check(words, process.returncode, tolerated)
+
+    @staticmethod
+    def _attend(process: "subprocess.Popen[bytes]", meanwhile: Callable[[], None], every_s: float) -> None:
+        while process.returncode is None:
+            try:
+                process.wait(every_s)
+            except subprocess.TimeoutExpired:
+                meanwhile()
+
+    @contextmanager
+    def ahead(self, *words: Word) -> Iterator[Run]:
+        """Starts a command that prepares, and then waits for a line. Gives a function that does the rest as `run` does.
+
+        If the command has ended by then, as for a file that was yet to be mended, it is run anew."""
+
+        def run(meanwhile: Callable[[], None]) -> None:
+            with nullcontext(early) if early.poll() is None else self._started([*words, *self._config]) as process:
+                if process.stdin:
+                    with suppress(BrokenPipeError):
+                        os.write(process.stdin.fileno(), b"\n")
+                self._attend(process, meanwhile, _GLANCE_S)
+            self._check(words, process.returncode, Exit.OK)
+
+        with self._started([*words, "--wait", *self._config], stdin=subprocess.PIPE) as early:
+            yield run
 
     def run_locally(self, *words: Word) -> None:
         """Does the same for a command that needs no store."""
@@ -89,10 +112,12 @@ class Commands:
         self._check(words, process.returncode, Exit.OK)
 
     @contextmanager
-    def beside(self, *words: Word) -> Iterator[None]:
-        """Runs a command that needs no store during the block, and waits for its end. Its failure ends nothing."""
-        with self._aside(words):
-            yield
+    def beside(self, *words: Word) -> Iterator[Callable[[], bool]]:
+        """Runs a command that needs no store during the block, and waits for its end. Its failure ends nothing.
+
+        It gives a function that returns whether the command has succeeded by now."""
+        with self._aside(words) as process:
+            yield lambda: process.poll() == Exit.OK
 
     @contextmanager
     def _aside(self, words: Sequence[Word]) -> Iterator["subprocess.Popen[bytes]"]:
@@ -122,9 +147,11 @@ class Commands:
             raise ended
 
     @contextmanager
-    def _started(self, words: Sequence[Word], output: IO[str] | None = None) -> Iterator["subprocess.Popen[bytes]"]:
+    def _started(
+        self, words: Sequence[Word], output: IO[str] | None = None, stdin: int | None = None
+    ) -> Iterator["subprocess.Popen[bytes]"]:
         say(f"$ {for_shell('rollcall', *map(str, words))}", color="cyan", stderr=True)
-        command, stdin = [sys.executable, "-m", "rollcall", *words], subprocess.DEVNULL if output else None
+        command, stdin = [sys.executable, "-m", "rollcall", *words], subprocess.DEVNULL if output else stdin
         with subprocess.Popen(command, stdin=stdin, stdout=output or self._output, stderr=output) as process:
             try:
                 yield process

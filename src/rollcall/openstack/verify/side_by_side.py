@@ -3,6 +3,7 @@
 An interruption leaves half a repair. So this is only for databases that no service can find.
 """
 
+import hashlib
 import re
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from itertools import chain, pairwise
 from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import Server
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair.steps import PREMISES
 
 MENDED = "\n\n-- Mended by the operator\n"  # What follows is anybody's SQL. Before it, each line is a statement.
 _START, _END = "\nSTART TRANSACTION;\n", "\nCOMMIT;\n"
@@ -27,8 +29,10 @@ _TOKEN = re.compile(
 
 
 class SideBySide:
-    def __init__(self, script: str, what: str, prefix: str = "") -> None:
-        """The databases that it names are on the server under that `prefix`. `what` names the script in an error."""
+    def __init__(self, script: str, what: str, prefix: str = "", begun: str = "") -> None:
+        """The databases that it names are on the server under that `prefix`. `what` names the script in an error.
+
+        `begun` is what `begin` has returned for some script. If this one starts as that did, only its rest is left."""
         head, start, rest = script.partition(_START)
         body, end, tail = rest.rpartition(_END)
         if not (start and end):
@@ -36,6 +40,11 @@ class SideBySide:
         body, mended, mending = body.partition(MENDED)
         self.databases: set[str] = set()  # Those that its own statements name.
         self._what, self._prefix = what, prefix
+        self._own = head.partition(f"\n{PREMISES}")[2] + start, body
+        length = int(size) if (size := begun.partition(":")[0]).isdecimal() else 0
+        self.begun = begun if begun == self._word(length) and body[length : length + 1] in "\n" else ""
+        if self.begun:
+            head, body = "", body[length:]
         first = [line for line, _ in self._statements(head)]
         guards = max((at + 1 for at, line in enumerate(first) if line.startswith("DROP TEMPORARY ")), default=0)
         self._guards, self._preparations = first[:guards], first[guards:]
@@ -46,11 +55,23 @@ class SideBySide:
         """Runs the script's guards, which change nothing."""
         self._run(server, self._guards)
 
-    def apply(self, server: Server) -> None:
-        """Runs all that follows the guards."""
+    def begin(self, server: Server) -> str:
+        """Runs all that follows the guards, up to any mending or else the COMMIT. Returns a word that stands for it."""
+        self._apply_lanes(server)
+        return self._word(len(self._own[1]))
+
+    def _word(self, length: int) -> str:
+        head, body = self._own
+        return f"{length}:{hashlib.sha256((head + body[:length]).encode()).hexdigest()}"
+
+    def _apply_lanes(self, server: Server) -> None:
         self._run(server, self._preparations)
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda lane: self._run(server, _in_transactions(server, lane)), self._lanes))
+
+    def apply(self, server: Server) -> None:
+        """Runs all that follows the guards."""
+        self._apply_lanes(server)
         present = {name for (name,) in server.select(["schema_name"], "information_schema.schemata")}
         self._run(server, [_START, _TOKEN.sub(lambda token: self._renamed(token, present), self._last)])
 
