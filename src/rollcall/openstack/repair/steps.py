@@ -115,12 +115,12 @@ def write_from(
             inputs.northbound.forget()
     if delete and (out / GONE).exists() and delete.samefile(out / GONE):  # That one is the operator's now.
         del files[GONE]
-    write_files(out, {name: [text] for name, text in files.items()})
+    write_files(out, files)
     return counts
 
 
-def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dict[str, str], dict[str, int]]:
-    """Return the files, without their last line breaks, and the counts."""
+def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dict[str, Iterable[str]], dict[str, int]]:
+    """Return each file's lines, and the counts."""
     evidence, gone = work.evidence, work.gone
     release = release_of(work.databases)
     work.findings[Topic.LOST] += work.databases.notes
@@ -166,7 +166,7 @@ def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dic
         files[name] = [f"-- {title}", f"-- {caution}", *sql.SESSION, "START TRANSACTION;", *script.lines, "COMMIT;"]
     files[SCRIPT] = [*heading, *sql.SESSION, *work.script.lines]
     counts = {topic.value: len(work.findings[topic]) for topic in Topic if work.findings.get(topic)}
-    return {name: "\n".join(lines) for name, lines in files.items()}, counts
+    return {name: list(lines) for name, lines in files.items()}, counts
 
 
 def _begin(inputs: Inputs, export: Path, delete: Path | None) -> Work:
