@@ -226,8 +226,11 @@ class OpenStack(_Repaired):
             if self._has_a_server():
                 self._beside.enter_context(board.beside(_LOADING))
                 self._is_loaded = self._beside.enter_context(self.commands.beside(*self._restoring(), "--aside"))
-            with self.commands.ahead(*self._exporting()) as self._run_export:
+            with self._export_ahead() as self._run_export:
                 yield
+
+    def _export_ahead(self) -> AbstractContextManager[Run | None]:
+        return self.commands.ahead(*self._exporting())
 
     def _export(self) -> None:
         """Has the script applied aside as soon as it is written, while the same command verifies it."""
@@ -267,6 +270,9 @@ class MendedOpenStack(OpenStack):
     """Its repair verifies only with the operator's own SQL or signature, which `export` does not take."""
 
     to_verify: list[Word] = field(default_factory=list)
+
+    def _export_ahead(self) -> AbstractContextManager[Run | None]:
+        return nullcontext()
 
     def write(self) -> None:
         dumps = option("--dump", *self.dumps)
