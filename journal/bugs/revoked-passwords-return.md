@@ -1,6 +1,6 @@
 # What keystone revoked after the dump works again
 
-**Found by** an independent tester (a model), by reading. Open. A second one objected to calling it no wrong answer: a password, a role, a credential or an image share that returns is access, as a deleted firewall rule is.
+**Found by** an independent tester (a model), by reading. Fixed where binary logs survive. A second one objected to calling it no wrong answer: a password, a role, a credential or an image share that returns is access, as a deleted firewall rule is.
 
 **Cause.** keystone and glance keep these in their databases alone. A cloud in which one was revoked and a cloud in which it was not give the same dump and the same reports.
 
@@ -12,6 +12,16 @@
 | Remove every password, role and credential | It locks out every customer, and the services that the hand-back needs, to undo a few days' revocations. Each would have to prove who they are to a person |
 | Read keystone's notifications or its revocation events | The first are not kept, and the second are rows of the lost database |
 
-**What helps.** Every report says so, and so does the checklist. Binary logs have the truth, and the repair writes nothing in these two databases, so a replayed copy of them can be loaded whole.
+**With binary logs,** `backup merge` revokes them again. We had advised loading a replayed keystone whole, which would undo whatever had been revoked since the recovery.
 
-**Test.** An expected failure in tests/openstack/test_values_that_act.py.
+| Choice | Why |
+| --- | --- |
+| A deleted user or project is disabled | Rows made since the recovery may refer to it |
+| A newer password beats its user's own change since the recovery | Whoever made that change knew the revoked one. An administrator's reset stays |
+| A revocation event goes with it | Or a token got with the revoked password would last its hour |
+| No newer user, role or share is added | Their numbers may have been given out again, and their lack opens nothing |
+
+**With no logs** the two clouds above leave the same bytes on every machine that survives, so no system can tell them apart. Every report says so, and so does the checklist.
+Nor can the merge tell what was done with a revoked password between the recovery and itself.
+
+**Tests.** tests/real/machines/test_merge.py, and real keystone and glance in tests/real/cloud/revocations.py.

@@ -135,10 +135,9 @@ def test_the_report_names_that_loss_and_its_remedy(complete, repair):
     assert "Owners' locks. `--lock-all`" in "".join(section(repair(complete)[1], "No agent reads these"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/revoked-passwords-return.md")
-def test_a_role_that_was_revoked_after_the_dump_stays_so(complete, repair):
-    """The dump and the export are the same as if it had not been."""
-    assert statements(repair(complete)[0], "DELETE", "`assignment`")
+def test_every_report_says_how_keystones_revocations_come_back(complete, repair):
+    """The dump and the export are the same with or without one, so only binary logs can tell."""
+    assert "`rollcall backup merge`" in "".join(section(repair(complete)[1], "These come back as dumped"))
 
 
 def test_converted_tables_are_as_old_as_their_dump(tmp_path):

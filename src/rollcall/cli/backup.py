@@ -148,7 +148,7 @@ def merge(
     out: Annotated[Path, typer.Option("--out", metavar="FILE", dir_okay=False, help="For the SQL.")],
     as_json: JsonOption = False,
 ) -> None:
-    """Write SQL that gives a recovered OpenStack the names, keys, locks and quotas that its binary logs have."""
+    """Write SQL that gives a recovered OpenStack its binary logs' revocations, names, keys, locks and quotas."""
     from rollcall.export.staging import staged_file
     from rollcall.openstack.repair.replayed import TITLE, merge
 
@@ -157,9 +157,11 @@ def merge(
         staged.touch(0o600)
         staged.write_text("".join(f"{line}\n" for line in merged.script()), "utf-8")
     if as_json:
-        print_json({"out": str(out), "changes": len(merged.changes)})
+        print_json({"out": str(out), "changes": len(merged.changes), "unrevoked": merged.unrevoked})
     else:
         say(f"Wrote {len(merged.changes):,} changes. Apply them with `mariadb < {out}`, while the cloud is in use.")
+        for service in merged.unrevoked:
+            say(f"The dumps do not both have {service}'s database, so what was revoked there still works.")
 
 
 def _pair(text: str) -> tuple[str, str]:

@@ -92,3 +92,58 @@ def test_it_brings_back_what_was_logged_and_keeps_what_customers_have_set_since(
     assert merge([dump], [dump]).changes == []
     with pytest.raises(BadInput, match="older"):
         merge([replayed], [dump])
+
+
+# Of keystone's and glance's tables, the columns that matter.
+ACCESS = """CREATE DATABASE glance; USE glance;
+CREATE TABLE images (id TEXT, visibility TEXT, status TEXT, deleted INT, deleted_at DATETIME);
+CREATE TABLE image_members (id INT, deleted INT, deleted_at DATETIME);
+INSERT INTO images VALUES ('hidden', 'public', 'active', 0, NULL), ('reshared', 'public', 'active', 0, NULL);
+INSERT INTO image_members VALUES (1, 0, NULL), (2, 0, NULL);
+CREATE DATABASE keystone; USE keystone;
+CREATE TABLE user (id TEXT, enabled INT); CREATE TABLE local_user (id INT, user_id TEXT);
+CREATE TABLE password (local_user_id INT, created_at_int BIGINT, created_at DATETIME, password_hash TEXT,
+    self_service INT, expires_at DATETIME, expires_at_int BIGINT);
+CREATE TABLE revocation_event (user_id TEXT, issued_before DATETIME, revoked_at DATETIME);
+CREATE TABLE application_credential (id TEXT); CREATE TABLE trust (id TEXT, deleted_at DATETIME);
+INSERT INTO user VALUES ('left', 1), ('barred', 1), ('stays', 1);
+INSERT INTO local_user VALUES (1, 'changed'), (2, 'hijacked'), (3, 'reset'), (4, 'same');
+INSERT INTO password SELECT id, 10, NOW(), 'old', 0, NULL, NULL FROM local_user;
+INSERT INTO application_credential VALUES ('revoked'), ('kept');
+INSERT INTO trust VALUES ('ended', NULL), ('kept', NULL);"""
+REVOKED = """USE glance; UPDATE images SET visibility = 'private'; UPDATE image_members SET deleted = id = 1;
+USE keystone; DELETE FROM user WHERE id = 'left'; UPDATE user SET enabled = id <> 'barred';
+INSERT INTO password SELECT id, 20, NOW(), 'logged', 1, NULL, NULL FROM local_user WHERE id < 4;
+DELETE FROM application_credential WHERE id = 'revoked'; UPDATE trust SET deleted_at = NOW() WHERE id = 'ended';"""
+SET_SINCE = """UPDATE glance.images SET visibility = 'shared' WHERE id = 'reshared';
+INSERT INTO keystone.password VALUES (2, 30, NOW(), 'thief', 1, NULL, NULL), (3, 30, NOW(), 'admin', 0, NULL, NULL);"""
+LATEST = "password WHERE (local_user_id, created_at_int) IN (SELECT local_user_id, MAX(created_at_int) FROM password"
+LATEST += " GROUP BY local_user_id)"
+LEFT = {
+    ("CONCAT(local_user_id, password_hash)", LATEST): {"1logged", "2logged", "3admin", "4old"},
+    ("user_id", "revocation_event"): {"changed", "hijacked"},
+    ("id", "user WHERE enabled"): {"stays"},
+    ("id", "application_credential"): {"kept"},
+    ("id", "trust WHERE deleted_at IS NULL"): {"kept"},
+    ("CONCAT(id, ' ', visibility)", "glance.images"): {"hidden private", "reshared shared"},
+    ("CONCAT(id)", "glance.image_members WHERE NOT deleted"): {"2"},
+}
+
+
+def test_what_was_revoked_in_keystone_and_glance_is_revoked_again(tmp_path):
+    dump, replayed, gap = (tmp_path / f"{name}.sql" for name in ("dump", "replayed", "gap"))
+    with scratch_server() as server:
+        server.restore(samples.DUMP)
+        server.execute([ACCESS], "the dumped cloud")
+        shutil.copy(server.dump(), dump)
+        server.execute([REVOKED], "the logs")
+        shutil.copy(server.dump(), replayed)
+        shutil.copy(server.dump("--ignore-table=keystone.trust"), gap)
+        server.execute(["DROP DATABASE keystone; DROP DATABASE glance;", ACCESS, SET_SINCE], "the recovery")
+        server.execute([f"{line}\n" for line in merge([dump], [replayed]).script()], "the merge")
+        for (column, source), values in LEFT.items():
+            assert {value for (value,) in server.select([column], source, "keystone")} == values
+    assert merge([samples.DUMP], [replayed]).unrevoked == ["keystone", "glance"]
+    for pair, words in (((replayed, dump), "older"), ((dump, gap), "lacks the table trust")):
+        with pytest.raises(BadInput, match=words):
+            merge(*([each] for each in pair))

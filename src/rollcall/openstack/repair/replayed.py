@@ -15,6 +15,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, Databases
 from rollcall.model.errors import BadInput
+from rollcall.openstack.repair import revoked
 from rollcall.openstack.repair.nova.flavors import no_key_pairs
 from rollcall.openstack.repair.sql import NOW, SESSION, Raw, condition, literal, name, one_line
 
@@ -88,10 +89,11 @@ def _kinds() -> dict[str, type[schema.Record]]:
 class Merge:
     database: str  # In which the script notes what it has tried.
     changes: list[str]  # Statements that end in their conditions.
+    unrevoked: list[str]  # Of keystone and glance, those that a dump lacks.
 
     def script(self) -> Iterator[str]:
         """Yields its lines. Each change is tried only once, so a second run undoes nothing that was done since."""
-        yield from (TITLE, "-- It may hold secrets, in servers' user data.", *SESSION)
+        yield from (TITLE, "-- It may hold secrets, in servers' user data and keystone's credentials.", *SESSION)
         tried = f"{name(self.database)}.rollcall_merged"
         yield from (f"CREATE TABLE IF NOT EXISTS {tried} (digest CHAR(32) PRIMARY KEY);", "SET autocommit = 0;")
         for count, change in enumerate(self.changes, 1):
@@ -104,14 +106,14 @@ class Merge:
 def merge(dumps: list[Path], replayed: list[Path]) -> Merge:
     """Returns what the replayed dumps have and the others lack."""
     kinds = _kinds()
-    before, after = (Databases(files, kinds.values()) for files in (dumps, replayed))
+    before, after = (Databases(files, [*kinds.values(), *revoked.KINDS]) for files in (dumps, replayed))
     if not before.one("nova_api").name:
         raise BadInput(
             "the dump has no database nova_api", next_step="Give the dumps that the repair was written from."
         )
     if _latest(after) < _latest(before):
         raise BadInput("the replayed dump is older than the dump", next_step="Give the newer one as --replayed.")
-    lines: list[str] = []
+    lines, unrevoked = revoked.revocations(before, after)
     for each in (*_COLUMNS, *_ROWS):
         olds, news = ({database.name: database for database in side.all(each.service)} for side in (before, after))
         if olds.keys() != news.keys():
@@ -119,7 +121,7 @@ def merge(dumps: list[Path], replayed: list[Path]) -> Merge:
         for database in sorted(olds):
             old, new = (each.rows(side[database], kinds[each.table]) for side in (olds, news))
             lines += (_set_columns if each in _COLUMNS else _set_rows)(each, name(database), old, new)
-    return Merge(before.one("nova_api").name, lines)
+    return Merge(before.one("nova_api").name, lines, unrevoked)
 
 
 def _latest(databases: Databases) -> str:

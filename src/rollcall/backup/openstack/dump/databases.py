@@ -191,6 +191,10 @@ class Databases:
     def all(self, service: str) -> list[Database]:
         return [database for database in self._all if database.serves(service)]
 
+    def having(self, table: str) -> list[Database]:
+        """Return the databases that have this table, of whichever service."""
+        return [database for database in self._all if table in database.batches]
+
     def one(self, service: str) -> Database:
         """The service's database, or an empty one with no name if the dumps lack it."""
         found = self.all(service)
