@@ -32,7 +32,7 @@ test-releases: .venv/installed-dev
 	bash -c 'tests/real/run.sh --clouds "$$(echo {zed,2025.1,2026.2}-{ovs,ovn}-cells)" tests/real/cloud/test_any_release.py'
 
 test-harms: .venv/installed-dev
-	tests/real/run.sh tests/real/cloud/planted_harms.py
+	tests/real/run.sh tests/real/cloud/planted_harms.py tests/real/cloud/revocations.py
 
 test-benchmarks: .venv/installed-dev
 	tests/real/install.sh

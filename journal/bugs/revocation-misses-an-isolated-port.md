@@ -1,6 +1,6 @@
 # What a tenant revokes between two repairs stays on an isolated port
 
-**Open.** Under Open vSwitch, with a dark host. Found by an independent tester (a model), once, on 2026.2.
+Fixed. Under Open vSwitch, with a dark host. Found by an independent tester (a model), once, on 2026.2.
 
 **How it showed.** Between the repairs a customer took a VM out of the default group. After the second, the ports of the host that had been dark still admitted its address, in a `recovered-…` group. The report named them.
 
@@ -10,7 +10,20 @@ In the same run, [a VM left its default group](forgotten-member-stays-out.md).
 
 **How often.** With three random calls between the repairs, 5 of 40 simulated clouds show it. The other tests had let a port keep whatever its flows passed.
 
-**A fix, not built.** The first repair would keep, in a table of its own, the rules and members that it gave each unseen port's groups. The second would take from that port's flows what those admitted and the fresh dump does not.
-`verify` must then read the same table, and the hand-back's watch must expect the loss. Guessing from a group's `updated_at` was rejected: it would also cut off traffic that only the lost database had admitted.
+| Option | Outcome |
+| --- | --- |
+| Guess from a group's `updated_at` | Rejected. It would also cut off traffic that only the lost database had admitted |
+| Keep the first repair's groups in its folder | Rejected. The second repair gets only a dump, so it would need an option |
+| Pass revoked rules to the inference as already explained | Rejected. A host joins neighbouring ports into one flow, so a revoked half would come back with the other |
+| **Note the groups in a table of our own, and take from the flows what has gone from those** | Built. All that follows sees the flows that a connected host would have, so the inference is unchanged |
 
-**Test.** The expected failures of tests/openstack/test_random_groups.py.
+The table has each unseen port's groups, their rules, and every group's members, at one row each. A stand-in's groups count for its port.
+`verify` must not work the difference out again, since it would take the repair's own changes for revocations. So the second repair notes the narrowed flows, with a digest of the true ones. A third that comes before the host's release uses them too.
+
+**Wrong guesses.** We first noted only the members of groups that unseen ports' rules named. A rule that only the lost database had then kept a member that had left.
+And we took a list for a rule's if it was the nearest one for that traffic. A rule that had been deleted before the loss then claimed another group's list, and cut it. A list must now be the nearest of all the port's lists.
+
+**What no repair can tell.** If the port joined a group after the dump and no other host lists it there, its rules are those of a newer group just as well. They stay, and are named.
+If it had one rule from two groups, its host has one flow. Revoking the rule that the first repair knew then closes it.
+
+**Tests.** tests/openstack/test_random_groups.py and test_revocations.py, and real neutron in tests/real/cloud/revocations.py.

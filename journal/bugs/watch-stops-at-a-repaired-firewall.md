@@ -15,7 +15,11 @@ Each regained address now needs its own port's word, in the same project. The fi
 **A third case** was seed 4008, with a dark host. The first repair admitted an unseen member by a rule for its address. The second put that port in its group and ended the rule, and the watch stopped at the lost rule.
 The first hand-back had met the reverse change, and probably passed only since rules are read every 30 s. The watch now compares peers, whether a list has them or a rule of their own.
 Reading on showed that a second repair also ends such a rule if nobody has the address. That passes only beside a list for the same traffic, and for an address in a known subnet that no agent reports. No cloud has shown that one.
-Another reader (a model) saw that a silent host's guest has such an address too, so no host may be silent. A machine that no agent sees still looks vacant, and only `verify` guards its rule.
+Another reader (a model) saw that a silent host's guest has such an address too, so no host may be silent. A machine that no agent sees still looked vacant.
+
+**So the store judges no address vacant any more.** `verify` has the rows and the flows side by side, and its verdict lists the ports whose flows will rightly change. That also passes an isolated host that catches up with tenants' edits, which had stopped its batch.
+The store had likewise passed any list that lost an address which no guest has. It now asks, and the answer is no if the verified database has that address in a group.
+We first meant to list the addresses that may go. But a port that a customer makes and deletes during the hand-back is in no such list, and would have stopped it.
 
 **Rejected.** Taking a stopped VM's flows for current. An agent reports remembered flows just like present ones, and a mark for that would change each port's row when its VM stops.
 

@@ -185,14 +185,14 @@ def test_but_one_members_list_speaks_only_for_that_member_and_in_its_project(har
         ("LIST+10.0.0.5", "ingress,4,,,,10.0.0.5 LIST", "open"),
         ("ingress,4,6,22,22,10.0.0.5 LIST", "LIST+10.0.0.5", "stopped"),
         ("ingress,4,,,,10.0.0.5 LIST", "LIST", "stopped"),
-        ("ingress,4,,,,10.0.0.9 LIST", "LIST", "open"),
+        ("ingress,4,,,,10.0.0.9 LIST", "LIST", "stopped"),
         ("ingress,4,6,22,22,10.0.0.9 LIST", "LIST", "stopped"),
         ("ingress,4,,,,192.0.2.9 LIST", "LIST", "stopped"),
         ("LIST", "ingress,4,,,,10.0.0.9 LIST", "stopped"),
     ],
 )
-def test_a_members_own_rule_may_become_a_place_in_a_list_or_end_if_its_address_is_vacant(old, new, stage):
-    """A first repair writes such rules for an unseen host's addresses, and the second takes them away."""
+def test_a_members_own_rule_may_become_a_place_in_a_list_but_not_end(old, new, stage):
+    """An address that no agent reports may be an appliance's. Only `verify` can say that such a rule is to end."""
     old, new = (port(firewall=each.replace("LIST", "ingress,4,,,,@self+10.0.0.4")) for each in (old, new))
     member = rows(
         subnets=[{"subnet": "ours", "network": "n", "cidr": "10.0.0.0/24"}],
@@ -201,14 +201,3 @@ def test_a_members_own_rule_may_become_a_place_in_a_list_or_end_if_its_address_i
     desk = watched(guest(), old, port(port="q") | member)
     desk.tell("hv00", new, old)
     assert desk.finish().stage == stage
-
-
-def test_no_address_is_vacant_while_a_host_is_silent():
-    own = "ingress,4,,,,@self+10.0.0.4"
-    old, new = port(firewall=f"ingress,4,,,,10.0.0.9 {own}"), port(firewall=own)
-    desk = Incident(1, dark=["hv99"])
-    desk.tell("hv00", guest() | old | rows(subnets=[{"subnet": "ours", "network": "n", "cidr": "10.0.0.0/24"}]))
-    desk.hand_back(watch_s=70)
-    desk.work_until(lambda progress: progress.watch_left_s)
-    desk.tell("hv00", new, old)
-    assert desk.finish().stage == "stopped"

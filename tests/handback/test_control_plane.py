@@ -238,6 +238,17 @@ def test_a_firewalls_new_member_is_asked_about_by_its_address(desk):
     assert [(each.members, each.fields) for each in desk.plane.questions] == [(["10.0.0.5"], [])]
 
 
+@pytest.mark.parametrize(("old", "new", "asked"), [("+10.0.0.9", "", [("10.0.0.9",)]), ("", "+10.0.0.9", [])])
+def test_openstack_is_asked_about_a_lost_member_that_no_host_has(desk, old, new, asked):
+    old, new = (rows(ports=[{"port": "p", "host": "hv00", "firewall": f"ingress,4,,,,@self{it}"}]) for it in (old, new))
+    desk.tell("hv00", old)
+    desk.hand_back(control_plane="openstack", watch_s=WATCH_S)
+    desk.work_until(lambda progress: progress.watch_left_s)
+    desk.tell("hv00", new, old)
+    assert bool(desk.finish().stop) == bool(asked)
+    assert [each.unheld for each in desk.plane.questions] == asked
+
+
 SCRIPT = """#!/bin/sh
 cd "$(dirname "$0")"
 case $1 in

@@ -34,6 +34,7 @@ TABLES = {
     "securitygroupportbindings": f"port_id {_OF_PORT}, security_group_id {_OF_GROUP}, "
     "PRIMARY KEY (port_id, security_group_id)",
     "default_security_group": "project_id PRIMARY KEY, security_group_id",
+    schema.Admission.table: "kind, subject, value, host",
 }
 _FIXED = {
     "agents": [{"host": host, "agent_type": OVS_AGENT} for host in HOSTS],
@@ -129,7 +130,9 @@ class Database:
         for line in (line for line in script.lines if not line.startswith("\n--")):
             if (table := re.search(r"`neutron`\.`(\w+)`", line)) and table[1] not in TABLES:
                 continue
-            line = re.sub(r"@(\w+)(?!\w| = )", lambda name: str(variables[name[1]]), line.replace("`neutron`.", ""))
+            line = re.sub(
+                r"@(\w*attributes)(?!\w| = )", lambda name: str(variables[name[1]]), line.replace("`neutron`.", "")
+            )
             for theirs, ours in (
                 (" FROM DUAL", ""),
                 ("UTC_TIMESTAMP()", "NULL"),

@@ -10,7 +10,6 @@ from random import Random
 
 import pytest
 
-from tests.open_bugs import bug
 from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
@@ -45,7 +44,7 @@ class Incident:
         self.database.locked = set(self.work.doubts)
         return self.database.cloud(self.machines)
 
-    def check_running_ports(self, now, truth):
+    def check_running_ports(self, now, truth, revoked=lambda _: set()):
         held = {
             peer for port in self.machines.ports.values() for it in (*port.ips, *port.pairs) for peer in covered(it)
         }
@@ -57,7 +56,8 @@ class Incident:
                         {it for it in each if it[2] not in now.ports[name].ips} for each in (passed, flows)
                     )
                 assert not passed - meant - flows, f"{name} gains"
-                assert not {each for each in flows - passed if each[2] in held or each[2] not in POOL}, f"{name} loses"
+                lost = flows - passed - revoked(name)
+                assert not {each for each in lost if each[2] in held or each[2] not in POOL}, f"{name} loses"
                 if not self.dark:  # No later port may be admitted just for its address.
                     free = set(self.database.pool()) - {
                         ip for port in (*now.ports.values(), *self.machines.ports.values()) for ip in port.ips
@@ -130,20 +130,39 @@ def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
     incident = Incident(seed, tmp_path, calls=12)
     isolated, first, used, now = repair_twice(incident, calls=seed % 4)
     lost = incident.lost
-    meant = with_additions(lost, first, used)
+    meant, revoked = with_additions(lost, first, used), with_revocations(lost, first, used)
     for name, port in isolated.items():
         for stand_in in (each for each in used.ports.values() if each.ips == port.ips):
             meant.ports[name].groups |= stand_in.groups - lost.groups.keys()
         used.ports[f"{name} then"] = replace(port, groups=port.groups & used.groups.keys())
-    incident.check_running_ports(now, lambda name: meant if name in isolated else used)
+    incident.check_running_ports(
+        now,
+        lambda name: meant if name in isolated else used,
+        lambda name: incident.flows[name] - passed_by(revoked, name) if name in isolated else set(),
+    )
 
 
-@pytest.mark.parametrize("seed", [0, *(bug(seed, "revocation-misses-an-isolated-port") for seed in (3, 18))])
+def passed_by(cloud, port):
+    return cloud.passed(cloud.rules(cloud.ports[port].groups))
+
+
+def with_revocations(lost, first, used):
+    """The lost database, without the rules and the members that tenants have taken away since the first repair."""
+    left = copy.deepcopy(lost)
+    for name in lost.groups.keys() & first.groups.keys():
+        gone = first.groups[name].rules.keys() - used.groups.get(name, Group("")).rules.keys()
+        left.groups[name].rules = {key: rule for key, rule in lost.groups[name].rules.items() if key not in gone}
+        left.lagging["", name] = lost.members(name) - (first.members(name) - used.members(name))
+    return left
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
 def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, tmp_path):
-    isolated, *clouds = repair_twice(Incident(seed, tmp_path, calls=12), calls=3)
-    for name in (name for name, port in isolated.items() if port.is_running and name in clouds[0].ports):
-        first, used, now = (each.passed(each.rules(each.ports[name].groups)) for each in clouds)
-        assert now.isdisjoint(first - used)
+    """Unless a rule that only the lost database had passes it too."""
+    isolated, first, used, now = repair_twice(incident := Incident(seed, tmp_path, calls=12), calls=3 + seed % 4)
+    left = with_revocations(incident.lost, first, used)
+    for name in (name for name, port in isolated.items() if port.is_running and name in first.ports):
+        assert passed_by(now, name).isdisjoint(passed_by(first, name) - passed_by(used, name) - passed_by(left, name))
 
 
 @pytest.mark.parametrize("seed", SEEDS[::3])

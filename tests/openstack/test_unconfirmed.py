@@ -44,13 +44,14 @@ def test_the_groups_to_which_a_newer_rule_may_belong_are_named(complete, repair)
     assert "Security groups as such" in report
 
 
-def test_a_newer_port_on_no_host_gets_a_stand_in_and_no_lasting_rule(complete, repair):
-    """Such a rule would admit whoever is given its address next."""
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_a_newer_port_on_no_host_gets_a_stand_in_and_no_lasting_rule(complete, repair, is_listed):
+    """Such a rule would admit whoever is given its address next. And an appliance may need DHCP's entry."""
     ip, mac = "198.51.100.29", "fa:16:3e:00:00:29"
     about = {"host": "net1", "state": "reserved", "source": "agent:net1", "witness": "true"}
     complete.add("ips", subnet=ipv4(complete, "steady")["subnet"], ip=ip, mac=mac, **about)
     rules = complete.one("ports", vm=complete.vm("steady"))["firewall"]
-    complete.change("ports", {"owner": ""}, firewall=rules.replace("@self", f"@self+{ip}", 1))
+    complete.change("ports", {"owner": ""}, firewall=rules.replace("@self", f"@self+{ip}", int(is_listed)))
     script, report = repair(complete)
     assert mac in "".join(section(report, "Stand-in ports")) and not statements(script, "`securitygrouprules`")
 

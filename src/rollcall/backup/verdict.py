@@ -14,6 +14,13 @@ VERDICT = "verdict.json"
 _MAX_BYTES = 1 << 30
 
 
+class Firewalls(msgspec.Struct):
+    """What the hand-back's watch cannot see for itself of the firewalls that neutron's agents will build."""
+
+    lagging: set[str] = set()  # Ports whose flows will rightly change, as those on a host that was isolated.
+    members: set[str] = set()  # Addresses that must stay in their groups, although no host has a guest with them.
+
+
 class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     generation: int
     sha256: str  # Of the repair that was tried.
@@ -23,6 +30,7 @@ class Verdict(msgspec.Struct, frozen=True, tag="verdict/1"):
     index: int = 0  # The log position of the export that the repair was written from.
     stamp: Stamp | None = None  # 0.5.0 left none.
     verified_at: int = 0  # The log position of the export that the repaired databases were compared with.
+    firewalls: Firewalls | None = None  # 0.6.0 left none.
 
     @property
     def is_openstacks(self) -> bool:

@@ -16,6 +16,7 @@ from rollcall.client.scripted_plane import ScriptedPlane, run_script
 from rollcall.model.errors import BadInput, Refused
 
 if TYPE_CHECKING:
+    from rollcall.backup.verdict import Verdict
     from rollcall.openstack.live.plane import OpenStack
 
 OPENSTACK = "openstack"
@@ -32,13 +33,15 @@ NeutronOption = Annotated[
 ]
 
 
-def choose(named: str, kind: str, defaults_file: Path | None, neutron: str, database: str) -> ControlPlane | None:
+def choose(
+    named: str, kind: str, defaults_file: Path | None, neutron: str, database: str, verdict: "Verdict | None" = None
+) -> ControlPlane | None:
     """Returns the one that the operator has `named`, or else the `kind` that the release or its database calls for."""
     if (named or kind) == OPENSTACK:
         from rollcall.database.mysql.client import operators_server
         from rollcall.openstack.live.plane import OpenStack
 
-        return OpenStack(operators_server(defaults_file), neutron)
+        return OpenStack(operators_server(defaults_file), neutron, verdict.firewalls if verdict else None)
     if named.endswith(".sql"):
         from rollcall.maps.handback import MapSpeaker
         from rollcall.maps.mapfile import read_map

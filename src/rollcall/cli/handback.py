@@ -105,7 +105,7 @@ def handback(
     if has_work and releases:
         kind = kind or OPENSTACK * bool(verdict.is_openstacks if verdict else reloaded and reloaded.is_a_dump)
     is_needed = progress.stage == "releasing" or (has_work and releases)
-    plane = control_plane.choose(script, kind, defaults_file, neutron, database) if is_needed else None
+    plane = control_plane.choose(script, kind, defaults_file, neutron, database, verdict) if is_needed else None
     if has_work:
         was_open = progress.stage == "open"
         stands_by = was_open and not progress.in_incident

@@ -17,6 +17,7 @@ from rollcall.model.handback import Attempt, Duties, Proposal
 _TIMEOUT_S = 120
 Item = dict[str, Any]
 Speaker = Callable[[str, list[Item]], set[str]]  # Takes a verb with its items, and returns the hosts or ids named.
+_UNTOLD = ("index", "since", "unheld")  # Of a question.
 
 
 class ScriptedPlane:
@@ -65,7 +66,7 @@ class ScriptedPlane:
     def asked_for(self, duties: Duties) -> set[str]:
         numbered = {str(number): each for number, each in enumerate(duties.questions, 1)}
         asked = [
-            {name: value for name, value in msgspec.structs.asdict(each).items() if name not in ("index", "since")}
+            {name: value for name, value in msgspec.structs.asdict(each).items() if name not in _UNTOLD}
             | {"id": number, "within_s": round(duties.within_s(each)) + 1}
             for number, each in numbered.items()
         ]

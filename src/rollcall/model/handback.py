@@ -15,6 +15,7 @@ Stage = Literal["open", "draining", "closed", "releasing", "stopped", "released"
 # kind of host, and this one for the hypervisors that have no guest.
 EMPTY = "empty hypervisor"
 Guests = dict[str, dict[str, str]]  # By host and VM: its power.
+MOST_MEMBERS = 200  # In a question. A change of more is one of the firewall itself.
 
 
 class Stop(View, kw_only=True):
@@ -49,6 +50,7 @@ class Question(View, kw_only=True):
     words: str
     since: float = 0  # By the store's clock, when the thing last changed with a cause. No earlier request counts.
     lasts: bool = False  # Its changes had causes, and it is still not as it was. Was a request meant to leave it so?
+    unheld: tuple[str, ...] = ()  # Those of `members` that have left, and that no host shows on a guest.
 
 
 class Proposal(View, kw_only=True):

@@ -8,8 +8,9 @@ from rollcall.model.members import listed_members
 from tests.openstack.firewalls import Group, Neutron, Port, Rule
 from tests.openstack.samples import read_table
 from tests.outsider.small_cloud import setting_up
+from tests.real.cloud.groups import ANYONE
 from tests.real.cloud.scene import addresses
-from tests.real.cloud.test_tenants_changes import ANYONE, Tenant
+from tests.real.cloud.test_tenants_changes import Tenant
 from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.lab.openstack import LOST_DATABASES, together
 
@@ -33,20 +34,6 @@ LATE, OFFICE, CONTRACTOR = "198.51.100.100", "203.0.113.0/28", "203.0.113.64/28"
 
 
 class Groups(Tenant):
-    def new_port(self, last, groups):
-        port = {"network_id": self.blue, "fixed_ips": [{"ip_address": f"198.51.100.{last}"}]}
-        port["security_groups"] = [self.groups[name] for name in groups.split()]
-        return self.api.post("network", "/ports", {"port": port})["id"]
-
-    def start(self, label, host, last, groups):
-        server = {"name": label, "flavorRef": self.flavor, "imageRef": self.image, "host": host}
-        server["networks"] = [{"port": self.new_port(last, groups)}]
-        self.vms[label] = self.api.post("compute", "/servers", {"server": server})["id"]
-        self.wait_for_server(label, "ACTIVE")
-
-    def groups_of(self, label):
-        return {name for name, group in self.groups.items() if group in self.port(label)["security_groups"]}
-
     def before_the_backup(self):
         self.image, self.flavor = self.create_image(), self.create_flavor("tiny", 64)
         self.blue = self.create_network("blue", "198.51.100.0/25")

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 
 from tests.outsider.small_cloud import setting_up
+from tests.real.cloud.groups import ANYONE
 from tests.real.cloud.test_groups_at_the_edges import Groups
-from tests.real.cloud.test_tenants_changes import ANYONE
 from tests.real.lab.nodes import CommandFailed, wait_for
 from tests.real.lab.openstack import LOST_DATABASES, together
 

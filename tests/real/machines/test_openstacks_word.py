@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from rollcall.backup.verdict import Firewalls
 from rollcall.client import control_plane
 from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import BadInput
@@ -49,9 +50,9 @@ def batch(lane="hypervisor", **daemons):
     return SimpleNamespace(lane=lane, number=1, has_server=False, daemons={h: d.split() for h, d in daemons.items()})
 
 
-def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True, lasts=False):
+def is_excused(plane, table, row, *, change="changed", fields=(), members=(), vms=(), is_released=True, **more):
     about = {"table": table, "row": row, "change": change, "fields": [*fields], "members": [*members], "vms": [*vms]}
-    question = Question(id="q", index=1, host="hv1", words="", lasts=lasts, **about)
+    question = Question(id="q", index=1, host="hv1", words="", **about, **more)
     duties = SimpleNamespace(questions=[question], changes_age_s=1500, oldest_request_s=1500, is_released=is_released)
     duties.within_s = lambda _: 100
     return bool(plane.asked_for(duties))
@@ -279,6 +280,33 @@ def test_an_edit_of_neutrons_excuses_its_own_changes_and_an_agents_start_none(se
     assert excused() == [True, False, False, False, False]
     run(server, f"DELETE FROM neutron.ports WHERE id = '{port}'")
     assert excused() == [True, True, True, False, False]
+
+
+@pytest.mark.parametrize("is_verified", [False, True])
+def test_a_member_that_no_host_has_may_go_unless_it_is_a_ports(server, is_verified):
+    network, appliance = first(server, ["network_id", "ip_address"], "neutron.ipallocations")
+    (plane := OpenStack(server, firewalls=Firewalls(members={appliance}) if is_verified else None)).begin()
+
+    def may_go(ip, *unheld):
+        return is_excused(plane, "ports", {"port": "p", "vm": "v", "network": network}, members=[ip], unheld=unheld)
+
+    assert [may_go("10.9.9.9", "10.9.9.9"), may_go(appliance, appliance), may_go("10.9.9.9")] == [True, False, False]
+
+
+def test_a_firewall_may_change_where_verify_found_it_lagging(server):
+    (plane := OpenStack(server, firewalls=Firewalls(lagging={"p"}))).begin()
+    cases = ("p", "firewall"), ("q", "firewall"), ("p", "mac")
+    found = [is_excused(plane, "ports", {"port": port, "vm": "v"}, fields=[field]) for port, field in cases]
+    assert found == [True, False, False]
+
+
+def test_a_repairs_notes_on_flows_go_with_their_host(server, plane):
+    table = "neutron.rollcall_admissions"
+    run(server, f"CREATE TABLE {table} AS SELECT 'flows' kind, 'hv1' host UNION SELECT 'flows', 'hv2'")
+    plane.open({"hv1": []})
+    assert server.select(["host"], table) == [("hv2",)]
+    plane.open({"hv2": []})
+    assert not ours(server)
 
 
 def test_a_volume_that_was_wrongly_to_be_deleted_from_the_start_is_no_request(server, plane):

@@ -325,6 +325,14 @@ class WithheldSegment(Record, frozen=True):
     vxlan_vni: str
 
 
+class Admission(Record, frozen=True):
+    table = "rollcall_admissions"  # Likewise.
+    kind: str
+    subject: str
+    value: str
+    host: str = ""
+
+
 class Subnet(Record, frozen=True):
     table = "subnets"
     id: str

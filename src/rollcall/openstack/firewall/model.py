@@ -127,6 +127,13 @@ class Model:
         for port, (_, view) in self.running.items():
             yield from ((port, why) for why in less(view, self.tables.groups[port]))
 
+    def lag(self, view: View, groups: frozenset[str]) -> tuple[set[str], bool]:
+        """Return the listed peers that the port will admit no more, and whether an isolated host has missed a gain."""
+        lost = {peer for flow, peers in self.losses(view, self.rules_of(groups)) if flow.is_list for peer in peers}
+        rules = ((group, rule) for group in groups for rule in self.tables.rules.get(group, ()))
+        has_news = view.is_behind and any(self.unenforced(view, group, rule) for group, rule in rules)
+        return lost, has_news
+
     def _less(self, view: View, groups: frozenset[str]) -> Iterator[str]:
         for flow, peers in self.losses(view, self.rules_of(groups)):
             if held := self._held(view, peers) if flow.is_list else sorted(peers):

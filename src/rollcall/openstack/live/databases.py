@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 from functools import cached_property
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +34,11 @@ class LiveDatabases:
     def of(self, service: str) -> list[str]:
         """Returns the names of that service's databases."""
         return [name for name, table in self._tables if _SIGNATURES.get(table) == service]
+
+    def having(self, kind: Literal["table", "trigger"], name: str) -> list[str]:
+        """Returns those of its databases that have the table or the trigger of this name now."""
+        rows = self.server.select([f"{kind}_schema"], f"information_schema.{kind}s WHERE {kind}_name = '{name}'")
+        return sorted({each for each, _ in self._tables if (each,) in rows})
 
     def select(self, service: str, columns: Sequence[str], source: str) -> list[tuple[str, ...]]:
         """Returns the rows of each, as text that is empty for NULL."""

@@ -34,7 +34,7 @@ _PATIENCE = "SET SESSION lock_wait_timeout = 5;"  # nova's own queries would que
 def guard(databases: LiveDatabases, hosts: Collection[str]) -> None:
     """Has a deletion on these hosts wait for them, and an evacuation fail."""
     services = f"services WHERE {_COMPUTES} AND {among('host', hosts)}"
-    guarded = _with(databases, "trigger", _TRIGGER)
+    guarded = databases.having("trigger", _TRIGGER)
     for cell in databases.of("nova"):
         if databases.server.select(["host"], f"{services} LIMIT 1", cell):
             listing = [f"CREATE TABLE IF NOT EXISTS {_TABLE} (id INT PRIMARY KEY);"]
@@ -46,7 +46,7 @@ def release(databases: LiveDatabases, hosts: Collection[str] | None) -> None:
     """Ends that for these hosts, or for all. With a cell's last one, the trigger and its table go."""
     kept = "FALSE" if hosts is None else f"deleted = 0 AND NOT {among('host', hosts)}"
     what = "ending the guard on hosts that have passed"
-    for cell in _with(databases, "table", _TABLE):
+    for cell in databases.having("table", _TABLE):
         if databases.server.select(["host"], f"{_TABLE} JOIN services USING (id) WHERE {kept} LIMIT 1", cell):
             _run(databases, cell, [f"DELETE h FROM {_TABLE} h JOIN services USING (id) WHERE NOT ({kept});"], what)
         else:
@@ -58,12 +58,6 @@ def vouch(databases: LiveDatabases) -> None:
     change = f"UPDATE services SET last_seen_up = UTC_TIMESTAMP() WHERE {_COMPUTES} AND {HAS_MARK};"
     for cell in databases.of("nova"):
         _run(databases, cell, [change], "keeping the held hosts up")
-
-
-def _with(databases: LiveDatabases, kind: str, name: str) -> list[str]:
-    """Returns the cells that have the table or trigger of this name."""
-    rows = databases.server.select([f"{kind}_schema"], f"information_schema.{kind}s WHERE {kind}_name = '{name}'")
-    return [cell for cell in databases.of("nova") if (cell,) in rows]
 
 
 def _run(databases: LiveDatabases, cell: str, statements: list[str], what: str) -> None:

@@ -3,15 +3,18 @@
 from collections.abc import Collection, Iterator
 from typing import Literal
 
+from rollcall.backup.openstack.schema import Admission
+from rollcall.backup.verdict import Firewalls
 from rollcall.client import Client
 from rollcall.client.control_plane import Forecast, Hosts
+from rollcall.database.mysql import sql
 from rollcall.database.mysql.client import Server as DatabaseServer
 from rollcall.model.errors import Refused
 from rollcall.model.handback import Attempt, Duties, Proposal, Question
 from rollcall.model.machine import ORDERLY, STOPPED_BY
 from rollcall.model.tables import first_part
 from rollcall.openstack.live import deletions, requests, scheduling, threats
-from rollcall.openstack.live.databases import COMPUTE, LiveDatabases
+from rollcall.openstack.live.databases import COMPUTE, LiveDatabases, among
 from rollcall.openstack.live.edits import Edits, Family
 from rollcall.openstack.live.first_rounds import FirstRounds
 from rollcall.openstack.live.heartbeats import Heartbeats
@@ -20,13 +23,15 @@ from rollcall.openstack.live.parking import Parking
 _STATES = {"running": "active", "stopped": "stopped", "paused": "paused"}
 _OF_RULES = {"firewall", "security_groups"}
 _OF_NETWORKS = {"qos"}  # A port has its network's policy, unless it has its own.
-_Record = tuple[Family, tuple[str, str]]
+_Record = tuple[Family | Literal["vacant"], tuple[str, str]]
 
 
 class OpenStack:
     kind: Literal["openstack", "script"] = "openstack"
 
-    def __init__(self, server: DatabaseServer, neutron: str = "") -> None:
+    def __init__(self, server: DatabaseServer, neutron: str = "", firewalls: Firewalls | None = None) -> None:
+        """`firewalls` is what `verify` has found, if the databases are a verified repair's."""
+        self._firewalls = firewalls
         self._databases = LiveDatabases(server)
         self._heartbeats = Heartbeats(self._databases, neutron)
         self._first_rounds = FirstRounds(self._databases)
@@ -50,12 +55,22 @@ class OpenStack:
 
     def open(self, hosts: Hosts) -> None:
         deletions.release(self._databases, _names(hosts))
+        self._forget_revocations(_names(hosts))
         scheduling.enable(self._databases, _names(hosts))
 
     def open_all(self, hosts: Collection[str]) -> None:
         self.parking.unpark()
         deletions.release(self._databases, None)
         scheduling.enable(self._databases, None)
+
+    def _forget_revocations(self, hosts: Collection[str]) -> None:
+        """Removes what a repair has noted of these hosts' old flows, and its table once that is empty."""
+        server, table = self._databases.server, Admission.table
+        for name in self._databases.having("table", table):
+            where = f"{sql.name(name)}.{table}"
+            is_needed = server.select(["kind"], f"{where} WHERE NOT {among('host', hosts)} LIMIT 1")
+            change = f"DELETE FROM {where} WHERE {among('host', hosts)};" if is_needed else f"DROP TABLE {where};"
+            server.execute([*sql.SESSION, change], "removing the repair's notes on hosts that have passed")
 
     def unstarted(self) -> list[str]:
         """Returns why neutron is not up. An agent's first call would be lost, and it would wait out its watch."""
@@ -88,14 +103,26 @@ class OpenStack:
         servers = requests.read_servers(self._databases, vms, duties.changes_age_s, duties.oldest_request_s)
         self._ended -= {vm for vm in vms if servers[vm].requests}
         found = {each.id for each in duties.questions if self._is_novas_answer(each, servers, duties)}
-        needs = {each.id: list(_needs(each)) for each in duties.questions if each.id not in found}
+        rest = [each for each in duties.questions if each.id not in found]
+        needs = {each.id: list(_needs(each)) for each in rest}
         records = {record for wanted in needs.values() for choice in wanted for record in choice}
-        edited = {
+        edited: set[_Record] = {
             (family, name)
-            for family in {family for family, _ in records}
+            for family in {family for family, _ in records if family != "vacant"}
             for name in self._edits.among(family, [name for own, name in records if own == family])
         }
+        edited |= self._vacant(rest) | {("rules", ("", port)) for port in (self._firewalls or Firewalls()).lagging}
         return found | {id for id, wanted in needs.items() if wanted and all(map(edited.intersection, wanted))}
+
+    def _vacant(self, questions: list[Question]) -> set[_Record]:
+        """Returns a record for each member that no guest has, unless a port has it, or had it for `verify`."""
+        unheld = {(each.row.get("network", ""), address) for each in questions for address in each.unheld}
+        if self._firewalls:
+            unheld = {each for each in unheld if each[1] not in self._firewalls.members}
+        elif unheld:
+            source = f"ipallocations WHERE {among('ip_address', {address for _, address in unheld})}"
+            unheld.difference_update(self._databases.select("neutron", ["network_id", "ip_address"], source))
+        return {("vacant", each) for each in unheld}
 
     def _is_novas_answer(self, question: Question, servers: dict[str, requests.Server], duties: Duties) -> bool:
         """Returns whether nova was asked for it, had no part in it, or will find the held VM as it has it."""
@@ -135,7 +162,8 @@ def _needs(question: Question) -> Iterator[list[_Record]]:
         if fields & _OF_RULES:
             yield [("rules", ("", row["port"]))]
         for address in question.members:
-            yield [("rules", ("", row["port"])), ("member", ("", address))]
+            vacant: list[_Record] = [("vacant", (network, address))] if address in question.unheld else []
+            yield [("rules", ("", row["port"])), ("member", ("", address)), *vacant]
     elif question.table == "ips":
         yield [*own, ("address", (network, row["ip"])), *(whole[:1] if "port" in row else whole + routers)]
     elif question.table == "subnets":

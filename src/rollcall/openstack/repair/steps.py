@@ -27,6 +27,7 @@ from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.agents import Agents
 from rollcall.openstack.repair.neutron.dhcp import compare_dhcp
 from rollcall.openstack.repair.neutron.dhcp_options import repair_options
+from rollcall.openstack.repair.neutron.groups import revocations
 from rollcall.openstack.repair.neutron.isolation import require_isolation
 from rollcall.openstack.repair.neutron.networks import Networks
 from rollcall.openstack.repair.neutron.northbound.groups import Groups
@@ -132,6 +133,7 @@ def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dic
     hypervisors = Hypervisors(work)  # First, since it completes the list of what nobody sees.
     segments = Segments(work)
     segments.prepare()
+    revocations.prepare(work)
     work.script.about("All of the rest happens, or none of it")
     work.script.add("START TRANSACTION")
     with refusing_bad_values():

@@ -13,6 +13,7 @@ import msgspec
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.conversion import OVS_AGENT, uses_ovn
 from rollcall.backup.openstack.dump.databases import Database, Databases
+from rollcall.backup.verdict import Firewalls
 from rollcall.model.ids import UUID
 from rollcall.openstack.ovn.running import Running
 from rollcall.openstack.repair.entries import Entry
@@ -101,6 +102,7 @@ class Work:
     undo: Script = field(default_factory=lambda: Script(is_for_editing=True))  # Takes the safe values back.
     withheld: dict[str, Withheld] = field(default_factory=dict)  # By project.
     is_verifying: bool = False  # The databases are a repair's result, so no group is inferred again.
+    firewalls: Firewalls | None = None  # Found while it `is_verifying`.
     findings: dict[Topic, list[str]] = field(default_factory=lambda: defaultdict(list))
     entries: dict[tuple[str, str, str], Entry] = field(default_factory=dict)  # By kind, id and field.
     servers: dict[str, Server] = field(default_factory=dict)
@@ -176,3 +178,8 @@ def is_provisioned(port: str) -> bool:
 def derived_id(*parts: str) -> str:
     """A UUID for a row whose own is lost. The same input gives the same script, so two can be compared."""
     return str(uuid.uuid5(uuid.NAMESPACE_OID, "\0".join(("rollcall", *parts))))
+
+
+def stand_in_id(network: str, mac: str) -> str:
+    """Return the id of the port that stands in for a guest's."""
+    return derived_id("stand-in", network, mac)

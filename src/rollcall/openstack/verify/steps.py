@@ -116,9 +116,8 @@ def verify_on(
     waiting = {line: list(each.hosts) for line, each in found.items()}
     stamp = applied.stamp_for(work.databases.one("placement").name, [head, *locks])
     index = msgspec.convert(evidence.manifest["index"], int)
-    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index, stamp, index).accepting(
-        agreed
-    )
+    verdict = Verdict(generation, digest.hexdigest(), locked, [], waiting, premises.index, stamp, index, work.firewalls)
+    verdict = verdict.accepting(agreed)
     if not key:
         return verdict
     about = [f"-- {TITLE}, verified. The SHA-256 of {SCRIPT} was {verdict.sha256}"]

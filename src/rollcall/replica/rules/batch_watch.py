@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 
 from rollcall.model.actions import LINK_DOWN, once_stopped
-from rollcall.model.handback import Question
+from rollcall.model.handback import MOST_MEMBERS, Question
 from rollcall.model.machine import BY_ITSELF, STOPPED_BY, TRANSIENT
 from rollcall.model.made_up import attribute, without_balloon
 from rollcall.model.tables import COLUMNS, KEY_WIDTH, Row, row_fields
@@ -34,7 +34,7 @@ OF_GUESTS = ("vms", "ports", "volumes", "attachments")
 # A host's own row changes with every release. Its cables are no daemon's doing.
 _WATCHED = [table for table in COLUMNS if table not in ("hosts", "links")]
 _IDENTIFYING = KEY_WIDTH | {"ips": 3, "exports": 3}
-_MAX_WORDS, _MAX_MEMBERS = 600, 200
+_MAX_WORDS = 600
 
 
 class Thing(NamedTuple):
@@ -200,9 +200,10 @@ class Watch:
         rows = [state.row for state in _others(change)] + [change.new]
         differing = [self._comparer.differing(world, table, old, row) for row in rows if old and row]
         rules = {address for each in differing for _, address in each.rules}
-        rules = rules if len(rules) <= _MAX_MEMBERS else {""}  # So many are a change of the firewall itself.
+        rules = rules if len(rules) <= MOST_MEMBERS else {""}
         fields = row_fields(table, next(row for row in (*reversed(rows), old) if row))
         names = {name for each in differing for name in each.fields} | ({FIREWALL} if "" in rules else set())
+        members = [] if change.lasts else sorted(rules - {""})
         # Attributes are read less often, and may trail a request that has ended.
         spent = asked_for.get(change.thing.id, 0) if change.thing in self._at_once and not change.lasts else 0
         return Question(
@@ -214,7 +215,8 @@ class Watch:
             vms=_vms(world, table, fields),
             change="changed" if old and all(rows) else "created" if change.new and not old else "gone",
             fields=sorted(_rebuilt(change) if change.lasts else names),
-            members=[] if change.lasts else sorted(rules - {""}),
+            members=members,
+            unheld=tuple(each for each in members if not self._comparer.is_in_use(each)),
             words=change.words,
             since=clock.now(world.state) - clock.age_s(world.state, spent) if spent else 0,
             lasts=change.lasts,

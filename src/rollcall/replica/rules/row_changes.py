@@ -5,7 +5,6 @@ change, since no guest has them. Nor is what a host has overheard, as in its nei
 """
 
 from functools import lru_cache
-from ipaddress import IPv4Network, IPv6Network, ip_address, ip_network
 from typing import NamedTuple
 
 import numpy as np
@@ -15,10 +14,9 @@ from rollcall.model.actions import LINK_DOWN
 from rollcall.model.machine import STOPPED_BY, UP
 from rollcall.model.made_up import attribute
 from rollcall.model.members import listed_members
-from rollcall.model.tables import KINDS, Row, first_part, gathered, row_fields
+from rollcall.model.tables import Row, first_part, gathered, row_fields
 from rollcall.replica.columns.column import view
 from rollcall.replica.columns.hashing import among, hash_text
-from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.rows.reported import BINDING, CURRENT
 from rollcall.replica.rules.world import World
 
@@ -44,8 +42,6 @@ class Comparer:
     def __init__(self, began: int = 0) -> None:
         self._began = began  # The log position from which changes count.
         self._in_use: dict[str, set[str]] = {}  # By address, the ports that have it.
-        self._vacant: dict[str, bool] = {}
-        self._ranges: set[IPv4Network | IPv6Network] | None = None  # Those of all subnets, once they are needed.
 
     def differing(self, world: World, table: str, old: Row, new: Row) -> Differing:
         """Returns the fields and the firewall's rules that count."""
@@ -57,35 +53,17 @@ class Comparer:
             ignored.add("addresses")  # It says whether anything names one.
         sides = ((name, (before.get(name, ""), after.get(name, ""))) for name in before | after if name not in ignored)
         fields = {name: values for name, values in sides if values[0] != values[1]}
-        rules = [(rule, address) for rule, address in rules if not address or self._in_use[address]]
+        # A member that no guest has may be a machine that no agent sees, and only neutron can tell.
+        counted = (_LOST,) if world.state.handback.control_plane == "openstack" else ()
+        rules = [(rule, ip) for rule, ip in rules if not ip or self._in_use[ip] or rule.startswith(counted)]
         if rules and _is_stopped(world, after.get("vm", "")):  # A repair withholds what no running port confirms.
             rules = [(rule, address) for rule, address in rules if not rule.startswith((_LOST, f"{_GAINED}none"))]
         regained = self._regained(world, after.get("vm", ""), firewall, rules) if rules and "@self" in firewall else ()
-        rules = [each for each in rules if each[0] not in regained and not self._was_vacant(world, firewall, each[0])]
-        return Differing(fields, rules)
+        return Differing(fields, [each for each in rules if each[0] not in regained])
 
-    def _was_vacant(self, world: World, firewall: str, change: str) -> bool:
-        """Returns whether it ends a rule beside a list, for an address of the cloud's that nothing has.
-
-        A repair admits such an address while an unseen host may have it, and the next one ends that.
-        """
-        start, _, peer = change.removeprefix(_LOST).rpartition(",")
-        if not change.startswith(_LOST) or f"{start},@" not in firewall:
-            return False
-        try:
-            address = ip_address(peer)
-        except ValueError:
-            return False
-        if (hosts := world.cover.anywhere(*KINDS, table="ips")).missing or hosts.attested:
-            return False
-        if peer not in self._vacant:
-            if self._ranges is None:
-                subnets = filter(None, map(world.topology.subnet, world.topology.subnet_names()))
-                cidrs = {cidr for each in subnets for cidr in (each.row.cidr, *ranges.listed(each.row, "cidrs"))}
-                self._ranges = {ip_network(cidr, strict=False) for cidr in cidrs if cidr}
-            around = (ip_network((address, length), strict=False) for length in range(address.max_prefixlen))
-            self._vacant[peer] = not self._ranges.isdisjoint(around) and not len(_current_rows(world, {peer}))
-        return self._vacant[peer]
+    def is_in_use(self, address: str) -> bool:
+        """Returns whether a guest has this member's address, which a difference has named."""
+        return bool(self._in_use[address])
 
     def _regained(self, world: World, vm: str, firewall: str, rules: list[tuple[str, str]]) -> set[str]:
         """Returns the changes that bring back a member whose own port has had the whole list all along.

@@ -18,7 +18,7 @@ from rollcall.openstack.repair.neutron.bindings import UNBOUND, Bindings
 from rollcall.openstack.repair.neutron.networks import Networks, delete_resource, insert_resource
 from rollcall.openstack.repair.neutron.security import Security
 from rollcall.openstack.repair.nova.instances import GONE, NEW
-from rollcall.openstack.repair.work import MARK, Doubt, Server, Topic, Work, derived_id, is_provisioned
+from rollcall.openstack.repair.work import MARK, Doubt, Server, Topic, Work, derived_id, is_provisioned, stand_in_id
 
 PROVISIONED = "rollcall:vm"  # The owner of a port whose VM Rollcall made.
 
@@ -353,16 +353,15 @@ class Ports:
     def _add_stand_ins(self, newer: list[Fact]) -> None:
         """DHCP serves only ports that neutron has. Any other guest would lose its address when it renews."""
         macs = {fact["port"]: fact["mac"] for fact in newer}
-        addresses, listed = self.work.evidence.addresses, self.security.listed()
+        addresses = self.work.evidence.addresses
         # Of two guests that claim an address, it is for the one that DHCP gives it to.
         for address in chain(filter(attrgetter("mac"), addresses), filterfalse(attrgetter("mac"), addresses)):
-            # A port on no host needs one too if others admit it, or its address would get a rule that outlasts it.
-            is_member = address.state == "reserved" and address.ip in listed
-            mac = macs.get(address.port) or (address.mac if address.state == "unknown" or is_member else "")
+            # One that is on no host may be that of a machine which no agent sees.
+            mac = macs.get(address.port) or (address.mac if address.state in ("unknown", "reserved") else "")
             if address.state == "absent" or not mac or address.subnet not in self.networks.subnets:
                 continue
             network = self.networks.subnets[address.subnet][0].network
-            row = schema.Port(derived_id("stand-in", network, mac), network, mac, "", MARK)
+            row = schema.Port(stand_in_id(network, mac), network, mac, "", MARK)
             if self._by_mac.get((network, mac), row.id) != row.id or not self._is_vacant(row, address.ip):
                 continue
             if (network, mac) not in self._by_mac:

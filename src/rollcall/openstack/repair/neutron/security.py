@@ -10,6 +10,8 @@ from itertools import chain
 from typing import NamedTuple
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.verdict import Firewalls
+from rollcall.model.handback import MOST_MEMBERS
 from rollcall.openstack.firewall.model import Model, Recent, Running
 from rollcall.openstack.firewall.rules import View, flows_in, version_of
 from rollcall.openstack.firewall.tables import Places, Tables, read_places
@@ -18,6 +20,7 @@ from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.neutron.addresses import Addresses
 from rollcall.openstack.repair.neutron.groups import reading
 from rollcall.openstack.repair.neutron.groups.plan import Plan
+from rollcall.openstack.repair.neutron.groups.revocations import Revocations
 from rollcall.openstack.repair.neutron.groups.settling import admits_outsiders, settle
 from rollcall.openstack.repair.neutron.groups.writing import Writing
 from rollcall.openstack.repair.neutron.pairs import Pairs, usable
@@ -36,6 +39,7 @@ class Security:
     def __init__(self, work: Work, addresses: Addresses, pairs: Pairs) -> None:
         self.work, self.addresses, self.pairs, self.sql = work, addresses, pairs, addresses.sql
         self._dumped = reading.Dumped(work)
+        self._revocations = Revocations(work, self._dumped)
         self._read: dict[str, _Seen] = {}  # The ports whose rules are known.
         self._unread: dict[str, _Seen] = {}  # The others, unless they have no firewall.
         self._given: dict[str, frozenset[str]] = {}  # By port, groups that replace the dump's.
@@ -85,11 +89,6 @@ class Security:
             else:
                 self._given[port] = named
 
-    def listed(self) -> set[str]:
-        """Return the addresses that hosts admit as members of some group."""
-        flows = chain.from_iterable(map(flows_in, {fact["firewall"] for fact, *_ in self._read.values()}))
-        return set[str]().union(*(flow.peers.listed for flow in flows if flow.is_list))
-
     def compare(self, ports: Mapping[str, schema.Port], stand_ins: set[str]) -> None:
         """Settle all groups. This comes when every port has its addresses, since a rule for a group admits those."""
         work = self.work
@@ -105,12 +104,29 @@ class Security:
         scene = self._scene(ports, stand_ins, running)
         if work.is_verifying:  # The rows are judged as they stand.
             Writing(work, self.addresses, self.pairs, Plan(scene)).write_memberships()
+            self._tell_the_watch(scene)
         else:
             plan = settle(scene, withholds=Driver.OVS in work.drivers and not work.northbound)
             Writing(work, self.addresses, self.pairs, plan).write()
+            self._revocations.write(plan)
         for port, why in scene.model.differences():
             self._hold(port, self._read[port], why, Doubt.INEXACT)
         self._check_the_rest(scene)
+
+    def _tell_the_watch(self, scene: reading.Scene) -> None:
+        """Note which flows the verified rows will change, and which members no agent can vouch for."""
+        told = self.work.firewalls = Firewalls()
+        lag, dropped = cache(scene.model.lag), set[str]()
+        told.lagging |= self._revocations.narrowed.keys()
+        for port, (_, view) in scene.model.running.items():
+            lost, has_news = lag(view, scene.tables.groups[port])
+            dropped |= lost
+            if has_news or len(lost) > MOST_MEMBERS // 2 or (lost and _has_own_rule(view, lost)):
+                told.lagging.add(port)
+        places, shown = scene.tables.places, self.work.evidence.addresses_by_port
+        for port in (port for port, groups in scene.tables.groups.items() if groups):
+            claimed = {each.ip for each in shown.get(port, ()) if each.claimed}
+            told.members |= {*places.fixed(port), *places.pairs.get(port, ())} - claimed - dropped
 
     def _read_the_rest(self, ports: Mapping[str, schema.Port]) -> None:
         """Note the running ports that the repair does not rewrite, such as a trunk's, which get their groups' rules."""
@@ -131,7 +147,8 @@ class Security:
         own = frozenset(ip for _, ip in self.addresses.of_port.get(port, ()) if has_no_ipsets)
         provisional = self._dumped.provisional_rules[project]
         is_behind = host in self._behind
-        return View(fact["firewall"], fact["memberless"], project, is_hybrid, own, is_behind, provisional)
+        view = View(fact["firewall"], fact["memberless"], project, is_hybrid, own, is_behind, provisional)
+        return self._revocations.apply(port, fact, host, view)
 
     def _scene(
         self, ports: Mapping[str, schema.Port], stand_ins: set[str], running: dict[str, Running]
@@ -243,3 +260,8 @@ class Security:
         self.work.doubt(seen.fact["vm"], doubt, f"port {port} {why}")
         if self.work.evidence.is_in_use(seen.fact):
             self.work.keep_stopped(f"{seen.host}: port {port} {why}", seen.host)
+
+
+def _has_own_rule(view: View, peers: set[str]) -> bool:
+    """Return whether the host admits one of these by a rule for just that address."""
+    return any(not flow.is_list and flow.peers.listed <= peers for flow in flows_in(view.firewall))
