@@ -33,25 +33,33 @@ def compare(found: Answers, expected: Answers) -> list[str]:
     return [f"{name}: {count}, not {expected[name]}" for name, count in found.items() if count != expected[name]]
 
 
+def live_tables(estate: Path) -> Tables:
+    files = {table: estate / "live" / f"{table}.csv" for table in COLUMNS}
+    return {table: read_rows(path, table) if path.exists() else [] for table, path in files.items()}
+
+
+def encoded_reports(live: Tables) -> dict[str, list[bytes]]:
+    """Returns each host's blocks, as its agent would encode them."""
+    own: dict[str, Tables] = defaultdict(lambda: defaultdict(list))
+    for table in COLUMNS.keys() - {"subnets"}:
+        place = COLUMNS[table].index("host")
+        for row in live[table]:
+            own[row[place]][table].append(row)
+    subnets = Subnets(live["subnets"])
+    return {host: blocks.encode(Machine(host, rows, subnets).whole()) for host, rows in sorted(own.items())}
+
+
 class Workload:
     """Every host reports once. Events are left out: the peers have no agents to play them."""
 
     def __init__(self, estate: Path) -> None:
-        files = {table: estate / "live" / f"{table}.csv" for table in COLUMNS}
-        self.live: Tables = {table: read_rows(path, table) if path.exists() else [] for table, path in files.items()}
+        self.live = live_tables(estate)
         self.backup: Backup = read_backup([estate / "backup"])
         self.believed: Tables = dict.fromkeys(TABLES, ()) | blocks.decode(self.backup.blocks)
 
     @cached_property
     def reports(self) -> dict[str, list[bytes]]:
-        """Each host's blocks, as its agent would encode them."""
-        own: dict[str, Tables] = defaultdict(lambda: defaultdict(list))
-        for table in COLUMNS.keys() - {"subnets"}:
-            place = COLUMNS[table].index("host")
-            for row in self.live[table]:
-                own[row[place]][table].append(row)
-        subnets = Subnets(self.live["subnets"])
-        return {host: blocks.encode(Machine(host, rows, subnets).whole()) for host, rows in sorted(own.items())}
+        return encoded_reports(self.live)
 
     @cached_property
     def findings(self) -> dict[str, set[Key]]:

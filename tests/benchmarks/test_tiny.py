@@ -38,6 +38,7 @@ QUICK = {
     "spread": ["spread --mb 2"],
     "standby_year": ["standby_year --days 4 --scale 0.005 --logs TMP/logs"],
     "store_share": [f"store_share {SHARE} --repeats 1"],
+    "storm": ["storm --scale 0.05 --seed 1 --rest 0 --export"],
 }
 LONG = {
     "costs": ["costs --seed 1 --scale 0.2"],
