@@ -34,11 +34,19 @@ But most do tell, and without any earlier sighting, which matters because the ag
 | runit, daemontools, s6 | The service's `run` script, and whether it is wanted up |
 | cron | A command in a crontab |
 | A shell | A command inside a loop of its script |
+| Any program that has outlived a child | The daemon's file is among its arguments, or in a script or settings that they name |
 | Any other parent or container | The daemon counts for 70 s after it ends, while that parent lives. The agent keeps this through its own restart |
 
 The last row is the option that was dropped above, now only where nothing can be asked. So stopping a daemon under Podman or a supervisor of the site's own costs 70 s.
 At first a hold also failed during that time, which broke a lab that stops neutron's server and then holds. It now fails only on a supervisor's own word.
-Such a supervisor shows nothing before the agent has once seen its daemon. Name it in `legacy`, and it is held too. That case is an expected failure.
+
+A site's own supervisor was said to show nothing before the agent had once seen its daemon. But it must know what to start, and in a pause it has collected a child, which /proc/PID/stat counts.
+That second condition spares editors and pagers. A monitor that runs checks and has the daemon's full path in its settings cannot be told from a supervisor, as monit is both. It keeps its host unfenced while the daemon is down, and the hold names it.
+Only local files are opened, once for each process, since a dead file server would hang the scan.
+
+**What no system can tell** is a program that will fetch or compute the daemon's path when the time comes. Until then its machine is the same, byte for byte, as one on which it will fetch something else. sshd is such a program.
+To doubt it is to doubt every host for ever. Once it has started the daemon, the next scan unfences the host. Name it in `legacy`, and it is held too.
+
 tests/machines/test_what_an_agent_has_not_seen.py has real shells, and stand-ins for the rest. supervisord and runit were also tried by hand, and Docker, daemontools, s6 and cron were not.
 
 The hand-back does not take such a daemon for started.

@@ -33,9 +33,14 @@ A guest that is only `migrating-in` counts too, since its source may have finish
 
 **An agent that restarts** between its hold and the order used to wake nothing: the store sent the order only to the approval's boot, and the agent had forgotten both the approval and the processes.
 Now the machine's side writes the processes to daemons-1.json before it signals them. The store sends the order to the host's present agent. One that has not yet acted on daemons takes it once,
-with an earlier boot's approval of a hold on this host in this generation, and the record must be under 15 minutes old. Waking at every start, with no order, would have ended good holds too.
+with an earlier boot's approval of a hold on this host in this generation. Waking at every start, with no order, would have ended good holds too.
 
-**What remains.** An agent that stays cut off for a minute, or has lost its `state`, wakes nothing. The plan then fails, and says to send SIGCONT. tests/ledger/test_hold_beside_a_migration.py has the first as an expected failure. A migration between two silent hosts is not seen.
+**An agent that stays away.** The store gave up after a minute, and the signature after 15. Now the plan stays open for as long as a guest migrates and such an agent is away.
+The agent counts its 15 minutes only while it has a lease, and keeps a hash of the approval in its memory file until they are over, so a restart loses nothing.
+A longer fixed time lost: it would let a store wake a daemon long after a good hold, and still be too short for some outage. A hold that ends by itself unless it is confirmed lost too, since each failure of the store would wake daemons.
+The guest is paused until the agent is back, which costs time and nothing else. The plan's message says that SIGCONT ends that sooner. Such a plan does not delay a hand-back.
+
+**What remains.** An agent that has lost its `state` no longer knows which processes it stopped, and the plan says to send SIGCONT. A migration between two silent hosts is not seen.
 A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

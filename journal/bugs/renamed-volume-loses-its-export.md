@@ -31,14 +31,19 @@ If tgtd still has the volume's device open once the old unit is gone, another ta
 LVM's archive was first dismissed, since it may be off or pruned. But it is on by default, and doubt that is only sometimes possible is better than none.
 The agent reads it once. A target whose path has passed from one volume to another since tgtd's start counts for both, until it is deleted. That is needless if it was made after the swap.
 
-**Still open.** Where the archive lacks the swap, each of the two is reported with the other's clients until such an export. Nothing on the machine then tells.
-A second VM on a multi-attach volume joins a target that is in use, which cannot be made again.
+That left a swap which the archive lacks, between volumes of one size.
 
 An independent tester (a model) proposed to call a link misnamed if it is younger than its device. But udev replaces the link at the device's events (`node_create_symlink` in its udev-node.c),
 as after an extension, so many volumes would be in doubt.
 
 The device mapper counts an event at each renaming (`dm_hash_rename` in the kernel's dm-ioctl.c), which outlasts LVM's archive. But it has no time, and tgt keeps none for a unit. So it cannot tell a swap under running targets from
 volumes that were renamed before they were exported, as every one is that cinder has taken over or migrated. All such volumes of one size would read with each other's clients, which is a far likelier wrong answer than the one it would end.
-Only tgtd's memory joins a unit to its descriptor, and to read that is to depend on each build's layout.
 
-tests/machines/test_easily_misread.py has an expected failure for the reading.
+**What ended it.** Only tgtd's memory joins a unit to its descriptor. Reading that was dismissed, as depending on each build's layout. But `struct scsi_lu` in usr/tgtd.h has long begun with the descriptor, the size, the unit's number, the path and its list links,
+and a reading can be checked. The path, number and size must be what tgtadm shows, the list must point back at the record, and the descriptor must be open. Another layout gives no answer, never a wrong one.
+The agent searches the heap once, and again when a unit appears. Each scan then reads its records afresh (agent/machines/storage/tgt_units.py). Each volume has exactly its own clients, and the guesses from sizes and LVM's archive were deleted.
+
+**With no answer,** as where root may not read another's memory, the agent follows inodes as above. Of targets that are older than it, those whose paths are younger than tgtd may have swapped.
+If there are two, and one has a client, each is in use by no known client and takes no export, until its target is deleted.
+
+**Tests.** The lab's test has a real tgtd, and tests/machines/test_easily_misread.py one whose memory is closed.

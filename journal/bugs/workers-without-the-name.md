@@ -24,6 +24,19 @@ A script in a session of its own is taken for a service, and OpenStack's scripts
 | The agent keeps the workers that it has seen, by number and start time, in daemons-1.json | Any worker, if an agent ran before the daemon ended. One that has since changed its program or session is let go, as a service |
 | A `python -c` bears its daemon's mark: its unit's name, `SUPERVISOR_GROUP_NAME`, the shell's `_`, or a fork server's `main_path` | The likelier case, in which the daemon was killed before any agent was installed |
 
-Counting every nameless orphan lost. Nothing would tie it to the cloud, and no name in `legacy` could lift the doubt. For that reason one with no mark, which no agent saw with its daemon, is taken for what it looks like: another program.
+**An orphan with no mark** was first taken for another program. But the machine usually keeps some trace of its daemon (agent/machines/daemons/traces.py).
 
-**Tests.** tests/machines/test_workers.py. Five cases failed before the first fix, and those of orphans before the second. The orphan with no mark is an expected failure.
+| Trace | Why a worker has it |
+| --- | --- |
+| The daemon's script lies beside its interpreter | A worker is started with `sys.executable`, and packages and virtual environments put their scripts there |
+| The script lies in its working folder | It inherits that |
+| The script's path is in its memory | multiprocessing sends it to each worker that it spawns |
+
+A trace proves less than a mark, so the process is not signalled. The host is not fenced, and the hold is refused with the process's number.
+
+**What no system can tell.** Take two machines with the same files. On one, a daemon started `python -c CODE` with an empty environment, in `/`, outside any service, and was killed before an agent came.
+On the other, an administrator typed the same command and logged out. The kernel keeps no former parent, so both have the same processes, memory and files. The daemon is in a folder of its own, so nothing in either points to it.
+Any agent gives both the same answer. To say "not fenced" of both is to say it of every process that has lost its parent, since a worker could as well be a shell or a binary, and every daemonized service and guest has lost its own.
+Then no host is ever fenced. So `legacy` is the operator's word on which programs act for the old cloud (assumption 1), and such a process is one that it leaves out.
+
+**Tests.** tests/machines/test_workers.py. Five cases failed before the first fix, and those of orphans before the second. The orphan with no mark was an expected failure before the third.

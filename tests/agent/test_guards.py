@@ -4,6 +4,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from rollcall.agent.core import orders
 from rollcall.agent.core.effects import Act, Look, Save
 from rollcall.agent.core.memory import Memory
 from rollcall.gateway.core.core import TICK_S
@@ -344,6 +345,22 @@ def test_approval_of_a_hold_covers_waking_its_daemons_once():
     assert ask(world, agent, replace(wake, id="other", approval=other.approval)) == "not-approved"
     assert not ask(world, agent, wake) and ask(world, agent, replace(wake, id="again")) == "not-approved"
     assert [action for action, _ in agent.machine.acts] == ["hold", "wake"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_away", [False, True])
+def test_that_ends_after_minutes_in_touch_with_a_store(monkeypatch, is_away, restarts):
+    monkeypatch.setattr(orders, "WAKE_WITHIN_S", 30)
+    world, agent = started()
+    hold = approved(agent, action="hold", resource="hv", rows={}, expires_at=TODAY + 5)
+    assert not ask(world, agent, replace(hold, action="hold", resource="hv"))
+    agent.cut = {0} if is_away else set()
+    world.run(60)
+    if restarts:
+        agent.restart()
+    agent.cut = set()
+    world.run(15)
+    assert ask(world, agent, Order("wake", "wake", "hv", {}, hold.approval)) == ("" if is_away else "not-approved")
 
 
 def test_approval_is_checked_against_a_fresh_scan():

@@ -8,7 +8,6 @@ from rollcall.model.protocol.agent import Outcome
 from rollcall.replica.queries import plans
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import answer, approved, ending, sent, start
-from tests.open_bugs import bug
 
 
 def is_held(leader, daemon="cloud-manager", **guest):
@@ -86,7 +85,7 @@ def test_also_if_its_agent_has_restarted_since():
     assert [(order.action, order.approval) for order in orders(desk)] == [("wake", approval)]
 
 
-@pytest.mark.parametrize("away_s", [20, bug(90, "hold-freezes-migrating-guest")])
+@pytest.mark.parametrize("away_s", [20, 90, 2000])
 def test_and_if_it_was_cut_off_meanwhile(away_s):
     desk, _, _ = just_held()
     desk.cut("sw-control")
@@ -97,6 +96,18 @@ def test_and_if_it_was_cut_off_meanwhile(away_s):
     desk.report("sw-control", rows(hosts=[host_row("sw-control") | {"held": "cloud-manager"}]))
     answer(desk)
     assert [order.action for order in orders(desk)] == ["wake"]
+
+
+def test_the_plan_ends_without_that_agent_once_no_guest_migrates():
+    desk, file, _ = just_held()
+    desk.cut("sw-control")
+    desk.report("a", web("migrating-out"), web("running"))
+    answer(desk)
+    desk.run(90)
+    assert ending(desk, file) == "running"
+    desk.report("a", web("running"), web("migrating-out"))
+    answer(desk)
+    assert "web is migrating" in ending(desk, file)
 
 
 def test_it_stands_once_every_hypervisor_has_answered_with_none():

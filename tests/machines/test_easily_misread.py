@@ -13,7 +13,6 @@ from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.tables import make_row
 from rollcall.replica.facts.fleet.topology import unsure_of
 from tests.machines.test_reach import rule
-from tests.open_bugs import bug
 
 
 @pytest.mark.parametrize("accepted", ["arp", "ip"])
@@ -86,55 +85,30 @@ def test_a_template_with_a_writable_drive_among_qemus_arguments_is_refused(tmp_p
 
 
 @pytest.mark.parametrize(
-    "when", ["never", "while the agent runs", bug("before it starts", "renamed-volume-loses-its-export")]
+    ("when", "exports"), [("never", "aa bb"), ("while the agent runs", "aa ab ba bb"), ("before it starts", "a? b?")]
 )
-def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, when):
-    """tgtd keeps each device open, and shows the path under which it opened it."""
+def test_volumes_that_swap_names_keep_their_own_clients(tmp_path, monkeypatch, when, exports):
+    """tgtd keeps each device open, and shows the path under which it opened it. Here its memory cannot be read."""
     devices = [str(tmp_path / f"dm-{n}") for n in range(2)]
-    targets = [
-        tgt.Target(n, v, logins=[(f"10.0.0.{n + 1}", "")], paths=[str(tmp_path / v)]) for n, v in enumerate("ab")
-    ]
-    old, new = (tgt.Targets("st", settings.Tgt(devices=str(tmp_path), prefix="")) for _ in range(2))
+    shown = "".join(
+        f"Target {n}: {name}\n  LUN: 1\n  Backing store path: {tmp_path / name}\n    ACL information:\n  10.0.0.{n}\n"
+        for n, name in enumerate("ab")
+    )
+    described = settings.Tgt(devices=str(tmp_path), prefix="", clients={"10.0.0.0": "a", "10.0.0.1": "b"})
+    old, new = (tgt.Targets("?", described) for _ in range(2))
     monkeypatch.setattr(tgt.Targets, "_sizes", lambda _: dict.fromkeys("ab", 1 << 30))
-    monkeypatch.setattr(tgt.Targets, "_targets", lambda _: targets)
+    monkeypatch.setattr(tgt.Targets, "_admin", lambda *_: shown)
     monkeypatch.setattr(tgt, "_opened_by_tgtd", lambda: set(devices))
 
-    def clients_of_the_first_device(source, names):
+    def read(source, names, started_at):
+        monkeypatch.setattr(tgt, "_tgtd_started_at", lambda: started_at)
         for name, device in zip(names, devices, strict=True):
             (tmp_path / name).unlink(missing_ok=True)
             (tmp_path / name).symlink_to(device)
-        return [client for volume, _, client, *_ in source.read().tables["exports"] if volume == names[0]]
+        return sorted(row[0] + row[2] for row in source.read().tables["exports"])
 
-    (client,) = clients_of_the_first_device(old, "ab")
-    source = new if when == "before it starts" else old
-    assert client in clients_of_the_first_device(source, "ab" if when == "never" else "ba")
-
-
-@pytest.mark.parametrize(
-    ("then", "now", "exports"),
-    [
-        ("12", "21", "aa ab ba bb"),
-        ("123", "231", "aa ab bb bc ca cc"),
-        ("123", "213", "aa ab ba bb cc"),
-        ("12", "23", "aa bb"),  # Both were extended.
-        ("22", "12", "aa bb"),
-    ],
-)
-def test_sizes_show_a_swap_from_before_the_agents_start(tmp_path, monkeypatch, then, now, exports):
-    """Each target is for the client of its volume's name."""
-    paths = {name: str(tmp_path / name) for name in "abc"[: len(then)]}
-    shown = "".join(
-        f"Target {n}: {name}\n  Size: {round(int(size) * 1073.741824)} MB, Block size: 512\n"
-        f"  Backing store path: {paths[name]}\n    ACL information:\n  10.0.0.{n}\n"
-        for n, (name, size) in enumerate(zip(paths, then, strict=True))
-    )
-    clients = {f"10.0.0.{n}": name for n, name in enumerate(paths)}
-    monkeypatch.setattr(tgt.Targets, "_sizes", lambda _: {v: int(n) << 30 for v, n in zip(paths, now, strict=True)})
-    monkeypatch.setattr(tgt.Targets, "_admin", lambda *_: shown)
-    monkeypatch.setattr(tgt, "_opened_by_tgtd", lambda: set(paths.values()))
-    source = tgt.Targets("st", settings.Tgt(devices=str(tmp_path), prefix="", clients=clients))
-    for _ in range(2):
-        assert sorted(row[0] + row[2] for row in source.read().tables["exports"]) == exports.split()
+    assert read(old, "ab", float("inf")) == ["aa", "bb"]
+    assert read(new if when == "before it starts" else old, "ab" if when == "never" else "ba", 0) == exports.split()
 
 
 @pytest.mark.parametrize("name", ["unsure", "omits", "unseen"])

@@ -23,6 +23,7 @@ OTHER = [
     "-c",
     "import subprocess, sys\nwhile 1: subprocess.run(sys.argv[1:]); print(flush=True); input()",
 ]
+SECRETIVE = [*OTHER[:2], "import os\n" + OTHER[2].replace("sys.argv[1:]", "[sys.executable, os.environ['DAEMON']]")]
 ANSWERS = """
 import http.server, pathlib, socketserver, xmlrpc.client, json
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -67,7 +68,7 @@ def pause(supervisor):
 
 @pytest.mark.parametrize("has_restarted", [False, True])
 def test_a_daemon_counts_in_its_first_pause_under_any_supervisor(start, daemon, tmp_path, monkeypatch, has_restarted):
-    supervisor, _ = start(*OTHER, sys.executable, daemon)
+    supervisor, _ = start(*SECRETIVE, env={"DAEMON": str(daemon)})
     (found := Legacy([daemon.name], tmp_path)).survey()
     pause(supervisor)
     found = Legacy([daemon.name], tmp_path) if has_restarted else found
@@ -77,7 +78,7 @@ def test_a_daemon_counts_in_its_first_pause_under_any_supervisor(start, daemon, 
 
 
 def test_but_not_once_that_has_ended_too(start, daemon):
-    supervisor, _ = start(*OTHER, sys.executable, daemon)
+    supervisor, _ = start(*SECRETIVE, env={"DAEMON": str(daemon)})
     (found := Legacy([daemon.name])).survey()
     pause(supervisor)
     supervisor.kill()
@@ -158,18 +159,10 @@ def test_an_agent_that_has_restarted_can_take_its_hold_back(start, daemon, tmp_p
     assert not Legacy([daemon.name], tmp_path).last_hold()
 
 
-def test_but_only_for_minutes(start, daemon, tmp_path, monkeypatch):
-    start(*SHELL, sys.executable, daemon)
-    Legacy([daemon.name], tmp_path).hold()
-    assert Legacy([daemon.name], tmp_path).last_hold()
-    monkeypatch.setattr(legacy, "WAKE_WITHIN_S", 0)
-    assert not Legacy([daemon.name], tmp_path).last_hold()
-
-
-@pytest.mark.parametrize(("command", "is_sure"), [(SHELL, True), (OTHER, False)], ids=["a loop", "any parent"])
+@pytest.mark.parametrize(("command", "is_sure"), [(SHELL, True), (SECRETIVE, False)], ids=["a loop", "any parent"])
 def test_a_hold_fails_only_for_a_daemon_that_is_sure_to_return(start, daemon, monkeypatch, command, is_sure):
     """One may have been stopped for good. Its host is still not fenced until that is known."""
-    supervisor, _ = start(*command, sys.executable, daemon)
+    supervisor, _ = start(*command, *[sys.executable, daemon] * is_sure, env={"DAEMON": str(daemon)})
     (found := Legacy([daemon.name])).survey()
     pause(supervisor)
     monkeypatch.setattr(legacy, "_AWAIT_START_S", 0)
@@ -178,7 +171,23 @@ def test_a_hold_fails_only_for_a_daemon_that_is_sure_to_return(start, daemon, mo
     assert found.survey().free == [daemon.name]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/daemons-under-a-real-systemd.md")
-def test_a_sites_own_supervisor_counts_before_the_agent_has_seen_its_daemon(start, daemon):
-    pause(start(*OTHER, sys.executable, daemon)[0])
+@pytest.mark.parametrize("named", ["in its arguments", "in its script", "in its settings"])
+def test_a_sites_own_supervisor_counts_before_the_agent_has_seen_its_daemon(start, daemon, tmp_path, named):
+    (tmp_path / "own.py").write_text(OTHER[2].replace("sys.argv[1:]", repr([sys.executable, str(daemon)])))
+    (tmp_path / "own.conf").write_text(f"{sys.executable} {daemon}")
+    command = {
+        "in its arguments": [*OTHER, sys.executable, daemon],
+        "in its script": [sys.executable, "own.py"],
+        "in its settings": [
+            *OTHER[:2],
+            OTHER[2].replace("sys.argv[1:]", "open(sys.argv[1]).read().split()"),
+            "own.conf",
+        ],
+    }[named]
+    pause(start(*command)[0])
     assert Legacy([daemon.name]).survey().free == [daemon.name]
+
+
+def test_a_program_that_only_reads_the_daemons_file_does_not(start, daemon):
+    start(sys.executable, "-c", "print(flush=True); input()", daemon)
+    assert not Legacy([daemon.name]).survey().free

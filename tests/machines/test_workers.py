@@ -10,10 +10,10 @@ import uuid
 import pytest
 
 from rollcall.agent.machines import legacy, processes
+from rollcall.model.machine import ActionFailed
 
 WAITS = "import os, sys; print(os.getpid(), flush=True); sys.stdin.read()"
 NAMELESS, SCRIPT = f"[sys.executable, '-c', {WAITS!r}]", "[sys.executable, 'child.py']"
-UNMARKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/workers-without-the-name.md")
 
 
 @pytest.fixture
@@ -103,11 +103,35 @@ def test_a_worker_that_has_outlived_its_daemon_still_counts(start, tmp_path, chi
         (f"{NAMELESS}, env={{'_': __file__}}", True),
         (f"[sys.executable, '-c', {WAITS!r} + '#' + repr(dict(main_path=__file__))]", True),
         (f"{SCRIPT}, env={{'_': __file__}}", False),
-        pytest.param(NAMELESS, True, marks=UNMARKED),
+        (NAMELESS, True),
+        (f"{NAMELESS}, cwd='/'", False),
     ],
-    ids=["supervisord", "a shell", "a fork server", "a service", "no mark"],
+    ids=["supervisord", "a shell", "a fork server", "a service", "no mark", "no trace"],
 )
 def test_so_does_one_that_no_agent_saw_with_it_if_it_bears_its_mark(start, child, counts):
     name, worker = start(child)
     orphan(worker)
     assert legacy.Legacy([name]).survey().free == [name] * counts
+
+
+def test_one_with_only_a_trace_bars_the_hold_and_is_left_alone(start):
+    name, worker = start(NAMELESS)
+    orphan(worker)
+    with pytest.raises(ActionFailed, match=f"process {worker} .* may be a worker of {name}"):
+        legacy.Legacy([name]).hold()
+    assert not processes.is_stopped(worker)
+
+
+def test_a_worker_of_multiprocessing_remembers_its_daemon(tmp_path):
+    (script := tmp_path / f"daemon-{uuid.uuid4()}").write_text(
+        "import multiprocessing, os, signal\n"
+        "def work(): print(os.getpid(), flush=True); signal.pause()\n"
+        "if __name__ == '__main__': multiprocessing.get_context('spawn').Process(target=work).start()"
+    )
+    options = {"cwd": "/", "env": {}, "start_new_session": True, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, script], **options) as daemon:
+        try:
+            orphan(int(daemon.stdout.readline()))
+            assert legacy.Legacy([script.name]).survey().free == [script.name]
+        finally:
+            os.killpg(daemon.pid, signal.SIGKILL)

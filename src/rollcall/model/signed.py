@@ -37,7 +37,7 @@ Restarting = Literal["restart"]
 # A hold's approval covers this for some minutes: it undoes that hold, which may have frozen a migration.
 Waking = Literal["wake"]
 Action = Creating | Changing | Restarting | Waking
-WAKE_WITHIN_S = 900  # Of a hold. A plan holds thousands of hosts before the store calls the roll.
+WAKE_WITHIN_S = 900  # In touch with a store, after a hold. A plan holds thousands of hosts before it calls the roll.
 ON_DAEMONS = ("hold", "unhold", "restart", "wake")
 
 

@@ -89,14 +89,16 @@ def test_nor_if_their_sizes_are_the_same(tgt, swapped):
 
 
 @pytest.mark.parametrize(("renamings", "is_swap"), [("ax ba xb", True), ("ax xa", False)])
-def test_lvms_archive_shows_such_a_swap_at_once(tgt, renamings, is_swap):
+def test_each_volume_has_its_own_clients_whatever_its_name(tgt, renamings, is_swap):
     source = {"type": "tgt", "devices": "/run/volumes", "clients": {HV1: "hv1"}, "timeout_s": 60}
     with RemoteMachine(tgt, "storage", source) as machine:
         machine.scan()
         for action, volume in (("export", "a"), ("export", "b"), ("unexport", "b")):
             machine.act(action, export(machine, volume, "hv1"))
     for old, new in renamings.split():
-        tgt.run("lvrename", "--config=backup/archive=1", f"cinder-volumes/volume-{old}", f"volume-{new}")
+        tgt.run("lvrename", "--config=backup/archive=0", f"cinder-volumes/volume-{old}", f"volume-{new}")
         tgt.run("mv", f"/run/volumes/volume-{old}", f"/run/volumes/volume-{new}")
     with RemoteMachine(tgt, "storage", source) as machine:
-        assert bool(find(machine.whole(), "exports", volume="b", client="hv1", cannot="unexport")) == is_swap
+        for _ in range(2):  # The second scan knows where tgtd's records are.
+            found = {(each["volume"], each["client"], each.get("cannot")) for each in find(machine.whole(), "exports")}
+            assert found == ({("b", "hv1", "unexport"), ("a", "bare", "unexport")} if is_swap else {("a", "hv1", None)})

@@ -251,6 +251,7 @@ class Commands:
 
     def settle(self, rows: Rows, now: Now) -> bool:
         """Give the last action its outcome, now that a scan shows its result. True if it has outlasted its session."""
+        self._note_hold()
         job, self._running = self._running, None
         if job and job.attempt:
             outcome, order = job.attempt.outcome(rows), job.command.order
@@ -261,6 +262,16 @@ class Commands:
                 self.pending.add_broken(of_create(order.rows))
             self._conclude(job, outcome)
         return bool(job and job.session is not self._session)
+
+    def age_hold(self, seconds: float, now: Now) -> None:
+        """A hold stays revocable for as long as the agent is cut off, paused or down."""
+        if self._session and not self._session.has_long_lapsed(now.steady):
+            self.approvals.age(seconds)
+            self._note_hold()
+
+    def _note_hold(self) -> None:
+        if self._fence.note_revocable(self.approvals.revocable):
+            self._outcome_revision = self._fence.revision
 
     def _objection(self, session: Session | None, command: Command, now: Now) -> str:
         memory = self._fence.memory

@@ -53,7 +53,8 @@ class AgentCore:
         self._random = random
         self._effects: list[Effect] = []
         self._audit, self._audit_share = Audit(), AUDIT_SPREADS * random.random()
-        self._commands = Commands(host, self.fence, Approvals(host, boot, operator), self._audit, self._effects)
+        approvals = Approvals(host, boot, operator, self.fence.revocable)
+        self._commands = Commands(host, self.fence, approvals, self._audit, self._effects)
         self.pending = self._commands.pending
         self._lookout = lookout.Lookout()
         self._links = self._attempts = 0
@@ -102,6 +103,8 @@ class AgentCore:
     def tick(self, now: Now) -> None:
         # After a pause of its own, what the gateway sent meanwhile is still unread.
         overslept = now.steady - self._ticked_at > 1.5 * TICK_S
+        if self._commands.approvals.revocable:
+            self._commands.age_hold(now.steady - self._ticked_at, now)
         self._ticked_at = now.steady
         first = self.lines.get(0)
         if first and not overslept and first.silent_at > now.steady and self._is_idle(first, now.steady):

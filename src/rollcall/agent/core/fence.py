@@ -214,6 +214,17 @@ class Fence:
         if self.memory:
             self._remember(replace(self.memory, permits=tuple(marks[-MAX_PERMITS:])))
 
+    @property
+    def revocable(self) -> str:
+        return self.memory.revocable if self.memory else ""
+
+    def note_revocable(self, mark: str) -> bool:
+        """Returns whether that changes anything."""
+        if not self.memory or mark == self.memory.revocable:
+            return False
+        self._remember(replace(self.memory, revocable=mark))
+        return True
+
     def keep(self, notes: dict[str, str]) -> bool:
         """Returns whether that changes anything."""
         if not self.memory:

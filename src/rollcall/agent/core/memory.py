@@ -37,6 +37,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     pending: tuple[Pending, ...] = ()  # So have these.
     permits: tuple[str, ...] = ()  # Hashes of this generation's last hand-backs that may have released its daemons.
     kernel: str = ""  # The last boot in which it was shown a fresh signature. See `Freshness`.
+    revocable: str = ""  # A hash of the approval of a hold that may still be taken back.
 
 
 class Page(NamedTuple):

@@ -1,5 +1,6 @@
 """What an order may do to the machine as just scanned: the third guard (approval), and "creating never replaces"."""
 
+import hashlib
 from contextlib import suppress
 from typing import get_args
 
@@ -25,12 +26,13 @@ def is_creating(order: Order) -> bool:
 
 
 class Approvals:
-    def __init__(self, host: str, boot: str, operator: Ed25519PublicKey) -> None:
+    def __init__(self, host: str, boot: str, operator: Ed25519PublicKey, revocable: str = "") -> None:
         self._host, self._boot, self._operator = host, boot, operator
         # Never pruned: a clock that is set back would revive an expired one. They die with the boot nonce.
         self._used: set[tuple[str, int, str, str]] = set()
         self._stopped: dict[tuple[str, str], Tables] = {}  # By plan and VM: a duplicate as it was just before its stop.
-        self._last_hold: tuple[Signed, float] | None = None  # Its approval, and until when it may be taken back.
+        self.revocable = revocable  # The mark of the last hold's approval, while that may be taken back.
+        self._revocable_s: float = WAKE_WITHIN_S
         self._has_acted_on_daemons = False
 
     def foresee(self, order: Order) -> list[Pending]:
@@ -72,25 +74,28 @@ class Approvals:
         self._used.add(_key(approval))
         if approval.action in ON_DAEMONS:
             self._has_acted_on_daemons = True
-            self._last_hold = (order.approval, unix + WAKE_WITHIN_S) if approval.action == "hold" else None
+            self.revocable, self._revocable_s = _mark(order.approval) * (approval.action == "hold"), WAKE_WITHIN_S
         if approval.action == "stop" and approval.kept:
             self._stopped[approval.plan, approval.resource] = subject("delete", seen, rows.find)
         return present
 
     def forget_hold(self) -> None:
         """Keeps the last hold from being taken back, since something else has acted on the daemons."""
-        self._last_hold, self._has_acted_on_daemons = None, True
+        self.revocable, self._has_acted_on_daemons = "", True
+
+    def age(self, seconds: float) -> None:
+        """Counts time in which a store could have taken the last hold back."""
+        self._revocable_s -= seconds
+        if self._revocable_s <= 0:
+            self.forget_hold()
 
     def _take_back(self, approval: Signed, generation: int, unix: float) -> Tables:
-        if not self._has_acted_on_daemons:  # The hold may be an earlier agent's. The machine knows its age.
-            step = verify(approval, Approval, self._operator)
-            if (step.action, step.host, step.generation) == (
-                "hold",
-                self._host,
-                generation,
-            ) and step.boot != self._boot:
-                self._last_hold = approval, step.expires_at + WAKE_WITHIN_S
-        if not self._last_hold or self._last_hold[0] != approval or unix >= self._last_hold[1]:
+        step = verify(approval, Approval, self._operator)
+        is_ours = (step.action, step.host, step.generation) == ("hold", self._host, generation)
+        # An earlier agent may have ended before it saved the mark, or have lost its files.
+        is_inherited = step.boot != self._boot and not self._has_acted_on_daemons
+        is_last = _mark(approval) == self.revocable or (is_inherited and unix < step.expires_at + WAKE_WITHIN_S)
+        if not (is_ours and is_last):
             raise Refused("only the last hold can be taken back, once and within minutes", code="not-approved")
         self.forget_hold()
         return {}
@@ -105,6 +110,10 @@ class Approvals:
 
 def _identities(tables: Tables) -> set[Identity]:
     return {identity(table, row) for table, found in tables.items() for row in found}
+
+
+def _mark(approval: Signed) -> str:
+    return hashlib.sha256(approval.payload).hexdigest()[:32]
 
 
 def _key(step: Approval) -> tuple[str, int, str, str]:

@@ -244,7 +244,7 @@ class Machine:
     def _take_back(self) -> None:
         """Wakes what the last hold stopped. Those that were held before stay held."""
         if not (hold := self._legacy.last_hold()):
-            raise ActionFailed("this host has no record of a hold in the last minutes, so no daemon was woken")
+            raise ActionFailed("this host has no record of a hold, so no daemon was woken")
         self._legacy.take_back()
         for script in (each for each in self._sources if hold.has_scripts and each.offers("unhold", {})):
             script.act("unhold", {})

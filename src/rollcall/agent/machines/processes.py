@@ -108,6 +108,12 @@ def started_at(pid: int) -> int:
     return int(fields[19]) if fields else 0
 
 
+def started_if_bereaved(pid: int) -> int:
+    """Returns when it started, if it has ever collected a child that had ended, and otherwise 0."""
+    fields = text_of(Path(f"/proc/{pid}/stat")).rpartition(") ")[2].split()
+    return int(fields[19]) if fields and int(fields[8]) else 0  # The page faults of such children.
+
+
 def shares(pid: int, namespace: str) -> bool:
     """With the agent."""
     return os.readlink(f"/proc/{pid}/ns/{namespace}") == os.readlink(f"/proc/self/ns/{namespace}")
@@ -151,12 +157,12 @@ def inner_pids(pid: int) -> list[str]:
 
 
 def without_agent(apart: list[Process]) -> list[Process]:
-    agents = everywhere(_is_agent) if apart else []
+    agents = everywhere(is_agent) if apart else []
     watched = {place for each in agents for place in _places(each.pid)}
     return [each for each in apart if (places := _places(each.pid)) and watched.isdisjoint(places)]
 
 
-def _is_agent(process: Process) -> bool:
+def is_agent(process: Process) -> bool:
     """A bundle's has only its file for an argument."""
     return bool(re.search(r"rollcall\0agent(\0|$)|/agent\.toml$", "\0".join(process.arguments)))
 

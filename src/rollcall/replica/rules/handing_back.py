@@ -30,6 +30,7 @@ def draining(world: World) -> list[str]:
     """What may yet change a machine, and will end by itself. A request that has no grant will get none."""
     state = world.state
     runs = (state.plans.runs[plan] for plan in state.plans.running)
+    runs = (run for run in runs if run.under_way or not run.progress.problem)  # It may wait long to wake a daemon.
     plans = [run.progress.plan for run in runs if all(map(world.topology.answers, run.under_way.values()))]
     vms = [vm for vm, job in state.requests.jobs.items() if job.phase is Phase.ORDERED and not _is_stuck(world, job)]
     return [*(f"plan {plan}" for plan in plans), *(f"VM {vm}" for vm in vms)]

@@ -42,7 +42,6 @@ class Life(NamedTuple):
 class LastHold(NamedTuple):
     stopped: list[Known]
     has_scripts: bool  # They were told to hold their daemons too.
-    at: float  # In seconds since the boot.
 
 
 class _Kept(msgspec.Struct, omit_defaults=True):

@@ -1,13 +1,14 @@
 """What supervisors other than systemd are about to start, by their own word or their own files."""
 
 import contextlib
+import os
 import re
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 from rollcall.agent.machines import daemon_names, processes
-from rollcall.agent.machines.daemons import shell
+from rollcall.agent.machines.daemons import shell, traces
 from rollcall.agent.machines.daemons.recollection import Known
 from rollcall.agent.machines.processes import Process
 
@@ -28,10 +29,12 @@ class Supervisors:
     def __init__(self, names: Collection[str]) -> None:
         self._names = frozenset(names)
         self._loops: dict[tuple[Known, str], set[str]] = {}  # The daemons that each shell starts in a loop.
+        self._mentions: dict[Known, set[str]] = {}  # Those that any other program is set up to run.
 
     def intents(self, everyone: Iterable[Process], absent: Collection[str]) -> list[Intent]:
         """Returns what they say of these daemons, which have no process."""
         found, known, self._loops = [], self._loops, {}
+        self._mentions = {key: names for key, names in self._mentions.items() if key.lives()}
         for process in everyone if absent else ():
             program = daemon_names.words(process)[0]
             if program in daemon_names.SHELLS:
@@ -44,7 +47,17 @@ class Supervisors:
                 found += [Intent(name, process, True) for name in _in_crontabs(process) & self._names]
             elif server := {"supervisord", "dockerd"} & daemon_names.of_daemon(process):
                 found += self._ask(process, min(server)) if processes.is_here(process.pid) else ()
+            else:
+                found += [Intent(name, process, True) for name in self._of_any_other(process)]
         return [each for each in found if each.daemon in absent and processes.is_here(each.supervisor.pid)]
+
+    def _of_any_other(self, process: Process) -> set[str]:
+        """Returns the daemons that it may be supervising. It must have outlived a child, and be able to act."""
+        if process.pid == os.getpid() or not (started := processes.started_if_bereaved(process.pid)):
+            return set()
+        if (key := Known(process.pid, started)) not in self._mentions:
+            self._mentions[key] = traces.given_to(process, self._names)
+        return set() if self._mentions[key] and processes.is_stopped(process.pid) else self._mentions[key]
 
     def _ask(self, process: Process, server: str) -> Iterator[Intent]:
         from rollcall.agent.machines.daemons import asking  # Few hosts need an HTTP client.

@@ -256,7 +256,11 @@ def behind_mounts(path: str) -> str:
 def shared_mounts() -> set[str]:
     if (known := _shared_mounts.get()) is not None:
         return known
-    return {point for point, kind in dict(mounts_of(home.pid)).items() if not _LOCAL_FILESYSTEMS.fullmatch(kind)}
+    return shared_mounts_of(home.pid)
+
+
+def shared_mounts_of(pid: str) -> set[str]:
+    return {point for point, kind in dict(mounts_of(pid)).items() if not _LOCAL_FILESYSTEMS.fullmatch(kind)}
 
 
 def is_local_file(path: str, pid: str = "") -> bool:

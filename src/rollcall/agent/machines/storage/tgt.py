@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -11,14 +12,13 @@ import psutil
 from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.programs import run
 from rollcall.agent.machines.source import Reading, Source
-from rollcall.agent.machines.storage import renamings
 from rollcall.agent.machines.storage.clients import Clients, add_volume
+from rollcall.agent.machines.storage.tgt_units import Unit, Units
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables
 
 _ANYONE = "ALL"
-_MB = 10**6
 # How tgtadm shows a unit's settings, and how it takes them.
 _OF_A_STORE = {"Backing store path": "backing-store", "Backing store type": "bstype"}
 _OF_A_UNIT = {"SCSI ID": "scsi_id", "SCSI SN": "scsi_sn", "Readonly": "readonly"}
@@ -34,10 +34,19 @@ class Target:
     paths: list[str] = field(default_factory=list)
     allowed: list[str] = field(default_factory=list)  # Addresses and initiators.
     accounts: list[str] = field(default_factory=list)  # A client must have the password of one, if there are any.
-    megabytes: dict[str, int] = field(default_factory=dict)  # By path: the size of its device when tgt opened that.
     # What tgtadm says of each unit that has a path, by label.
     units: list[dict[str, str]] = field(default_factory=list, compare=False)
     is_misnamed: bool = False  # One of its paths no longer leads to the device that it serves.
+    is_unproven: bool = False  # Nothing shows whether that is so.
+
+    @property
+    def opened(self) -> list[Unit]:
+        """Its units, each with the size that its device had when tgt opened that."""
+        sizes = (each.get("Size", "").partition(" MB")[0] for each in self.units)
+        return [
+            Unit(int(each.get("LUN", 0)), each["Backing store path"], int(size) if size.isdecimal() else 0)
+            for each, size in zip(self.units, sizes, strict=True)
+        ]
 
     @property
     def is_shared(self) -> bool:
@@ -56,7 +65,7 @@ def parse_targets(text: str) -> Iterator[Target]:
         if not found:
             raise Blind("tgtadm's output is cut short")
         number, _, name = details.partition("\n")[0].partition(": ")
-        target, initiator, size = Target(int(number), name, allowed=acl.split()), "", ""
+        target, initiator = Target(int(number), name, allowed=acl.split()), ""
         details, _, accounts = details.partition("    Account information:")
         target.accounts = [
             line.strip() for line in accounts.splitlines() if len(line.split()) == 1
@@ -70,12 +79,9 @@ def parse_targets(text: str) -> Iterator[Target]:
                 initiator = value.partition(" alias: ")[0]
             elif label == "IP Address":
                 target.logins.append((value.removeprefix("::ffff:"), initiator))
-            elif label == "Size":
-                size = value.partition(" MB")[0]
             elif label == "Backing store path" and value != "None":
                 target.paths.append(value)
                 target.units.append(unit)
-                target.megabytes |= {value: int(size)} if size.isdecimal() else {}
         yield target
 
 
@@ -88,8 +94,8 @@ class Targets(Source):
         self._clients = Clients(described)
         self._volumes: dict[str, int] = {}  # Their sizes.
         self._first_seen: dict[tuple[int, str, str], object] = {}  # By target and path: the inode that it then led to.
-        # By target, of those that are older than the agent: other devices that it may serve, by LVM's archive.
-        self._may_serve: dict[tuple[int, str], set[str]] | None = None
+        self._units = Units()
+        self._unproven: set[tuple[int, str, str]] | None = None  # By target and path. See `_doubt`.
 
     def read(self) -> Reading:
         reading, sizes = Reading(self._host), self._sizes()
@@ -97,7 +103,7 @@ class Targets(Source):
         served, opened = self._served(self._targets())
         for volume, size in sizes.items():
             own = served.get(self._device(volume), [])
-            clients = {client for target in own for client in self._clients_of(target)}
+            clients = {client for target in own if not target.is_unproven for client in self._clients_of(target)}
             fixed = {client for target in own for client in self._fixed_clients(target)}
             if not own and self._device(volume) in opened:  # Nothing tells by which target, or for whom.
                 fixed.add(self._host)
@@ -119,6 +125,8 @@ class Targets(Source):
 
     def _fixed_clients(self, target: Target) -> set[str]:
         """Those with no entry for this volume alone. The export of one that a wildcard admits ends with its login."""
+        if target.is_unproven:
+            return {self._host}
         if target.is_misnamed:
             return self._clients_of(target) or {self._host}
         if target.is_shared:
@@ -142,6 +150,11 @@ class Targets(Source):
         own = served.get(self._device(volume), [])
         if any(target.is_misnamed for target in own) or (not own and self._device(volume) in opened):
             raise ActionFailed(f"tgt serves volume {volume}, or another, under a former name; delete that target first")
+        if any(target.is_unproven for target in own):
+            raise ActionFailed(
+                f"volume {volume} may have swapped names with another, and tgtd's memory cannot be read to tell; let "
+                "root read it, or delete the target"
+            )
         if action == "export":
             if not (identities := self._clients.identities(client)):
                 raise ActionFailed(f"the `clients` table gives no initiator or address for {client}")
@@ -225,49 +238,34 @@ class Targets(Source):
         served, opened, before, self._first_seen = dict[str, list[Target]](), _opened_by_tgtd(), self._first_seen, {}
         inodes = {device: _inode(device) for device in opened.intersection(map(self._device, self._volumes))}
         by_inode = {inode: device for device, inode in inodes.items()}
+        proven, guessed = self._units.devices(unit for target in targets for unit in target.opened), {}
         for target in targets:
-            for path in target.paths:
-                key, now = (target.number, target.name, path), os.path.realpath(path)
-                first = by_inode.get(before.get(key), now)
-                self._first_seen[key] = inodes.get(first)
-                target.is_misnamed |= first != now
-                for device in {first, now}:
+            for unit in target.opened:
+                key, now = (target.number, target.name, unit.path), os.path.realpath(unit.path)
+                if unit in proven:  # The hypervisor knows the disk by the old name, so a new bearer is not free either.
+                    devices = proven[unit] | ({now} - opened)
+                else:
+                    guessed[key], devices = target, {first := by_inode.get(before.get(key), now), now}
+                    self._first_seen[key] = inodes.get(first)
+                target.is_misnamed |= devices != {now}
+                for device in devices:
                     served.setdefault(device, []).append(target)
-        for target, device in self._swapped(targets, opened) + self._renamed(targets, opened):
-            target.is_misnamed = True
-            served.setdefault(device, []).append(target)
+        self._doubt(guessed, opened)
         if inodes.keys() - served.keys():  # Renamed before we looked.
             for target in (target for device in served.keys() - opened for target in served[device]):
                 target.is_misnamed = True
         return served, opened
 
-    def _swapped(self, targets: list[Target], opened: set[str]) -> list[tuple[Target, str]]:
-        """Those with another volume's size, and its device. Volumes grow under tgt, so one must seem to have shrunk."""
-        sizes = {self._device(volume): (size + _MB // 2) // _MB for volume, size in self._volumes.items()}
-        units = ((each, os.path.realpath(path), size) for each in targets for path, size in each.megabytes.items())
-        odd = [(each, device, size) for each, device, size in units if size != sizes.get(device, size)]
-        if not any(size > sizes[device] for _, device, size in odd):
-            return []
-        devices = sorted(opened.intersection(device for _, device, _ in odd))
-        return [(each, device) for each, _, size in odd for device in devices if sizes[device] == size]
-
-    def _renamed(self, targets: list[Target], opened: set[str]) -> list[tuple[Target, str]]:
-        """Returns those whose volume swapped names after tgtd's start and before the agent's, with the other device."""
-        keyed = {(each.number, each.name): each for each in targets if each.paths}
-        if self._may_serve is None:
-            swaps = renamings.swaps(self._described.group, _tgtd_started_at())
-            others = {self._named(name): set(map(self._named, names)) for name, names in swaps.items()}
-            self._may_serve = {
-                key: {device for path in each.paths for device in others.get(os.path.realpath(path), ())}
-                for key, each in keyed.items()
-            }
-        self._may_serve = {key: devices for key, devices in self._may_serve.items() if devices and key in keyed}
-        pairs = ((keyed[key], device) for key, devices in self._may_serve.items() for device in sorted(devices))
-        return [(target, device) for target, device in pairs if device in opened]
-
-    def _named(self, name: str) -> str:
-        """Returns the device of the logical volume with this name."""
-        return self._device(name.removeprefix(self._described.prefix))
+    def _doubt(self, guessed: dict[tuple[int, str, str], Target], opened: set[str]) -> None:
+        """Marks the targets that may have swapped volumes before the agent started, as far as their paths have been
+        made since tgtd did. That matters once one of them has a client."""
+        if self._unproven is None:
+            since = _tgtd_started_at()
+            self._unproven = {key for key in guessed if os.path.realpath(key[2]) in opened and _made_at(key[2]) > since}
+        self._unproven &= guessed.keys()
+        targets = [guessed[key] for key in self._unproven]
+        for target in targets if len(targets) > 1 and any(map(self._clients_of, targets)) else ():
+            target.is_unproven = True
 
     def _path(self, volume: str) -> str:
         described = self._described
@@ -293,6 +291,13 @@ def _tgtd_started_at() -> float:
         daemons = processes.find(lambda process: process.program == "tgtd")
         return min((psutil.Process(each.pid).create_time() for each in daemons), default=0.0)
     return 0.0
+
+
+def _made_at(path: str) -> float:
+    """Returns when its name was last given or moved, or later."""
+    with contextlib.suppress(OSError):
+        return os.lstat(path).st_ctime
+    return math.inf
 
 
 def _inode(device: str) -> object:

@@ -34,12 +34,12 @@ def confirm(world: World, run: Run, call: LastCall, places: Iterable[int]) -> Ru
         return None
     is_late = now > (call.waits_since or 0) + PATIENCE_S
     if call.why_waking:
-        return None if is_late else _wake(world, run, call.leaders, call)
+        return None if is_late and not _under_way(world) else _wake(world, run, call.leaders, call)
     hosts = world.topology.hosts
     asked = (each for each in world.state.fleet.sources.values() if each.reachable and each.host in hosts)
     behind = (each for each in asked if max(each.round, each.session) < call.index)
     late = [each for each in behind if hosts[each.host].kind == "hypervisor"]
-    if vm := _migrating(world, "migrating-out") or _migrating(world, "migrating-in"):
+    if vm := _under_way(world):
         why = f"VM {vm} is migrating"
     elif late and is_late:
         why = f"{late[0].host} did not say whether a VM is migrating"
@@ -55,7 +55,7 @@ def _wake(world: World, run: Run, places: list[int], call: LastCall) -> Ruling |
     """Orders each host once in each of its sessions, and waits for those that are away."""
     message = (
         f"{call.why_waking}, and a held daemon that leads a migration leaves its guest paused. So the agents are told "
-        "to wake theirs. If one stays held, send it SIGCONT."
+        "to wake theirs, as soon as each answers. Until then, SIGCONT wakes a daemon by hand."
     )
     ruling, is_open = Ruling([] if run.progress.problem else [effects.PlanLapsed(run.progress.plan, message)]), False
     for place in places:
@@ -77,6 +77,11 @@ def _has_others(world: World, host: str) -> bool:
 
 def _are_openstacks(daemons: Iterable[str]) -> bool:
     return all(name.startswith(("nova-", "neutron-", "cinder-")) for name in daemons)
+
+
+def _under_way(world: World) -> str:
+    """Returns a VM on either side of a migration. One that only arrives counts, since its source may have finished."""
+    return _migrating(world, "migrating-out") or _migrating(world, "migrating-in")
 
 
 def _migrating(world: World, power: str) -> str:
