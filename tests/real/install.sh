@@ -10,7 +10,7 @@ python=${PYTHON:-$root/.venv/bin/python}
 share=/var/cache/rollcall-lab  # Those environments, and files unpacked from packages that must not be installed.
 
 packages=(
-    systemd libvirt-daemon libvirt-daemon-driver-qemu libvirt-clients libvirt-dev pkg-config gcc
+    systemd libvirt-daemon libvirt-daemon-driver-qemu libvirt-clients libvirt-dev pkg-config gcc sasl2-bin libsasl2-modules
     qemu-system-x86 qemu-utils qemu-block-extra swtpm swtpm-tools genisoimage syslinux mtools
     openvswitch-switch ovn-central ovn-host dnsmasq-base dnsmasq-utils
     iproute2 iptables nftables procps util-linux bindfs

@@ -26,11 +26,11 @@ listen_addr = "{address}"
 """
 
 
-def start_libvirt(node):
+def start_libvirt(node, qemu_conf=QEMU_CONF, libvirtd_conf=LIBVIRTD_CONF):
     """Also restarts it, after `node.stop("libvirtd")`."""
     host_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, node.name)
-    node.path("/etc/libvirt/qemu.conf").write_text(QEMU_CONF)
-    node.path("/etc/libvirt/libvirtd.conf").write_text(LIBVIRTD_CONF.format(uuid=host_uuid, address=node.address))
+    node.path("/etc/libvirt/qemu.conf").write_text(qemu_conf)
+    node.path("/etc/libvirt/libvirtd.conf").write_text(libvirtd_conf.format(uuid=host_uuid, address=node.address))
     node.start("libvirtd", "libvirtd", "--listen")
     wait_for(f"libvirtd on {node.name}", lambda: node.run("virsh", "-c", "qemu:///system", "capabilities"))
 

@@ -12,7 +12,7 @@ import libvirt
 import msgspec
 
 from rollcall.agent.machines import programs, settings
-from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, root_disks, vlans
+from rollcall.agent.machines.hypervisor import calls, formats, leases, logbook, login, root_disks, vlans
 from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import layout_of
 from rollcall.agent.machines.hypervisor.surroundings import Surveyor
@@ -67,7 +67,7 @@ class Actions:
         if again != "start":
             root = root_disks.wanted(rows, build, self._described.root_disks)
             xml = self._definition(rows | {"vms": [make_row("vms", fields)]}, build.template, root, shared)
-        is_new = root and root.make()
+        is_new = root and root.make(self._qemus_owner())
         self.withdrawn.discard(uuid := as_uuid(fields["vm"]))
         try:
             self._call("create", rows, xml)
@@ -93,7 +93,7 @@ class Actions:
     def _definition(self, rows: Tables, name: str, root: root_disks.RootDisk | None, shared: list[str]) -> str:
         template, path = read_template(self._described.templates, name) if name else None, root.path if root else None
         start_events()
-        with calls.preparing(), contextlib.closing(libvirt.openReadOnly(self._described.uri)) as connection:
+        with calls.preparing(), contextlib.closing(login.connect(self._described.uri, read_only=True)) as connection:
             if calls.find(connection, vm := rows["vms"][0][0]):
                 raise ActionFailed(f"a domain for VM {vm} exists already")
             if template is not None:
@@ -101,6 +101,13 @@ class Actions:
             wire, volumes = partial(self._wire, connection), self._described.volumes
             engine, secret = _engine(connection), self._secret(rows)
             return domain_xml(rows, engine, wire, volumes, secret, template=template, root_disk=path, shared=shared)
+
+    def _qemus_owner(self) -> tuple[int, int] | None:
+        """Returns the user and group as which libvirt runs its guests."""
+        with calls.preparing(), contextlib.closing(login.connect(self._described.uri, read_only=True)) as connection:
+            label = fromstring(connection.getCapabilities()).findtext("host/secmodel[model='dac']/baselabel", "")
+        found = re.fullmatch(r"\+(\d+):\+(\d+)", label)
+        return (int(found[1]), int(found[2])) if found else None
 
     def stock(self) -> Fields:
         """Returns its templates, images and kinds of disk, by which the store chooses a host and judges readiness."""

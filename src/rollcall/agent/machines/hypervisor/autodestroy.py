@@ -11,7 +11,7 @@ from functools import partial
 import libvirt
 
 from rollcall.agent.machines import processes
-from rollcall.agent.machines.hypervisor import callers, jobs, qemu
+from rollcall.agent.machines.hypervisor import callers, jobs, login, qemu
 from rollcall.agent.machines.hypervisor.definitions import xml_of
 from rollcall.agent.machines.hypervisor.domain import parse
 from rollcall.model.machine import ActionFailed
@@ -45,9 +45,11 @@ def check(uri: str, daemons: Collection[int] | None, timeout_s: float) -> None:
 def _guests(uri: str) -> list[libvirt.virDomain]:
     """nova never sets the flag. The connection closes with the last of these."""
     try:
-        connection = libvirt.open(uri)
-    except libvirt.libvirtError:
-        return []  # The flag ends with libvirtd.
+        connection = login.connect(uri)
+    except libvirt.libvirtError as error:
+        if not login.is_refusal(error):
+            return []  # The flag ends with libvirtd.
+        connection = login.connect(uri, read_only=True)  # Then each guest hides the flag.
     handles = connection.listAllDomains(libvirt.VIR_CONNECT_LIST_DOMAINS_ACTIVE)
     return [handle for handle in handles if not _is_novas(handle)]
 

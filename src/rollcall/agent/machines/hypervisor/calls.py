@@ -15,7 +15,7 @@ from xml.etree.ElementTree import Element, SubElement, fromstring, tostring
 import libvirt
 import msgspec
 
-from rollcall.agent.machines.hypervisor import asked, deleted, dhcp, home, hot_plugged, logbook, overlays
+from rollcall.agent.machines.hypervisor import asked, deleted, dhcp, home, hot_plugged, logbook, login, overlays
 from rollcall.agent.machines.hypervisor.disks import Disk
 from rollcall.agent.machines.hypervisor.domain import UNPLUGGED_NAMESPACE, Nic, parse
 from rollcall.agent.machines.hypervisor.naming import Naming
@@ -35,7 +35,7 @@ FAILURES: dict[str, type[Exception]] = {
 }
 # What these actions do last, which no scan shows.
 _UNSAVED: dict[str, str] = {
-    "start": "the VM's autostart may still be off",
+    "start": "the VM's autostart may still be off, or the definition that its stop made may remain",
     **dict.fromkeys((*ON_LINKS, "detach", "unplug"), "the VM's saved definition may be as it was"),
 }
 _UNPLUG_WITHIN_S = 5  # libvirt has by then waited as long itself.
@@ -50,6 +50,7 @@ _UNDEFINE = (
 )
 _KEEP_TPM, _KEEPS_TPM_SINCE = 1 << 6, 8_009_000  # Bindings that were built on an older libvirt lack the flag's name.
 _AUTOSTART_NAMESPACE = "urn:rollcall:autostart:1"  # Of the note that a stop has switched autostart off.
+_TRANSIENT_NAMESPACE = "urn:rollcall:transient:1"  # Of the note that only a stop has given it a definition.
 # As it would be defined. Without this, a card on a libvirt network shows as one on that network's bridge.
 _AS_DEFINED = libvirt.VIR_DOMAIN_XML_MIGRATABLE | libvirt.VIR_DOMAIN_XML_SECURE
 _DEFINITIONS = (0, libvirt.VIR_DOMAIN_XML_INACTIVE)  # The running one, and the one that it will next start with.
@@ -92,14 +93,14 @@ def main() -> None:
 
 def secret(uri: str, uuid: str) -> bytes:
     """It changes nothing, so the agent calls it itself. But libvirt gives no secret to a read-only connection."""
-    with contextlib.closing(libvirt.open(uri)) as connection:
+    with contextlib.closing(login.connect(uri)) as connection:
         return bytes(connection.secretLookupByUUIDString(uuid).value())
 
 
 def _carry_out(call: Call) -> None:
     action, rows = call.action, call.rows
     with preparing():
-        connection = libvirt.open(call.uri)
+        connection = login.connect(call.uri)
     home.follow(call.uri)
     with contextlib.closing(connection), _outlasting(connection, action):
         if action == "create":
@@ -179,9 +180,9 @@ def _reconnect(uri: str) -> libvirt.virConnect:
     deadline = time.monotonic() + _RETURN_WITHIN_S
     while time.monotonic() < deadline:
         with contextlib.suppress(libvirt.libvirtError):
-            return libvirt.open(uri)
+            return login.connect(uri)
         time.sleep(0.2)
-    return libvirt.open(uri)
+    return login.connect(uri)
 
 
 def _start(handle: libvirt.virDomain) -> None:
@@ -195,9 +196,22 @@ def _start(handle: libvirt.virDomain) -> None:
             raise
         raise ActionFailed(f"libvirt could not start it: {error}") from error
     with _saving("start"):
-        if fromstring(handle.XMLDesc()).find(f"metadata/{{{_AUTOSTART_NAMESPACE}}}*") is not None:
+        if _has_note(handle, _AUTOSTART_NAMESPACE):
             handle.setAutostart(True)
             _set_note(handle, "autostart", _AUTOSTART_NAMESPACE, None)
+        if _has_note(handle, _TRANSIENT_NAMESPACE):
+            keep_tpm = _KEEP_TPM * (handle.connect().getLibVersion() >= _KEEPS_TPM_SINCE)
+            handle.undefineFlags(libvirt.VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | keep_tpm)
+            _set_note(handle, "transient", _TRANSIENT_NAMESPACE, None)
+
+
+def was_transient(connection: libvirt.virConnect, vm: str) -> bool:
+    """Returns whether its start will remove its definition."""
+    return bool((handle := find(connection, vm)) and _has_note(handle, _TRANSIENT_NAMESPACE))
+
+
+def _has_note(handle: libvirt.virDomain, namespace: str) -> bool:
+    return fromstring(handle.XMLDesc()).find(f"metadata/{{{namespace}}}*") is not None
 
 
 def _reboot(handle: libvirt.virDomain) -> None:
@@ -254,7 +268,10 @@ def _stop(shutdown_s: float, handle: libvirt.virDomain) -> None:
         handle.setAutostart(False)
     if not handle.isActive():
         return
-    _make_persistent(handle)  # Or it would vanish.
+    if not handle.isPersistent():  # It would vanish, and could not be started again.
+        _make_persistent(handle)
+        saved = libvirt.VIR_DOMAIN_AFFECT_CONFIG  # So that the note goes if the cloud defines it anew.
+        handle.setMetadata(libvirt.VIR_DOMAIN_METADATA_ELEMENT, "<was/>", "transient", _TRANSIENT_NAMESPACE, saved)
     if shutdown_s and handle.state()[0] == libvirt.VIR_DOMAIN_RUNNING:
         with contextlib.suppress(libvirt.libvirtError):  # A guest without ACPI cannot be asked.
             handle.shutdown()

@@ -16,6 +16,7 @@ class Trace:
 
     running: bool | None = None
     was_undefined: bool = False
+    is_lent: bool = False  # Only a plan's stop has defined it, and a start is about to undo that.
     why: Why = ""  # The cause, should the domain turn out to be gone.
     destination: str = ""  # Of its latest migration, if that was seen.
     sightings: list[Domain] = field(default_factory=list)  # Its XML at the events since the last scan.
@@ -64,9 +65,15 @@ class History:
     def undefined(self, uuid: str) -> None:
         """It may run on as a transient domain. If it has migrated, this only clears away what it left."""
         with self._lock:
-            trace = self._trace(uuid)
-            trace.why = trace.why or "deleted"
-            self._defined[uuid], trace.was_undefined = False, True
+            trace, self._defined[uuid] = self._trace(uuid), False
+            if not (trace.is_lent and trace.running):
+                trace.why, trace.was_undefined = trace.why or "deleted", True
+            trace.is_lent = False
+
+    def lent(self, uuid: str) -> None:
+        """The removal of its definition, once it runs, will be no step towards its deletion."""
+        with self._lock:
+            self._trace(uuid).is_lent = True
 
     def touched(self, uuid: str, sighting: Domain | None = None) -> None:
         with self._lock:

@@ -1,6 +1,8 @@
 """A new VM's root disk: a qcow2 overlay on one of the images that the site keeps on this hypervisor."""
 
+import contextlib
 import json
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,8 +23,10 @@ class RootDisk:
     image: Path | None  # None: it is blank.
     size: int  # In bytes. 0: its image's.
 
-    def make(self) -> bool:
-        """Returns whether it is new. One that an earlier try has left is never written to."""
+    def make(self, owner: tuple[int, int] | None = None) -> bool:
+        """Returns whether it is new. One that an earlier try has left is never written to.
+
+        It goes to QEMU's user and group, since a site may have told libvirt to change no owner."""
         if self.path.exists():
             return False
         fresh = self.path.with_suffix(".new")
@@ -32,6 +36,9 @@ class RootDisk:
             size = [str(self.size)] * bool(self.size)
             programs.run(["qemu-img", "create", "-q", "-f", "qcow2", *base, str(fresh), *size], _WITHIN_S)
             disk.sync(fresh)
+            if owner:
+                with contextlib.suppress(PermissionError):  # A file server may decide the owner itself.
+                    os.chown(fresh, *owner, follow_symlinks=False)
             fresh.rename(self.path)
             disk.sync(self.path.parent)
         except (OSError, programs.ProgramFailed) as error:

@@ -10,6 +10,7 @@ from collections.abc import Callable
 import libvirt
 import libvirt_qemu
 
+from rollcall.agent.machines.hypervisor import login
 from rollcall.model.machine import BY_ITSELF, ORDERLY
 
 _FROM_INSIDE = (libvirt.VIR_DOMAIN_EVENT_SHUTDOWN, libvirt.VIR_DOMAIN_EVENT_SHUTDOWN_GUEST)
@@ -26,7 +27,7 @@ class Shutdowns:
         self._undo: list[Callable[[], object]] = []
         self._connection: libvirt.virConnect | None = None
         with contextlib.suppress(libvirt.libvirtError):  # Then no guest is known to have shut itself down.
-            self._listen(libvirt.open(uri), keepalive)
+            self._listen(login.connect(uri), keepalive)
 
     def _listen(self, connection: libvirt.virConnect, keepalive: tuple[int, int]) -> None:
         self._undo.append(connection.close)

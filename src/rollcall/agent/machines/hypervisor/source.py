@@ -90,6 +90,9 @@ class Hypervisor(Source):
         logbook.begin(self._described.uri, domain_name(vm))
 
     def act(self, action: Action, rows: Tables) -> None:
+        for vm, *_ in rows.get("vms", ()) if action == "start" else ():
+            if self._watch:
+                self._watch.expect_start(vm)
         self._actions.act(action, rows)
 
     def read(self) -> Reading:

@@ -11,7 +11,7 @@ from xml.etree.ElementTree import ParseError, fromstring
 
 import libvirt
 
-from rollcall.agent.machines.hypervisor import home, leases, logbook, overlays, qemu
+from rollcall.agent.machines.hypervisor import calls, home, leases, logbook, login, overlays, qemu
 from rollcall.agent.machines.hypervisor.balloons import Balloons
 from rollcall.agent.machines.hypervisor.definitions import xml_of
 from rollcall.agent.machines.hypervisor.disks import one_mount_table
@@ -25,6 +25,7 @@ from rollcall.agent.machines.hypervisor.naming import Naming
 from rollcall.agent.machines.hypervisor.networks import Layout
 from rollcall.agent.machines.hypervisor.shutdowns import Shutdowns
 from rollcall.agent.machines.source import Fields
+from rollcall.model.ids import as_uuid
 from rollcall.model.machine import STOPPED_BY, UNSTARTED, Blind
 
 _AGREE_WITHIN_S = 2  # A domain that starts or ends during a look makes libvirt, its events and QEMU differ briefly.
@@ -77,7 +78,7 @@ class Watch:
         self._jobs, self._balloons = Jobs(), Balloons()
         self._powers: dict[str, str] = {}  # At the last listing.
         self._open: dict[str, set[str]] = {}  # By domain: the images that only its process showed, at the last look.
-        self._connection = connection = libvirt.openReadOnly(uri)
+        self._connection = connection = login.connect(uri, read_only=True)
         home.follow(uri)
         self.shutdowns = Shutdowns(uri, _KEEPALIVE)
         self._callbacks: list[int] = []
@@ -91,6 +92,11 @@ class Watch:
         except libvirt.libvirtError:
             self.close()
             raise
+
+    def expect_start(self, vm: str) -> None:
+        with calls.preparing():
+            if calls.was_transient(self._connection, vm):
+                self.history.lent(as_uuid(vm))
 
     def is_alive(self) -> bool:
         return bool(self._connection.isAlive())
