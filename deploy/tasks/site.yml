@@ -17,13 +17,13 @@
   run_once: true
   block:
     - name: Create the cluster's keys and folders
-      when: rollcall.is_wanted
+      when: rollcall.is_wanted and (rollcall.site ~ '/authority/site.json') is not file
       ansible.builtin.command:
         argv: >-
           {{ [rollcall.command, 'init', rollcall.site, '--dns-name=' ~ rollcall_dns_name | default('')]
           + addresses | map('regex_replace', '^', '--host=') | list }}
-        creates: "{{ rollcall.site }}/authority/site.json"
       vars:
+        # A replica that --limit leaves out has no such fact. Then the site exists already.
         addresses: "{{ groups.rollcall_replicas | map('extract', hostvars, ['rollcall', 'address']) }}"
 
     - name: Find the wheels
@@ -43,6 +43,14 @@
       changed_when: false
       failed_when: false
 
+    - name: Ask it whether a hand-back has left a host
+      when: not rollcall.is_wanted
+      ansible.builtin.command:
+        argv: ["{{ rollcall.command }}", queue, --json, "--config={{ rollcall.client }}"]
+      register: rollcall_queue
+      changed_when: false
+      failed_when: false
+
     - name: Remove nothing while a daemon may be held
       when: not rollcall.is_wanted and not rollcall_regardless | default(false) | bool
       ansible.builtin.assert:
@@ -50,10 +58,11 @@
           - rollcall_status.rc == 0
           - not (rollcall_status.stdout | from_json).stale
           - (rollcall_status.stdout | from_json).phase in ['empty', 'observing', 'standby']
+          - rollcall_queue.stdout | from_json | selectattr('cause', 'eq', 'not-handed-back') | list | length == 0
         quiet: true
         fail_msg: >-
-          An incident is open, or the store does not answer, and a held daemon would stay held. End the incident with
-          `rollcall handback`. If you know that nothing is held, add -e rollcall_regardless=true.
+          An incident is open, its hand-back has left a host, or the store does not answer. So a held daemon could stay
+          held. End the incident with `rollcall handback`. If you know that nothing is held, add -e rollcall_regardless=true.
 
 - name: Name the release by its wheels
   when: rollcall.is_wanted

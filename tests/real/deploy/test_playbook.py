@@ -97,7 +97,7 @@ def test_it_installs_a_standby_and_then_changes_nothing(site):
     assert site.ask("status")["phase"] == "standby"
     site.wait_for_the_vm()
     started = site.starts(), site.nodes["hv"].show("rollcall-agent", "MainPID")
-    assert site.play() == 0
+    assert site.play() == site.play("--limit", "hv") == 0
     assert started == (site.starts(), site.nodes["hv"].show("rollcall-agent", "MainPID"))
 
 
