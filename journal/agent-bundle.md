@@ -17,9 +17,19 @@ Both sets of wheels must be fetched before the disaster, and Debian ships `venv`
 from what is already installed beside `rollcall enroll`, in 3.3 s for a roster of 4,200. It cannot run in place, since
 Python loads no extension module from an archive.
 
-An interpreter would free hosts from having the same Python, which is the zip's main cost: a fleet with several systems
-needs a bundle for each. But the interpreter needs its own OpenSSL, which libvirt's libraries would then meet in one
-process, and it does not free a host from needing a new enough C library and libvirt. We measured only its size.
+**The interpreter** was first left out, so each host needed its maker's minor version of Python. Rocky 9 has 3.9, and Ubuntu 22.04 has 3.10. The second also has libvirt 8.0, with which Debian 12's bindings do not load.
+
+| Option | Outcome |
+| --- | --- |
+| Run on each host's Python | Seven native libraries and libvirt's bindings for each version, and the source held to 3.9 |
+| Download a standalone Python | It needs a network and a further supplier, and leaves the bindings as they are |
+| Carry the interpreter alone | Debian 12's needs glibc 2.35, and Rocky 9 has 2.34. Its OpenSSL would meet the host's in one process |
+| **Carry it with its loader and every library, libvirt's client included** | Built (agent/bundle/runtime.py). Nothing of the host's is loaded, and libvirt's protocol bridges the versions |
+
+A host uses its own Python if that loads the agent, so that it gets its distribution's updates. Any Python from 3.6 unpacks the archive. A shell alone could, but some minimal systems have no tar.
+The launcher passes `--library-path` and sets no variable, which the host's own programs would inherit. For the same reason SASL is told of its plugins by a call.
+
+**Cost.** A bundle for hypervisors grew from 14 MB to 50 MB, of which ICU's data, which libxml2 needs, is the largest part. Every host is sent that, whether it needs it or not.
 
 **libvirt.** PyPI has no wheel of the bindings. The bundle takes them from the environment, or else from the
 distribution's package for the same Python, so no compiler is needed on either side. `libvirt.so.0` is the host's own.
@@ -28,8 +38,7 @@ The test reads a domain from libvirt's test driver through a bundle.
 **No keys.** Packing every host's credentials would save enrolment, but would hand each host the keys of all others for
 five years. The bundle holds a token that expires, and the token is never unpacked.
 
-**No guesses.** A host that the roster lacks is refused instead of being taken for a hypervisor, and storage and switches have
-no default source. An agent that reads the wrong source answers "nothing here", and that makes things absent.
+**No guesses.** A host that the roster lacks is refused instead of being taken for a hypervisor. Its sources are [proposed from evidence](proposed-sources.md).
 
 **Many agents on a machine.** Twenty on one unpacked copy and one core took 5.4 s to unpack, enrol and launch, and all had
 connected a second later. Enrolling and unpacking took 1.0 s of processor time; the rest is twenty interpreters starting.
@@ -39,7 +48,6 @@ Each agent had 41 MB resident, 20 MB with shared pages divided.
 
 ## What a bundle needs and leaves
 
-It unpacks into `/opt/rollcall-agent`, and needs 50 MB and a C library as new as its maker's. A new bundle keeps the last `agent.toml` as
+It unpacks into `/opt/rollcall-agent`, and needs 50 MB, or about 160 MB with its own Python. A new bundle keeps the last `agent.toml` as
 `agent.old`, and older `code-` folders may be deleted. With `--dir`, the agent logs to `hosts/HOST/agent.log` there.
-Only hypervisors have a default source, since the wrong source would report a full machine as empty.
 A token enrols only the hosts that it names, and only while the store has a quorum.

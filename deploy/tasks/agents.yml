@@ -15,6 +15,14 @@
         - name: Run the bundle
           ansible.builtin.script:
             cmd: "{{ (rollcall.site ~ '/agent.run') | quote }} {{ ('--host=' ~ host) | quote }}"
+          register: rollcall_run
+
+        - name: Show what only you can add to its sources
+          vars:
+            notes: "{{ rollcall_run.stdout_lines | default([]) | select('match', '# ') | list }}"
+          ansible.builtin.debug:
+            msg: "{{ notes }}"
+          when: notes | length > 0
 
         - name: Note what it was made from
           ansible.builtin.raw: "echo {{ wanted }} > {{ mark }}"

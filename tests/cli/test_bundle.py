@@ -1,5 +1,6 @@
 """A bundle, run by the shell as a host would, against real replicas."""
 
+import ast
 import json
 import os
 import shlex
@@ -23,7 +24,7 @@ ROLLCALL = [sys.executable, "-m", "rollcall"]
 PLAYBOOK = Path(__file__).parents[2] / "deploy/agents.yml"
 ANSIBLE = shutil.which("ansible-playbook")
 ODD = "../it's $odd"
-HOSTS = ["h1", "h2", "h3", "a1", "a2", "service", ODD]
+HOSTS = ["h1", "h2", "h3", "a1", "a2", "service", "own", ODD]
 TEMPLATE = """
 [hypervisor]
 sources = [{ type = "exec", gap_s = 0, command = ["echo", '{"vms": [{"vm": "on-{host}", "power": "running"}]}'] }]
@@ -50,7 +51,7 @@ class Cloud:
 
     def agents(self, under=""):
         def is_ours(arguments):
-            return len(arguments) == 4 and arguments[2].startswith(str(self.folder / under))
+            return arguments[-3:-2] == ["-IS"] and arguments[-2].startswith(str(self.folder / under))
 
         found = live.everywhere(lambda each: is_ours(each.cmdline()))
         pids = {each.pid for each in found}  # A fork looks like its agent until it runs the scan's program.
@@ -136,7 +137,7 @@ def test_a_host_newer_than_the_roster_is_told_the_one_command(cloud):
     cloud.sees("vm", "on-newer")
 
 
-def test_the_libvirt_source_runs_from_the_bundle(cloud):
+def test_the_libvirt_source_runs_from_the_bundle_even_if_the_hosts_library_will_not_do(cloud):
     try:
         build._libvirt_files()
     except BadInput:
@@ -147,13 +148,14 @@ def test_the_libvirt_source_runs_from_the_bundle(cloud):
     source = f'{{ type = "libvirt", uri = "test://{cloud.folder}/node.xml" }}'
     (cloud.folder / "libvirt.toml").write_text(f"[hypervisor]\nsources = [{source}]")
     assert cloud.rollcall("enroll bundle --add kvm hypervisor r1 --template libvirt.toml --out kvm.run").returncode == 0
-    assert (cloud.folder / "kvm.run").stat().st_size < 30e6
+    assert (cloud.folder / "kvm.run").stat().st_size < 60e6
     (cloud.folder / "broken").mkdir()
     (cloud.folder / "broken/libvirt.so.0").write_text("")
-    refused = cloud.install("--dir kvm --host kvm", "kvm.run", LD_LIBRARY_PATH=str(cloud.folder / "broken"))
-    assert "cannot load libvirt" in refused.stderr and not cloud.agents("kvm")
-    assert cloud.install("--dir kvm --host kvm", "kvm.run").returncode == 0
-    assert "web" in cloud.sees("vm", vm)
+    ran = cloud.install("--dir kvm --host kvm", "kvm.run", LD_LIBRARY_PATH=str(cloud.folder / "broken"))
+    assert ran.returncode == 0 and "web" in cloud.sees("vm", vm), ran.stderr
+    (agent,) = cloud.agents("kvm")
+    mapped = {each.path for each in agent.memory_maps() if ".so" in each.path}
+    assert mapped and all(path.startswith(str(cloud.folder / "kvm")) for path in mapped)
     code = next((cloud.folder / "kvm").glob("code-*"))
     sources = [path for path in (code / "rollcall/agent/machines").rglob("*.py") if path.stem != "ceph_probe"]
     modules = [".".join(path.relative_to(code).with_suffix("").parts) for path in sources]
@@ -161,8 +163,23 @@ def test_the_libvirt_source_runs_from_the_bundle(cloud):
     assert cloud.run(sys.executable, "-IS", "-c", script).stderr == ""
 
 
+def test_the_bundles_own_python_runs_an_agent_and_is_started_once(cloud):
+    line = "--dir own --host own --bundled-python"
+    assert "Started" in cloud.install(line).stdout and cloud.sees("vm", "on-own")
+    (agent,) = cloud.agents("own")
+    assert agent.exe().startswith(str(cloud.folder / "own/python-"))
+    assert "Already running" in cloud.install(line).stdout
+    assert cloud.install("--dir own --host own --stop").returncode == 0 and not cloud.agents("own")
+
+
+def test_the_unpacker_keeps_to_an_old_python():
+    tree = ast.parse((build.HERE / "unpack.py").read_text(), feature_version=(3, 6))
+    notes = [getattr(node, name, None) for node in ast.walk(tree) for name in ("annotation", "returns")]
+    assert not any(isinstance(note, ast.Subscript | ast.BinOp) for note in notes)
+
+
 def test_a_host_without_the_python_or_a_whole_file_is_refused(cloud):
-    assert f"needs Python {build.PYTHON}" in cloud.install("--dir none --host h3", ROLLCALL_PYTHON="false").stderr
+    assert "needs Python 3.6" in cloud.install("--dir none --host h3", ROLLCALL_PYTHON="false").stderr
     data = (cloud.folder / "agent.run").read_bytes()
     (cloud.folder / "cut.run").write_bytes(data[:-1000])
     assert "not whole" in cloud.install("--dir none --host h3", "cut.run").stderr
@@ -175,7 +192,7 @@ def test_a_host_without_the_python_or_a_whole_file_is_refused(cloud):
 
 @pytest.mark.parametrize(
     ("options", "cause"),
-    [("", "--roster"), ("--add s storage r1", "[storage] table"), ("--add s toaster r1", "toaster")],
+    [("", "--roster"), ("--add s toaster r1", "toaster")],
 )
 def test_a_bundle_that_could_not_start_every_host_is_not_made(cloud, options, cause):
     assert cause in cloud.rollcall(f"enroll bundle {options} --out no.run").stderr

@@ -93,7 +93,7 @@ def bundle(
         tuple[str, str, str] | None, typer.Option(metavar="HOST KIND RACK", help="A host that the roster lacks.")
     ] = None,
     template: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="The sources of each kind. Default: libvirt, for hypervisors.")
+        Path | None, typer.Option(metavar="FILE", help="The sources of each kind. Default: what each host finds.")
     ] = None,
     hours: Hours = 4,
     gateways: Gateways = None,
@@ -117,7 +117,7 @@ def bundle(
     if roster and (strangers := sources.hosts.keys() - hosts.keys()):
         raise BadInput(f"{template} has a table for {min(strangers)!r}, which is not in the roster")
     build.write(out, Manifest(_token(site, list(hosts), hours, gateways), hosts, sources, options))
-    say(f"Wrote {out} ({out.stat().st_size / 1e6:.0f} MB) for {len(hosts):,} hosts with Python {build.PYTHON}.")
+    say(f"Wrote {out} ({out.stat().st_size / 1e6:.0f} MB) for {len(hosts):,} hosts.")
     say(f"Keep it secret: for {hours:g} hours it can enrol as any of them. On each host, as root:")
     say(f"  {shlex.join(['sh', out.name])}")
 

@@ -1,12 +1,18 @@
 """See journal/bugs/nova-died-before-the-agent.md and journal/bugs/local-volume-reads-absent.md."""
 
+import tempfile
+from pathlib import Path
+
 import pytest
 
 from tests.machines.samples import Guest, one
-from tests.real.machines.guests import virsh
+from tests.real.machines.cluster import Site
+from tests.real.machines.guests import boot, virsh
 from tests.real.machines.remote import RemoteMachine
+from tests.real.machines.test_agent import hypervisor
 from tests.real.machines.test_file_servers import MOUNT, mounted
 from tests.real.machines.test_hypervisor import watch
+from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 
 __all__ = ["mounted"]
 A, B = Guest(11), Guest(12)
@@ -30,3 +36,28 @@ def test_a_hypervisor_omits_volumes_unless_a_script_lists_them(hv1, output, omit
     sources = {"type": "libvirt"}, {"type": "exec", "gap_s": 0, "command": ["echo", output]}
     with RemoteMachine(hv1, "hypervisor", *sources) as machine:
         assert one(machine.whole(), "hosts").get("omits") == omits
+
+
+@pytest.mark.parametrize("name", ["{volume}.img", "{volume}"], ids=["the same ids", "other ids"])
+def test_no_volume_of_a_listed_folder_is_given_out_twice(hv1, bare, name):
+    """The hypervisor has the folder under another path, and one stopped guest's disk only through a base."""
+    folder = Path(tempfile.mkdtemp())
+    hv1.run("mkdir", "-p", "/run/vol")
+    hv1.run("mount", "--bind", folder, "/run/vol")
+    for volume in ("running", "stopped", "base", "free"):
+        hv1.run("truncate", "-s", "8M", folder / f"{volume}.img")
+    hv1.run("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "/run/vol/base.img", "/run/top.qcow2")
+    disk = "<disk type='file'><driver type='{}'/><source file='{}'/><target dev='{}'/></disk>".format
+    boot(hv1, A, disks=disk("raw", "/run/vol/running.img", "vdb"))
+    stopped = disk("raw", "/run/vol/stopped.img", "vdb") + disk("qcow2", "/run/top.qcow2", "vdc")
+    virsh(hv1, "define", "/dev/stdin", input=B.xml(version=None, interface="", disks=stopped))
+    access = {"protocol": "file", "source": "/run/vol/{volume}.img"}
+    node = {"kind": "storage", "sources": [{"type": "folder", "path": str(folder), "name": name}]}
+    end = "" if name.endswith(".img") else ".img"
+    with Site({hv1: hypervisor(volumes=access), bare: node}) as site:
+        roll_call(site)
+        assert state(site, "volume", f"free{end}") == "live" and state(site, "scope", "cloud") == "complete"
+        for volume in ("running", "stopped", "base"):
+            assert provision(site, volume=volume + end, reserve=True).problem.code == "volume-taken"
+        assert provision(site, volume=f"free{end}", reserve=bool(end)).outcome == ("reserved" if end else "created")
+        assert provision(site, volume=f"free{end}", reserve=True).problem.code == "volume-taken"

@@ -13,10 +13,11 @@ from importlib import import_module
 from pathlib import Path
 
 import msgspec
+import tomli_w
 
-from rollcall.agent.bundle.manifest import Manifest
-from rollcall.agent.bundle.run import plain_failures
-from rollcall.agent.machines import processes
+from rollcall.agent.bundle.manifest import Manifest, Table
+from rollcall.agent.bundle.run import adopt_bundled_python, plain_failures
+from rollcall.agent.machines import keeper, processes, proposals, settings
 from rollcall.client import enrolment
 from rollcall.common import config
 from rollcall.common.config import AgentConfig
@@ -32,7 +33,9 @@ RENEW_S = 30 * 86_400
 STOP_S = 30
 
 
-def main(packed: bytes, code: Path, hosts: list[str], *, background: bool, stop: bool) -> None:
+def main(packed: bytes, code: Path, hosts: list[str], *, background: bool, stop: bool, detect: bool = False) -> None:
+    """Raises ImportError, with nothing changed, if this Python cannot run the agent."""
+    adopt_bundled_python()
     with plain_failures():
         manifest = msgspec.json.decode(packed, type=Manifest)
         hosts = list(dict.fromkeys(hosts)) or [socket.gethostname()]
@@ -47,10 +50,13 @@ def main(packed: bytes, code: Path, hosts: list[str], *, background: bool, stop:
                 _stop(file)
                 print(plain(f"Stopped: {host}"))
             return
+        machines = {host: _described(manifest, host, file, detect=detect) for host, file in files.items()}
+        if detect:
+            return
         # All enrol before any starts, since agents that are starting would take the processor.
         is_store_up = True
         for host, file in files.items():
-            _configure(manifest, host, file)
+            _configure(manifest, host, file, machines[host])
             is_store_up = is_store_up and _enrol_anew(manifest, host, file)
         _run("sync", "-f", str(files[hosts[0]]))
         for host, file in files.items():
@@ -71,14 +77,27 @@ def _check(manifest: Manifest, hosts: list[str]) -> None:
                 f"make a bundle for it: {again} --out new.run",
             )
     if manifest.needs_libvirt(hosts):
-        try:
-            import_module("libvirt")
-        except ImportError as error:
-            next_step = (
-                "Install libvirt here, or make a bundle on a machine whose libvirt is no newer than this host's."
-            )
-            message = f"this host cannot load libvirt: {error}"
-            raise Refused(message, code="unfit-host", next_step=next_step) from error
+        import_module("rollcall.agent.machines.hypervisor.source")
+    keeper.in_memory().close()  # Every scan needs such a file.
+
+
+def _described(manifest: Manifest, host: str, file: Path, *, detect: bool) -> Table:
+    """Returns the host's [machine] table, and prints what was proposed and what would hinder the agent."""
+    proposed, notes = Table(), list[str]()
+    if detect or manifest.proposes(host):
+        earlier = config.load(file, AgentConfig).machine if file.exists() and file.stat().st_size else {}
+        proposed, notes = proposals.propose(host, manifest.hosts[host][0], manifest.hosts, {} if detect else earlier)
+        print(tomli_w.dumps({"hosts": {host: proposed}}), end="")
+    table = manifest.machine(host, proposed)
+    machine = msgspec.convert(table, settings.Machine)
+    notes += (f"{host} will be blind until it has {program}." for program in proposals.lacking(machine))
+    for source in (each for each in machine.sources if isinstance(each, settings.Libvirt)):
+        from rollcall.agent.machines.hypervisor import login
+
+        notes += filter(None, [login.refusal(source.uri, source.timeout_s)])
+    for note in notes:
+        print(plain(f"# {note}"))
+    return table
 
 
 def _stale_mark(file: Path) -> Path:
@@ -86,14 +105,14 @@ def _stale_mark(file: Path) -> Path:
     return file.with_name("restart-needed")
 
 
-def _configure(manifest: Manifest, host: str, file: Path) -> None:
+def _configure(manifest: Manifest, host: str, file: Path, machine: Table | None = None) -> None:
     ticket = enrolment.read_token(manifest.token, None)
     known = config.load(file, AgentConfig).host if file.exists() and file.stat().st_size else host
     if known != host:
         raise BadInput(f"{file} is for the host {known!r}, not {host!r}")
     file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     fresh = file.with_suffix(".new")
-    config.save(AgentConfig(host=host, gateways=ticket.gateways, machine=manifest.machine(host)), fresh)
+    config.save(AgentConfig(host=host, gateways=ticket.gateways, machine=machine or manifest.machine(host)), fresh)
     if not _is_enrolled(file.with_name("credentials"), ticket, host):
         _stale_mark(file).touch()
         enrolment.get_credentials(manifest.token, host, file.with_name("credentials"))
@@ -142,7 +161,8 @@ def _is_enrolled(credentials: Path, ticket: enrolment.Ticket, host: str) -> bool
 
 
 def _running(file: Path) -> list[processes.Process]:
-    return list(processes.find(lambda each: each.arguments[1:2] == ["-IS"] and each.arguments[3:] == [str(file)]))
+    """The bundle's own Python has its loader's arguments before these."""
+    return processes.find(lambda each: each.arguments[-3:-2] == ["-IS"] and each.arguments[-1] == str(file))
 
 
 def _stop(file: Path) -> None:
@@ -158,12 +178,17 @@ def _stop(file: Path) -> None:
 
 
 def _start_in_background(command: list[str], file: Path) -> bool:
-    if not _stale_mark(file).exists() and any(each.arguments == command for each in _running(file)):
+    if not _stale_mark(file).exists() and any(_runs(each, command) for each in _running(file)):
         return False
     _stop(file)
     with file.with_suffix(".log").open("ab") as log:
         subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/", start_new_session=True)
     return True
+
+
+def _runs(process: processes.Process, command: list[str]) -> bool:
+    program, *rest = process.arguments[-len(command) :]
+    return [program.removesuffix(".elf"), *rest] == command
 
 
 def _start_service(command: list[str], file: Path) -> bool:

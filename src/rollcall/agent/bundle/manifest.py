@@ -13,11 +13,12 @@ Table = dict[str, Any]
 
 
 class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A [machine] table, less `kind` and `rack`, for each kind of host and for hosts that differ from their kind."""
+    """A [machine] table, less `kind` and `rack`, for each kind of host and for hosts that differ from their kind.
+
+    A host for which it gives no sources proposes its own."""
 
     format: Literal[1] = 1
-    hypervisor: Table = msgspec.field(default_factory=lambda: {"sources": [{"type": "libvirt"}]})
-    # These have no default: an agent that read the wrong source would report a full machine as empty.
+    hypervisor: Table = {}
     switch: Table = {}
     storage: Table = {}
     hosts: dict[str, Table] = {}
@@ -36,18 +37,23 @@ class Manifest(msgspec.Struct, frozen=True, tag="bundle/1"):
     template: Template
     options: list[str]  # Of `enroll bundle`, to make one like this for another host.
 
-    def machine(self, host: str) -> Table:
-        """The host's [machine] table, checked."""
-        kind, rack = self.hosts[host]
+    def proposes(self, host: str) -> bool:
+        """Returns whether the template leaves its sources to the host."""
+        return "sources" not in self._given(host)
+
+    def _given(self, host: str) -> Table:
+        kind, _ = self.hosts[host]
         if kind not in ("hypervisor", "switch", "storage"):
             raise BadInput(f"the kind of {host!r} must be hypervisor, switch or storage, not {kind!r}")
-        shared = getattr(self.template, kind) | self.template.hosts.get(host, {})
-        if "sources" not in shared:
-            next_step = f"Give a --template with a [{kind}] table: see docs/setup.md."
-            raise BadInput(f"nothing says how to read the {kind} {host!r}", next_step=next_step)
+        given: Table = getattr(self.template, kind) | self.template.hosts.get(host, {})
+        return given
+
+    def machine(self, host: str, proposed: Table | None = None) -> Table:
+        """Returns the host's [machine] table, checked. The template overrules what the host has `proposed`."""
+        (kind, rack), shared = self.hosts[host], self._given(host)
         if shared.keys() & {"kind", "rack"}:
             raise BadInput("the template may not set `kind` or `rack`, which come from the roster")
-        table: Table = {"kind": kind, "rack": rack, **_fill(shared, host)}
+        table: Table = {"kind": kind, "rack": rack, **(proposed or {}), **_fill(shared, host)}
         try:
             msgspec.convert(table, settings.Machine)
         except msgspec.ValidationError as error:
@@ -58,7 +64,9 @@ class Manifest(msgspec.Struct, frozen=True, tag="bundle/1"):
 
     def needs_libvirt(self, hosts: Iterable[str]) -> bool:
         """It checks the table of each."""
-        return "libvirt" in {source["type"] for host in hosts for source in self.machine(host)["sources"]}
+        likely = {host: "libvirt" if self.hosts[host][0] == "hypervisor" else "daemons" for host in hosts}
+        tables = [self.machine(host, {"sources": [{"type": type}]}) for host, type in likely.items()]
+        return any(source["type"] == "libvirt" for table in tables for source in table["sources"])
 
 
 def _fill(value: Any, host: str) -> Any:

@@ -23,7 +23,14 @@ def plain_failures() -> Iterator[None]:
         sys.exit(plain(f"os-error: {error}"))
 
 
+def adopt_bundled_python() -> None:
+    """If that is what runs, has children start through its launcher."""
+    if (program := Path(sys.executable)).name == "python.elf":
+        sys.executable = str(program.with_name("python"))
+
+
 def main() -> None:
+    adopt_bundled_python()
     with plain_failures():
         logs.setup("agent")
         process.run(load(Path(sys.argv[1]), AgentConfig))

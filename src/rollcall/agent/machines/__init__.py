@@ -57,6 +57,10 @@ def _open(host: str, source: settings.AnySource, state: Path) -> Source:
             from rollcall.agent.machines.storage.tgt import Targets
 
             return Targets(host, source)
+        case settings.Folder():
+            from rollcall.agent.machines.storage.folders import Folder
+
+            return Folder(host, source)
 
 
 def _open_libvirt(host: str, source: settings.Libvirt, state: Path) -> Source:

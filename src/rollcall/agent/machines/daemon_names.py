@@ -37,6 +37,13 @@ def of_daemon(process: Process) -> set[str]:
     )
 
 
+def main_name(process: Process) -> str:
+    """Returns the one of its names that tells most, or nothing if it has none."""
+    program, *rest = words(process)
+    names = {os.path.basename(_first_operand(rest, _OF_JAVA))} if program in _JAVA else of_daemon(process)
+    return max(names - {program} or names, key=len, default="")
+
+
 def is_nameless(process: Process) -> bool:
     """Returns whether it is a Python that runs code from its command line, as multiprocessing's workers are."""
     return bool(_PYTHON.fullmatch(words(process)[0])) and not of_daemon(process)

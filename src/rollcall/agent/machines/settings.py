@@ -163,7 +163,17 @@ class Tgt(Storage, frozen=True, kw_only=True):
     iqn_prefix: str = "iqn.2010-10.org.openstack:"
 
 
-AnySource = Exec | Libvirt | Ovs | Dnsmasq | Ovn | Lldp | Daemons | Rbd | Tgt
+class Folder(SourceTable, frozen=True, kw_only=True):
+    path: AbsolutePath
+    name: Annotated[str, Meta(pattern=r"^[^{}/][^{}]*\{volume\}[^{}]*$|^\{volume\}[^{}]*$")] = (
+        "{volume}"  # Below `path`.
+    )
+    mounted_at: AbsolutePath | None = None  # Where hypervisors have it. None: at `path`, if that is a mount here too.
+    format: Literal["raw", "qcow2"] | None = None  # The operator's word for every volume.
+    timeout_s: Seconds = 30
+
+
+AnySource = Exec | Libvirt | Ovs | Dnsmasq | Ovn | Lldp | Daemons | Rbd | Tgt | Folder
 
 
 class Machine(Table, frozen=True, kw_only=True):

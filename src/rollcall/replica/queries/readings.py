@@ -48,6 +48,8 @@ _MARKS = frozenset(
         "omits",
         "renumbered",
         "folders",
+        made_up.FILES,
+        made_up.FILE,
         "rereading",
         "unwitnessed",
         "resizing",

@@ -8,10 +8,12 @@ from collections.abc import Collection
 
 import psutil
 
-from rollcall.agent.machines import containers, processes
+from rollcall.agent.machines import containers, daemon_names, processes
 from rollcall.agent.machines.programs import ProgramFailed, run
 
 _SERVERS = (*containers.LIBVIRT, "virtproxyd")
+_SERVED = re.compile(r"/libvirt/(?:libvirt|virtqemud)-sock \d+ +\* (\d+) *$", re.MULTILINE)  # The client's end.
+_NO_MANAGER = re.compile(r"|virsh|virt-.*|virt\w+d|libvirt.*|n(et)?cat|nc(\..*)?|socat|sshd.*|cockpit-.*")
 _UNIX_ENDS = re.compile(r" (\d+) +\* (\d+) *$", re.MULTILINE)
 
 
@@ -28,6 +30,21 @@ def connected_since(daemons: Collection[int], timeout_s: float) -> float:
             pairs = [(client, server) for client in clients for server in servers if _may_call(client, server, peers)]
             return min((max(map(processes.started_at, pair)) for pair in pairs), default=math.inf)
     return min(map(processes.started_at, clients), default=math.inf)
+
+
+def managers(timeout_s: float) -> set[str]:
+    """Returns the names of the programs that are connected to one of libvirt's read-write sockets now."""
+    with contextlib.suppress(ProgramFailed):
+        ends = set(_SERVED.findall(run(["ss", "-Hxn"], timeout_s).decode(errors="replace")))
+        clients = processes.find(lambda each: not processes.is_agent(each) and _has_any(each.pid, ends))
+        return {name for name in map(daemon_names.main_name, clients) if not _NO_MANAGER.fullmatch(name)}
+    return set()
+
+
+def _has_any(pid: int, sockets: set[str]) -> bool:
+    with contextlib.suppress(OSError):
+        return not sockets.isdisjoint(_sockets(pid))
+    return False
 
 
 def _family(pid: int) -> list[int]:

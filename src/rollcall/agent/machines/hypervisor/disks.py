@@ -141,6 +141,14 @@ def unmatched(disks: Iterable[Disk], is_novas: bool) -> list[Disk]:
     ]
 
 
+def file_names(disks: Iterable[Disk], is_novas: bool) -> Iterator[str]:
+    """Yields those that a `folder` source may list under any id, quoted. cinder's have one id everywhere."""
+    for disk in disks:
+        is_cinders = disk.name == f"volume-{disk.volume}" and re.fullmatch(UUID, disk.volume)
+        if (disk.path or disk.pool) and not (is_cinders or (is_novas and is_novas_own(disk))):
+            yield quote(disk.name)
+
+
 def is_held_by_name(disk: Disk) -> bool:
     """It may be a volume under any of its `possible_ids`. Nova makes no data files, so none is its own."""
     is_no_drive = disk.is_data or disk.kind == "filesystem"
@@ -218,17 +226,17 @@ def _mount_table(pid: str) -> list[tuple[str, str, str]]:
 def _read_mount_table(pid: str) -> list[tuple[str, str, str]]:
     with open(f"/proc/{pid}/mountinfo", encoding="utf-8", errors="replace") as file:
         lines = [line.split(" ") for line in file]
-    return [(_unescaped(line[4]), line[line.index("-", 6) + 1], _unescaped(line[3])) for line in lines]
+    return [(unescaped(line[4]), line[line.index("-", 6) + 1], unescaped(line[3])) for line in lines]
 
 
 def mounters() -> dict[str, tuple[int, int]]:
     """By mount point, the user and group that FUSE admits if it admits no other."""
     with open(f"/proc/{home.pid}/mounts", encoding="utf-8", errors="replace") as file:
         found = re.findall(r"^\S+ (\S+) \S+ \S*\buser_id=(\d+),group_id=(\d+)", file.read(), re.MULTILINE)
-    return {_unescaped(point): (int(user), int(group)) for point, user, group in found}
+    return {unescaped(point): (int(user), int(group)) for point, user, group in found}
 
 
-def _unescaped(path: str) -> str:
+def unescaped(path: str) -> str:
     """The kernel writes spaces and the like in octal."""
     return re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), path)
 

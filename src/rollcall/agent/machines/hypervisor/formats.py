@@ -8,7 +8,7 @@ from rollcall.agent.machines import programs, settings
 from rollcall.agent.machines.hypervisor import file_servers, overlays, remote_volumes
 from rollcall.model.machine import ActionFailed
 
-_READ_WITHIN_S, _HEADER_BYTES = 20, 512
+_READ_WITHIN_S, HEADER_BYTES = 20, 512
 _MARKS = {  # Where each is, and what it may be.
     "qcow2": (0, (b"QFI\xfb",)),
     "QED": (0, (b"QED\0",)),
@@ -27,16 +27,20 @@ def format_of(name: str, access: settings.VolumeAccess, secret: bytes) -> str:
         return access.format
     try:
         if access.protocol in remote_volumes.PROTOCOLS:
-            header = remote_volumes.read_start(name, access, secret, _HEADER_BYTES, _READ_WITHIN_S)
+            header = remote_volumes.read_start(name, access, secret, HEADER_BYTES, _READ_WITHIN_S)
         else:
             mount, path = overlays.on_server(name)
-            header = file_servers.read_start(mount or "/", path, _HEADER_BYTES, _READ_WITHIN_S)
+            header = file_servers.read_start(mount or "/", path, HEADER_BYTES, _READ_WITHIN_S)
     except (file_servers.Unread, programs.ProgramFailed) as error:
         raise unread(name, error) from error
-    for format, (place, marks) in _MARKS.items():
-        if header.startswith(marks, place):
-            raise ActionFailed(f"{name} may be a {format} image, or a raw one whose guest wrote that header; {_ADVICE}")
+    if format := marked_in(header):
+        raise ActionFailed(f"{name} may be a {format} image, or a raw one whose guest wrote that header; {_ADVICE}")
     return "raw"
+
+
+def marked_in(header: bytes) -> str:
+    """Returns the format whose mark it has, if any."""
+    return next((format for format, (place, marks) in _MARKS.items() if header.startswith(marks, place)), "")
 
 
 def unread(name: str, error: Exception) -> ActionFailed:

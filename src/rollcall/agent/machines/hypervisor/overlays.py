@@ -139,6 +139,13 @@ def _place(path: str) -> tuple[str, ...]:
     return tuple(os.path.normpath(path).split("/")[-2:])
 
 
+def named_in(start: _Start) -> list[str]:
+    """Returns the base and the data files that an image of any format names."""
+    is_vmdk = start(_USUAL_BYTES).startswith((_VMDK_MAGIC, b"# Disk DescriptorFile"))
+    disk = Disk(format="vmdk" if is_vmdk else "qcow2")
+    return list(filter(None, [_backing(disk.format, start)[0], *(each.source for each in _data_files(disk, start))]))
+
+
 def _data_files(disk: Disk, start: _Start) -> list[Disk]:
     if disk.format == "vmdk":
         header = start(_VMDK_BYTES)

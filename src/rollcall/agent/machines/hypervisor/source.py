@@ -37,6 +37,7 @@ from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
 from rollcall.model.machine import RESIZING, UNWITNESSED, Blind
+from rollcall.model.made_up import FILES
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
 
@@ -67,6 +68,7 @@ class Hypervisor(Source):
         self._traces: dict[str, Trace] = {}
         self._lost_events = False
         self._bases_until: dict[str, float] = {}
+        self._files_until: dict[str, float] = {}
 
     def stale(self) -> bool:
         return self._is_migrating or (self._watch is not None and self._watch.history.has_news)
@@ -127,6 +129,7 @@ class Hypervisor(Source):
         self._describer.forget_all_but(port for port, *_ in reading.tables.get("ports", ()))
         reading.about_host["ghost_ports"] = " ".join(_ghosts(domains, around))
         reading.about_host |= spread("bases", " ".join(self._bases(domains)))
+        reading.about_host |= spread(FILES, " ".join(self._files(domains)))
         reading.about_host["creates_on"] = self._actions.networks(around.switch, look.networks)
         reading.about_host |= self._actions.stock()
         cards = {nic.device for domain in domains for nic in domain.nics}
@@ -168,6 +171,15 @@ class Hypervisor(Source):
             for domain in domains:
                 self._bases_until |= dict.fromkeys(self._naming.possible_volumes(domain), now + _BASE_STAYS_S)
         return sorted(self._bases_until)
+
+    def _files(self, domains: list[Domain]) -> list[str]:
+        """Returns the names of the files that its guests have, or have had as lately as a base counts."""
+        now = time.monotonic()
+        self._files_until = {name: until for name, until in self._files_until.items() if now < until}
+        for domain in domains:
+            own = (*domain.disks, *(domain.dormant or ()), *domain.further_disks)
+            self._files_until |= dict.fromkeys(disks.file_names(own, domain.manager == "nova"), now + _BASE_STAYS_S)
+        return sorted(self._files_until)
 
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
         if self._watch and not free:

@@ -13,6 +13,7 @@ from itertools import chain, filterfalse
 from rollcall.model.doubts import ANYTHING, HIDES
 from rollcall.model.ids import as_uuid
 from rollcall.model.machine import REREADING, SERVER_ROLE, UNWITNESSED
+from rollcall.model.made_up import FILES
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import (
     ANY_NETWORK,
@@ -107,6 +108,7 @@ class Topology:
         self.unfiltered = Pairs()  # By network, or `*`: the hosts where a guest may use an address that nothing names.
         self.omitting = Pairs()  # By each word of `omits`, such as `cables`: the hosts that do not list them all.
         self.unjoined: set[str] = set()  # Subnets that this entry has changed. See `renaming.rejoin_described`.
+        self.with_file = Pairs()  # By a file's name: the hosts where a VM's disk has it.
         self.leasing = Pairs()  # By `NETWORK/FIRST-LAST`: the hypervisors that lease those addresses to any card.
         self.rereading = Pairs()  # By how many of its readings a host has yet to take again.
         self.folders = Pairs()  # By a whole list of VMs' folders on shared storage: the hosts that report it.
@@ -299,6 +301,7 @@ class Topology:
     def _count_lists(self, row: HostRow | None, change: int) -> None:
         lists = {
             "bases": self.on_bases,
+            FILES: self.with_file,
             "unfiltered": self.unfiltered,
             "omits": self.omitting,
             "dhcp_ranges": self.leasing,

@@ -2,11 +2,12 @@
 
 import json
 from collections import defaultdict
+from urllib.parse import quote
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from rollcall.model.made_up import attribute, reported_id
+from rollcall.model.made_up import FILE, attribute, reported_id
 from rollcall.model.rows import VmRow, VolumeRow
 from rollcall.model.tables import Key
 from rollcall.replica.facts.backup.joins import is_uuid
@@ -82,6 +83,13 @@ def hosts_with_serial(world: World, volume: str) -> set[str]:
         if reported_id("attachments", claim.row, "volume") == volume
         and (not claim.ending or key in world.troubles.found["attachments"])
     }
+
+
+def hosts_with_file(world: World, volume: str) -> set[str]:
+    """Returns where a disk has the name of this volume's file in a shared folder, and is not known as this volume."""
+    files = {attribute(claim.row, FILE) for claim in world.claims.current("volumes", (volume,))} - {""}
+    hosts = {host for name in files for host in world.topology.with_file[quote(name)]}
+    return hosts and hosts - {claim.source.host for claim in world.claims.current("attachments", (volume,))}
 
 
 def _by_serial(facts: Facts) -> dict[str, set[Key]]:

@@ -118,7 +118,7 @@ def hosts_resting_on(world: World, volume: str) -> list[str]:
     """Those where a VM has it as a base or a serial, with no attachment. Nothing tells where that VM may be going."""
     topology = world.topology
     hosts = {host for name in world.claims.names.all(volume) for host in topology.on_bases[quote(name)]}
-    hosts |= by_path.hosts_with_serial(world, volume)
+    hosts |= by_path.hosts_with_serial(world, volume) | by_path.hosts_with_file(world, volume)
     return sorted(host for host in hosts if host in topology.hosts)
 
 

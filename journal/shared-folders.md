@@ -1,0 +1,28 @@
+# Volumes in a shared folder
+
+**Problem.** A plain libvirt cloud keeps its disks on NFS, and needed a script to list them. A reservation with such a volume then failed, since the script could make no export.
+
+**What a folder cannot tell** is who uses a file. So its volumes say `exports=unlisted`, and are free only once every hypervisor has answered. An export is a note that lasts a minute, as under RBD.
+
+**The danger is two names for one file.** The node may call it `a.img`, while a hypervisor has it under another mount as the volume `a`, under a serial, or as a local file that is no volume. The node's volume then looks free.
+
+| Option | Outcome |
+| --- | --- |
+| Trust the settings to agree | Lost. One slip gives a customer's disk to another |
+| Ask QEMU's locks | They show only running guests, and cost a request for each file. Kept as a last check at the export |
+| Compare inodes | Lost. A hypervisor must not touch a share in its scan, since a dead server would hang it |
+| **Each hypervisor lists its disks' file names, and the store gives out no volume whose file has one** | Built. The last part of a path is the same under every mount |
+
+A host that reports the volume as attached is exempt, so the usual rules decide there, and a multi-attach volume can be shared.
+
+**Cost.** A word in its host's `files` for each file disk, other than nova's and cinder's. They were first put among `bases`, but a new word there is a new doubt, and each grant of a volume goes through them all. A volume stays taken for a minute after its detachment, and for as long as any disk anywhere has its file's name.
+
+**Doubts are of one file.** A link, a base, a data file or cinder's snapshot makes that volume count as in use. A header may be a guest's invention, but believing it can only withhold a volume.
+A file that cannot be read may rest on any other. Doubting them all would close a whole share for one file's mode, so only that file is in doubt.
+Subfolders are read, since leaving them out would make their volumes absent. For the same reason an empty local folder is taken for a share that is not mounted.
+
+**Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
+
+**Not seen.** A stopped VM whose disk is a link on the share, outside the listed folder and under another name, is known by that name alone. Its host is then unsure, unless a serial or the backup names the disk.
+
+**Tests.** tests/machines/test_folders.py, and tests/real/machines/test_shared_folders.py with a store and guests. No real NFS server was used.
