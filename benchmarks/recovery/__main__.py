@@ -22,10 +22,10 @@ from pathlib import Path
 from benchmarks.recovery import check, estate
 from benchmarks.recovery.checklist import Checklist
 from benchmarks.recovery.clock import Clock
-from benchmarks.recovery.cloud import KIND, LargeCloud
+from benchmarks.recovery.cloud import KIND, PATIENCE_S, LargeCloud
 from benchmarks.recovery.fleet import Fleet
 from benchmarks.recovery.forks import cores
-from tests.real.lab.nodes import lab_folder
+from tests.real.lab.nodes import lab_folder, wait_for
 
 REAL = Path(__file__).parents[2] / "tests/real"
 
@@ -48,9 +48,12 @@ def recover(options, folder):
     )
     clock = Clock(fleet)
     checklist = Checklist(cloud, now, fleet, clock, folder, options.watch)
+    if is_early := not (options.late_neutron or options.no_openstack or options.no_repair):
+        cloud.start_neutron_early()
     if options.standby:
         checklist.install()
         checklist.stand_by()
+        wait_for("the spare neutron", lambda: not is_early or cloud.gate_has_said("and waits"), PATIENCE_S)
         clock.print_total("before the loss")
         clock.restart()
     checklist.begin_the_copy()
@@ -69,6 +72,7 @@ def recover(options, folder):
         return _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
     checklist.reopen()
     clock.print_total("the whole recovery")
+    print("".join(f"  {line}\n" for line in cloud.gates_words()), end="")
     print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, of {len(ports):,}.")
     wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
     return _judge("The databases in use", wrong)
@@ -88,7 +92,10 @@ def main():
     parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
     parser.add_argument("--api-workers", type=int, default=8, help="neutron's. Each takes 8 GB at Larkspur's size")
     parser.add_argument("--seed", type=int, default=int(time.time()) % 1_000_000)
-    parser.add_argument("--standby", action="store_true", help="have the store and the agents running before the loss")
+    parser.add_argument(
+        "--standby", action="store_true", help="have the store, the agents and the gate run before the loss"
+    )
+    parser.add_argument("--late-neutron", action="store_true", help="start neutron after the repair, with no gate")
     parser.add_argument("--no-openstack", action="store_true", help="end once the repair is applied")
     parser.add_argument("--no-repair", action="store_true", help="end before the repair is written")
     parser.add_argument("--save", type=Path, metavar="FOLDER", help="with --no-repair, copy its inputs there")

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from datetime import datetime
 from pathlib import Path
 
 from benchmarks.recovery import ovn_rows, sample
@@ -80,6 +81,13 @@ class LargeCloud(Cloud):
             transaction = json.dumps(["OVN_Northbound", update | {"row": {"up": True}}])
             self.network.run("ovsdb-client", "transact", NORTHBOUND, transaction)
         self._up = ports
+
+    def gates_words(self):
+        """Returns what the gate has said, and when, in seconds from its start."""
+        said = re.findall(r"^(\S+ \S+) (The gate is .*)", self.controller.log("neutron-api").read_text(), re.MULTILINE)
+        return [
+            f"{datetime.fromisoformat(at).timestamp() - self.gate.create_time():4.0f} s: {line}" for at, line in said
+        ]
 
     def ports_swept(self):
         """Unless it is parked, a starting neutron sets every port's status anew, one after another."""

@@ -31,6 +31,7 @@ COMMANDS = {
     "Stand by": {"standby": "standby.standby", "readiness": "readiness.readiness", "drift": "drift.app"},
     "Rebuild": {
         "recover": "recover.command.recover",
+        "neutron-gate": "neutron_gate.neutron_gate",
         "doctor": "doctor.doctor",
         "backup": "backup.app",
         "map": "maps.app",
@@ -91,6 +92,7 @@ _WITH_SCRATCH_FILES = (
     "export",
     "handback",
     "map",
+    "neutron-gate",
     "readiness",
     "rebuild",
     "recover",

@@ -43,6 +43,9 @@ NEUTRON_SERVERS = (
     *("neutron-server", NEUTRON_API, "neutron-rpc-server", "neutron-periodic-workers"),
     *("neutron-ovn-maintenance-worker", "neutron-ovn-db-sync-util"),
 )
+SHUT_GATE = (
+    "rollcall-shut"  # The name of `rollcall neutron-gate`'s process, for as long as its neutron can only read OVN.
+)
 
 
 class Change(msgspec.Struct, frozen=True):

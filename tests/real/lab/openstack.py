@@ -6,6 +6,7 @@ Its kind is RELEASE-DRIVER, such as 2025.1-ovn. With -cells after that, hv3 is i
 import os
 import re
 import shutil
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from string import Template
@@ -50,7 +51,7 @@ class Cloud:
         self.hypervisors = {name: hypervisor(name, number) for name, number in (("hv1", 11), ("hv2", 12))}
         self.neutron_servers = self.release.neutron_servers(self.driver)
         self.control_plane = [(self.controller, program) for program in (*self.neutron_servers, *CONTROL_PLANE)]
-        self.lost_databases = LOST_DATABASES
+        self.lost_databases, self.gate = LOST_DATABASES, None
         self.second_cell = []  # Its conductor's node, then its hypervisor.
         if kind[3]:
             self.second_cell = conductor, self.hypervisors["hv3"] = Node("cell2", 41).boot(), hypervisor("hv3", 13)
@@ -104,6 +105,16 @@ class Cloud:
             self.start(node, program)
         for service, path in (("network", "/networks"), ("compute", "/flavors"), ("volumev3", "/volumes")):
             wait_for(f"the {service} API", lambda service=service, path=path: self.api.answers(service, path))
+
+    def start_neutron_early(self):
+        """Starts its API behind a gate. While that runs, the control plane starts without another."""
+        command, env = self._command(self.controller, "neutron-api")
+        self._gate_began = self.log_size(self.controller, "neutron-api")
+        gate = "unshare", "--fork", Path(sys.executable).with_name("rollcall"), "neutron-gate", "--"
+        self.gate = self.controller.start("neutron-api", *gate, *command, env=env)
+
+    def gate_has_said(self, words):
+        return words.encode() in self.controller.log("neutron-api").read_bytes()[self._gate_began :]
 
     def start_anew(self):
         """Starts the control plane on an empty message bus."""
@@ -229,6 +240,8 @@ class Cloud:
             self.controller.run("/usr/lib/rabbitmq/bin/rabbitmqctl", *step.split(), env=env)
 
     def start(self, node, program):
+        if self.gate and node.services.get(program) is self.gate:
+            return
         debug = ["--debug"] if (node, program) in self.daemons else []  # The tests wait on what these log.
         command, env = self._command(node, program)
         # As on other nodes, its parent ends with it. An agent would take the test's own process for a supervisor.

@@ -20,6 +20,10 @@ from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import DatabaseKind
 
 _LOADING = "The dump is loaded into your database server, under other names."
+_EARLY_START = (
+    "Unless you have done so, start neutron's API on each of its hosts now, so that it reads OVN meanwhile: "
+    "rollcall neutron-gate -- uwsgi --ini FILE"
+)
 
 
 def option(name: str, *values: Word | None) -> list[Word]:
@@ -222,6 +226,8 @@ class OpenStack(_Repaired):
     @contextmanager
     def preparing(self, board: Board) -> Iterator[None]:
         """Reads and loads the dump from now on. See journal/repair-from-the-loss-on.md."""
+        if any(str(word).startswith("--northbound") for word in self.to_export):
+            say(_EARLY_START, bold=True, stderr=True)
         with self._beside:
             if self._has_a_server():
                 self._beside.enter_context(board.beside(_LOADING))
@@ -259,7 +265,7 @@ class OpenStack(_Repaired):
         return True
 
     def put_in_place(self) -> None:
-        question = f"Have you read {self.repair / 'report.txt'}, and are OpenStack's services still stopped?"
+        question = f"Have you read {self.repair / 'report.txt'}, and are OpenStack's services stopped or behind a gate?"
         if not self.answers.agrees("repair", question):
             raise Refused("The repair has not been applied.", code="not-confirmed")
         self.commands.run_locally(*self._restoring(), f"--repair={self.repair}")

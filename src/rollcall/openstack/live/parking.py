@@ -3,8 +3,11 @@
 A worker handles the rows of OVN's that its hash ring gives it, and takes its first read for a stream of new ports.
 So we fill the ring with decoys, which get nearly all. neutron drops a member that has sent no heartbeat for a minute or
 two. So they need no undoing: if this command dies, neutron goes on as if they had never been there.
+
+Workers that have read OVN behind a gate need no parking. They are invited in, and only their statuses are put right.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -16,7 +19,9 @@ from rollcall.backup.openstack.schema import DECOYS_HOST
 from rollcall.database.mysql import sql
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import PortStates
+from rollcall.openstack.live import invitation
 from rollcall.openstack.live.databases import LiveDatabases
+from rollcall.openstack.live.invitation import DECOYS, OURS
 from rollcall.openstack.live.statuses import Statuses
 
 FEWEST_PORTS = 2_000  # With fewer, the sweep takes less time than neutron's cache of the ring would.
@@ -27,7 +32,7 @@ PASS_S = 30.0  # Between two comparisons of the statuses. neutron and OVN's agen
 _RENEWAL_S = 10.0
 _LONGEST_S = 1800.0  # From the first worker's start. One whose host lacks a worker reads the ring anew for each row.
 _MOST_PASSES = 20
-_OURS = f"hostname = {sql.literal(DECOYS_HOST)}"
+_WORKER = "CONCAT(node_uuid, created_at)"
 _IS_ALIVE = "updated_at > UTC_TIMESTAMP() - INTERVAL 60 SECOND"
 
 
@@ -55,45 +60,74 @@ class Parking:
         """`answers` returns whether neutron's API does, and may be slow."""
         self._databases, self._answers = databases, answers
         self._is_deaf, self._is_parked, self._stop = False, False, threading.Event()
+        self._is_inviting, self._is_ending = threading.Event(), threading.Event()
 
     def why(self) -> list[str]:
         """Returns why a neutron that runs would miss a new port. One that is held may be waiting for other hosts."""
-        is_deaf = self._is_deaf and (not self._is_parked or bool(self._workers()))
+        is_deaf = self._is_deaf and (not self._is_parked or bool(self._workers())) and not self._all_came_early()
         return ["neutron follows OVN only a minute after its workers have started"] * is_deaf
 
+    def invite(self) -> None:
+        """Has every gate open, from now until the end of `attending`."""
+        self._is_inviting.set()
+
     def _workers(self) -> list[str]:
-        source = f"ovn_hash_ring WHERE NOT {_OURS} AND {_IS_ALIVE}"
-        return [worker for (worker,) in self._databases.select("neutron", ["CONCAT(node_uuid, created_at)"], source)]
+        return self._among(f"ovn_hash_ring WHERE NOT {OURS} AND {_IS_ALIVE}")
+
+    def _early_workers(self) -> set[str]:
+        return set(self._among(invitation.TWINS)).intersection(self._workers())
+
+    def _all_came_early(self) -> bool:
+        return bool(early := self._early_workers()) and early.issuperset(self._workers())
+
+    def _among(self, rows: str) -> list[str]:
+        return [worker for (worker,) in self._databases.select("neutron", [_WORKER], rows)]
 
     @contextmanager
     def attending(self, read_ovn: Callable[[], PortStates], say: Callable[[str], None]) -> Iterator[Callable[[], None]]:
         """Parks a large cloud's neutron, unless it is in use. In another thread it then unparks, and corrects statuses.
 
         Yields a function that waits for all that. A later run does whatever this one leaves undone."""
-        if not (decoys := self._decoys_needed()):
-            yield lambda: None
-            return
-        self._is_deaf, statuses = True, Statuses(self._databases, read_ovn, say)
-        with ThreadPoolExecutor(2) as pool:
+        decoys, statuses = self._decoys_needed(), Statuses(self._databases, read_ovn, say)
+        with ThreadPoolExecutor(3) as pool:
             try:
-                if not self._is_in_use():
+                self._is_deaf = bool(decoys)
+                if decoys and not self._is_in_use() and not self._early_workers():
                     self._park(decoys)
                     self._is_parked = True
+                pool.submit(self._keep_inviting)
                 attended = pool.submit(self._attend, pool, statuses, say)
 
                 def finish() -> None:
-                    if not attended.done():
+                    self._is_ending.set()
+                    if not attended.done() and (decoys or self._has_early_workers()):
                         say("Comparing ports' statuses with OVN's, until two minutes after neutron's start.")
                     attended.result()
 
                 yield finish
             finally:
                 self._stop.set()
+                self._is_ending.set()
                 with suppress(RollcallError):
                     self.unpark()
 
     def unpark(self) -> None:
-        self._change(f"DELETE FROM ovn_hash_ring WHERE {_OURS};")
+        self._change(f"DELETE FROM ovn_hash_ring WHERE {DECOYS};")
+
+    def _keep_inviting(self) -> None:
+        renewed = -math.inf
+        while not self._stop.wait(PULSE_S / 10):
+            if self._is_inviting.is_set() and time.monotonic() > renewed + _RENEWAL_S:
+                renewed = time.monotonic()
+                with suppress(RollcallError):
+                    self._change(invitation.INVITE)
+        with suppress(RollcallError):
+            self._change(invitation.WITHDRAW)
+
+    def _has_early_workers(self) -> bool:
+        with suppress(RollcallError):
+            return bool(self._early_workers())
+        return False
 
     def _decoys_needed(self) -> int:
         """Returns none unless the cloud is large, and uses OVN."""
@@ -110,11 +144,13 @@ class Parking:
     def _park(self, decoys: int) -> None:
         rest = f"'mechanism_driver', {sql.literal(DECOYS_HOST)}, UTC_TIMESTAMP(), UTC_TIMESTAMP()"
         rows = ", ".join(f"('decoy {number}.', {rest})" for number in range(decoys))
-        self._change(
-            f"REPLACE INTO ovn_hash_ring (node_uuid, group_name, hostname, created_at, updated_at) VALUES {rows};"
-        )
+        self._change(f"{invitation.ENTER} {rows};")
 
     def _attend(self, pool: ThreadPoolExecutor, statuses: Statuses, say: Callable[[str], None]) -> None:
+        while not (self._is_deaf or self._has_early_workers()):  # A small cloud's neutron sets the statuses itself.
+            if self._is_ending.is_set():
+                return
+            self._is_ending.wait(_RENEWAL_S)
         if self._is_parked:
             self._keep_parked(pool)
             self._is_parked = False
@@ -142,13 +178,13 @@ class Parking:
                 if (now := time.monotonic()) > renewed + _RENEWAL_S:
                     self._renew()
                     renewed = now
-                if start.has_ended(self._workers(), answers, now):
+                if start.has_ended(self._workers(), answers, now) or self._early_workers():
                     return
 
     def _renew(self) -> None:
         """Zed's workers, whose ids have hyphens, send a heartbeat only for a row. Without one they cache no ring."""
         zeds = f"node_uuid LIKE '%-%' AND {_IS_ALIVE}"
-        self._change(f"UPDATE ovn_hash_ring SET updated_at = UTC_TIMESTAMP() WHERE {_OURS} OR {zeds};")
+        self._change(f"UPDATE ovn_hash_ring SET updated_at = UTC_TIMESTAMP() WHERE {DECOYS} OR {zeds};")
 
     def _settle(self, statuses: Statuses, say: Callable[[str], None]) -> bool:
         """Returns whether it got to the end. The first pass may see OVN as it was before neutron heard it again."""
@@ -158,6 +194,7 @@ class Parking:
                 corrected += (found := statuses.correct())
                 passes += 1
                 if passes > 2 and not found:
+                    self._change(f"DELETE FROM {invitation.TWINS};")
                     say(f"Ports whose status neutron had missed, and that now have OVN's: {corrected:,}.")
                     return True
             except RollcallError as error:

@@ -44,6 +44,7 @@ class OpenStack:
     def begin(self) -> None:
         self._heartbeats.note_conductors()
         self._edits = Edits(self._databases)
+        self.parking.invite()
 
     def close(self, hosts: Hosts) -> None:
         scheduling.disable(self._databases, _names(hosts))

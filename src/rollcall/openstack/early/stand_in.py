@@ -1,0 +1,37 @@
+"""The database that neutron has while the gate is shut: its tables with no rows, on a scratch server.
+
+A worker handles a row of OVN's only if the hash ring gives it that row. Here each is entered under its id spelt
+backwards, so it handles none, and decides nothing from these tables.
+"""
+
+from rollcall.database.mysql.scratch import Scratch
+from rollcall.openstack.live.invitation import Member
+
+NAME = "neutron"
+_HIDDEN = "hidden_by_rollcalls_gate"
+# With no keys, so that a worker which uwsgi starts again can enter again.
+_PARK = """CREATE TABLE keyless AS SELECT * FROM ovn_hash_ring;
+DROP TABLE ovn_hash_ring;
+RENAME TABLE keyless TO ovn_hash_ring;
+CREATE TRIGGER park BEFORE INSERT ON ovn_hash_ring FOR EACH ROW
+SET NEW.node_uuid = REVERSE(NEW.node_uuid), NEW.updated_at = '2200-01-01';
+"""
+
+
+class StandIn:
+    def __init__(self, server: Scratch) -> None:
+        self.socket, self.is_ring_hidden, self._server = server.folder / "socket", False, server
+        self.members: set[Member] = set()  # The workers as they asked to be entered, when the ring was last hidden.
+        server.execute([f"CREATE DATABASE {NAME};"], "making neutron's stand-in")
+
+    def park(self) -> None:
+        self._server.execute([f"USE {NAME};\n", _PARK], "parking neutron's workers")
+
+    def hide_ring(self, is_hidden: bool) -> None:
+        """A worker keeps its copy of the ring for a minute. If it then cannot read one, it tries at each change."""
+        old, new = ("ovn_hash_ring", _HIDDEN) if is_hidden else (_HIDDEN, "ovn_hash_ring")
+        self._server.execute([f"USE {NAME};\n", f"RENAME TABLE {old} TO {new};"], "hiding the ring")
+        if is_hidden:
+            columns = "REVERSE(node_uuid)", "group_name", "hostname", "CAST(created_at AS CHAR)"
+            self.members = {Member(*row) for row in self._server.select(columns, _HIDDEN, NAME)}
+        self.is_ring_hidden = is_hidden
