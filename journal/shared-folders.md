@@ -15,6 +15,9 @@
 
 A host that reports the volume as attached is exempt, so the usual rules decide there, and a multi-attach volume can be shared.
 
+**The backup may know the file too,** under the path that hypervisors have, and for a stopped VM with no domain. The node's file joins a row on that node whose path ends in the file's own.
+If the row names another node or none, that is a mere likeness. Nothing is joined, and the file is not given out.
+
 **Cost.** A word in its host's `files` for each file disk, other than nova's and cinder's. They were first put among `bases`, but a new word there is a new doubt, and each grant of a volume goes through them all. A volume stays taken for a minute after its detachment, and for as long as any disk anywhere has its file's name.
 
 **Doubts are of one file.** A link, a base, a data file or cinder's snapshot makes that volume count as in use. A header may be a guest's invention, but believing it can only withhold a volume.

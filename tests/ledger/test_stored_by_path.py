@@ -17,6 +17,7 @@ TOLD = {
     "path": {"volume": "9f", "path": PATH},
     "id": {"volume": PATH},
     "name": {"volume": "vm-1-disk-0"},
+    "file": {"volume": "1", "file": "vm-1-disk-0", "source": "/export/vm-1-disk-0"},
 }
 
 
@@ -63,6 +64,12 @@ def test_one_that_is_reported_later_is_joined_and_the_next_backup_decides_anew()
 @pytest.mark.parametrize("told", [{"volume": "vm-1-disk-0", "source": "other/vm-1-disk-0"}, {"volume": "disk-0"}])
 def test_one_at_another_path_is_another_volume(told):
     assert states(cloud(backup(), st=stored(told)), "volume") == {"7": "absent", told["volume"]: "live"}
+
+
+@pytest.mark.parametrize(("file", "code"), [("vm-1-disk-0", "volume-unknown"), ("other/vm-1-disk-0", "")])
+def test_a_shared_folders_file_that_may_be_the_backups_goes_to_nobody(file, code):
+    desk = cloud(backup(host=""), st=stored({"volume": "1", "file": file}))
+    assert refusal(desk, volume="1") == code
 
 
 IMAGES = rows(volumes=[{"volume": f"img{n}", "host": "st", "multiattach": "false", "source": f"p/{n}"} for n in "12"])

@@ -47,7 +47,7 @@ def test_it_lists_images_at_any_depth_and_nothing_else(node):
     tables = whole(node(files, mounted_at="/srv/vol"))
     sizes = {each["volume"]: each["size_gb"] for each in find(tables, "volumes")}
     assert sizes == {"100/a.qcow2": "5", "odd.img": "", CINDERS: "1", "free": "1"}
-    assert one(tables, "volumes", file="a.qcow2", source="/srv/vol/100/a.qcow2", exports="unlisted")
+    assert one(tables, "volumes", file="100/a.qcow2", source="/srv/vol/100/a.qcow2", exports="unlisted")
     assert not find(tables, "exports") and "unsure" not in one(tables, "hosts")
 
 

@@ -22,8 +22,8 @@ CARD = "card"  # The `card_id` of the row's port, if the port's own id is not th
 # Quoted paths. The row is unsure of attachments only because nothing tells which volumes these are.
 UNNAMED_DISKS = "unnamed_disks"
 GUESSED = "?"  # In a host's `bases`, before a serial that alone names its disk's volume. No quoted id starts so.
-FILE = "file"  # The last part of a volume's path in a shared folder, which is the same wherever that is mounted.
-FILES = "files"  # Of a hypervisor: such names, quoted, of its VMs' disks.
+FILE = "file"  # A volume's path below its shared folder, which is the same wherever that is mounted.
+FILES = "files"  # Of a hypervisor: the last parts of its VMs' disks' paths, quoted.
 _DOUBTS = ("unsure", "unsure_why")
 # The columns that may be made up, each with its place.
 ID_COLUMNS = {

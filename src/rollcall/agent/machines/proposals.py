@@ -81,7 +81,10 @@ def _hypervisor() -> Proposal:
                 f'Only your database has the id of the network on {bridge}: networks = {{ "{bridge}" = "ID" }}'
             )
         files = (
-            path for guest in qemu.running() for path, is_written in (guest.open_files() or {}).items() if is_written
+            path
+            for guest in qemu.running()
+            for path, is_written in (guest.open_files() or {}).items()
+            if is_written and not path.endswith(".log")
         )
         for folder in sorted({os.path.dirname(path) for path in files if not disks.is_local_file(path, "self")}):
             found.notes.append(

@@ -125,7 +125,7 @@ class Folder(Source):
 
     def _add(self, reading: Reading, volume: str, entry: Entry, doubt: str) -> None:
         described, name = self._described, self._files[volume]
-        about = {"backend": "folder", "exports": "unlisted", FILE: os.path.basename(name), "unopened": doubt}
+        about = {"backend": "folder", "exports": "unlisted", FILE: name, "unopened": doubt}
         if folder := described.mounted_at or described.path * self._was_mounted:
             about["source"] = os.path.join(folder, name)
         size = self._size(name, entry)

@@ -19,6 +19,7 @@ import numpy as np
 from rollcall.model.ids import mac_for, subnet_id
 from rollcall.model.made_up import (
     CARD,
+    FILE,
     ID_COLUMNS,
     MADE_UP,
     MAX_RAM,
@@ -214,9 +215,24 @@ class Joins:
         count if it has any."""
         paths = paths_of(row)
         found = next(filter(None, map(self._at_path.get, paths or [row.volume])), [])
-        if not (found or paths):
+        if not found and attribute(row, FILE):  # A shared folder may be mounted elsewhere than its node has it.
+            found = [each for each in self.namesakes(row) if each[1] == row.host]
+        elif not (found or paths):
             found = self._by_image.get((row.host, row.volume), [])
         return sorted({id for id, host in found if host in ("", row.host)} or {id for id, _ in found})
+
+    def namesakes(self, row: VolumeRow) -> list[tuple[str, str]]:
+        """Returns the backup's volumes, with their hosts, whose paths end as this one's does in its shared folder."""
+        name = attribute(row, FILE)
+        paths = self._by_last_part.get(name.rpartition("/")[2], ()) if name else ()
+        return [each for path in paths if f"/{path}".endswith(f"/{name}") for each in self._at_path[path]]
+
+    @cached_property
+    def _by_last_part(self) -> dict[str, list[str]]:
+        found = defaultdict(list)
+        for path in self._at_path:
+            found[path.rpartition("/")[2]].append(path)
+        return dict(found)
 
     @cached_property
     def _at_path(self) -> dict[str, list[tuple[str, str]]]:

@@ -457,6 +457,9 @@ def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
     if rivals := by_path.rivals(world, volume):
         message = f"The backup gives the path of volume {volume} to both {rivals[0]} and {rivals[1]}"
         return Obstacle("volume-unknown", message, "Choose another volume, or load a backup without the stale row.")
+    if other := by_path.unjoined_namesake(world, volume):
+        message = f"Volume {volume} may be the backup's volume {other}, whose path ends in the same name"
+        return Obstacle("volume-unknown", message, "If it is, set `mounted_at` in its agent's `folder` source.")
     if hosts := hosts_resting_on(world, volume):
         return Obstacle("volume-taken", f"A disk of a VM on {min(hosts)} rests on volume {volume}", next_step)
     kind = holders.volume_kind(world, volume)

@@ -60,6 +60,15 @@ def rivals(facts: Facts, volume: str) -> list[str]:
     return next((ids for ids in found if len(ids) > 1), [])
 
 
+def unjoined_namesake(facts: Facts, volume: str) -> str:
+    """Returns a volume of the backup that no node lists, and that this file of a shared folder may be."""
+    joins = facts.joins
+    if not (joins.backup.layout and joins.has_paths) or facts.backup.find("volumes", (volume,)):
+        return ""
+    found = (id for claim in facts.claims.current("volumes", (volume,)) for id, _ in joins.namesakes(claim.row))
+    return next((id for id in found if not facts.claims.current("volumes", (id,))), "")
+
+
 def _has_storage(facts: Facts) -> bool:
     return KIND_CODES["storage"] in facts.topology.kinds
 
@@ -88,7 +97,7 @@ def hosts_with_serial(world: World, volume: str) -> set[str]:
 def hosts_with_file(world: World, volume: str) -> set[str]:
     """Returns where a disk has the name of this volume's file in a shared folder, and is not known as this volume."""
     files = {attribute(claim.row, FILE) for claim in world.claims.current("volumes", (volume,))} - {""}
-    hosts = {host for name in files for host in world.topology.with_file[quote(name)]}
+    hosts = {host for name in files for host in world.topology.with_file[quote(name.rpartition("/")[2])]}
     return hosts and hosts - {claim.source.host for claim in world.claims.current("attachments", (volume,))}
 
 
