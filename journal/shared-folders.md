@@ -25,6 +25,7 @@ A file that cannot be read may rest on any other. Doubting them all would close 
 Subfolders are read, since leaving them out would make their volumes absent. For the same reason an empty local folder is taken for a share that is not mounted.
 
 **Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
+With 90,000 files in memory, the first scan took 4.5 s of processor time, and later ones 2.8 s. A server adds its own time.
 
 **Not seen.** A stopped VM whose disk is a link on the share, outside the listed folder and under another name, is known by that name alone. Its host is then unsure, unless a serial or the backup names the disk.
 

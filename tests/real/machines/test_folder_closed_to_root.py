@@ -6,10 +6,12 @@ import sys
 import pytest
 
 from rollcall.agent.machines.hypervisor import header_reader
-from tests.machines.samples import Guest, some_uuid
+from rollcall.model.machine import Blind
+from tests.machines.samples import Guest, find, one, some_uuid
 from tests.outsider.small_cloud import CONTROL, setting_up
 from tests.real.lab.nodes import wait_for
 from tests.real.machines.guests import boot, virsh
+from tests.real.machines.remote import RemoteMachine
 from tests.real.machines.test_disks_by_other_names import DATA, file_disk, with_files
 from tests.real.machines.test_file_servers import mounted
 from tests.real.machines.test_plain_libvirt import provision, roll_call, state
@@ -54,3 +56,17 @@ def test_the_folder_and_the_file_may_have_different_owners(hv1, mode, answer):
     hv1.run("sh", "-ec", f"{made}; chmod {mode} $0/in/f", "/run/export")
     reader = ("setpriv", "--bounding-set=-dac_override,-dac_read_search", sys.executable, "-IS", header_reader.__file__)
     assert hv1.run(*reader, input=json.dumps(["/run/export", "/run/export/in/f", 9, "", []])).split()[-1] == answer
+
+
+def test_a_folder_source_reads_it_as_its_owner_and_is_blind_once_it_is_unmounted(hv1, image):
+    with RemoteMachine(hv1, "storage", {"type": "folder", "path": MOUNT, "format": "qcow2", "timeout_s": 300}) as node:
+        tables = node.whole()
+        assert one(tables, "volumes", volume=some_uuid("root"), size_gb="1", source=image)
+        assert not find(tables, "exports")
+        hv1.run("mount", "-t", "tmpfs", "over", MOUNT)
+        try:
+            hv1.run("touch", f"{MOUNT}/stray")
+            with pytest.raises(Blind, match="no longer mounted"):
+                node.scan()
+        finally:
+            hv1.run("umount", "--no-canonicalize", MOUNT)

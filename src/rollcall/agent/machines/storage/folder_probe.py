@@ -8,10 +8,11 @@ import struct
 import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import msgspec
 
-from rollcall.agent.machines.hypervisor import formats, overlays
+from rollcall.agent.machines.hypervisor import disks, formats, overlays
 
 _THREADS = 16  # Each waits for the server.
 _LOCK = struct.Struct("hhqqi4x")
@@ -51,14 +52,25 @@ def main() -> None:
     request = msgspec.json.decode(sys.stdin.buffer.read(), type=Request)
     try:
         answer = _look(request)
-        if os.geteuid() == 0 and _was_denied(answer) and (folder := os.stat(request.folder)).st_uid:
+        if os.geteuid() == 0 and _was_denied(answer) and (owner := _owner(request.folder))[0]:
             os.setgroups([])  # Many servers take root for nobody.
-            os.setgid(folder.st_gid)
-            os.setuid(folder.st_uid)
+            os.setgid(owner[1])
+            os.setuid(owner[0])
             answer = _look(request)
     except OSError as error:
         sys.exit(str(error))
     sys.stdout.buffer.write(msgspec.json.encode(answer))
+
+
+def _owner(folder: str) -> tuple[int, int]:
+    """Returns the user and group of the nearest folder that root may look at, or those who have mounted it."""
+    mounters = disks.mounters()
+    for path in (folder, *map(str, Path(folder).parents)):
+        if any(mounters.get(path, ())):
+            return mounters[path]
+        with contextlib.suppress(PermissionError):
+            return (found := os.stat(path)).st_uid, found.st_gid
+    return 0, 0
 
 
 def _was_denied(answer: Answer) -> bool:

@@ -11,7 +11,7 @@ from collections import Counter
 
 import msgspec
 
-from rollcall.agent.machines import programs, settings
+from rollcall.agent.machines import paths, programs, settings
 from rollcall.agent.machines.hypervisor import disks
 from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage import folder_probe
@@ -88,7 +88,9 @@ class Folder(Source):
         answer = msgspec.json.decode(output, type=Answer)
         if why := answer.unread.get(""):
             raise Blind(f"cannot read {path}: {why}")
-        is_mounted = not disks.is_local_file(disks.behind_links(path, disks.shared_mounts_of("self")), "self")
+        is_mounted = not disks.is_local_file(
+            paths.resolved("", path, disks.shared_mounts_of("self").__contains__), "self"
+        )
         if not is_mounted and (self._was_mounted or not answer.files):
             raise Blind(f"{path} is no longer mounted" if self._was_mounted else f"{path} is empty, as if not mounted")
         self._was_mounted = is_mounted
