@@ -33,7 +33,17 @@ from rollcall.agent.witness import Witness
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
 from rollcall.model.errors import BadInput
-from rollcall.model.machine import UNCERTAIN, ActionFailed, Actuator, Blind, Change, Collector, HalfDone, Scan
+from rollcall.model.machine import (
+    UNCERTAIN,
+    ActionFailed,
+    Actuator,
+    Blind,
+    Change,
+    Collector,
+    HalfDone,
+    Scan,
+    StillReading,
+)
 from rollcall.model.protocol.agent import (
     Command,
     Declined,
@@ -465,7 +475,8 @@ class Agent:
     def _scan_failed(self, error: Exception) -> None:
         # Its next scan must be whole, and it may not know of the failure, as when no thread could be started.
         getattr(self._collector, "start_over", lambda: None)()
-        self._core.scan_failed(str(error) if isinstance(error, Blind) else repr(error), _now())
+        reason = str(error) if isinstance(error, Blind) else repr(error)
+        self._core.scan_failed(reason, _now(), goes_on=isinstance(error, StillReading))
 
     def _log_sight(self) -> None:
         if self._core.blind != self._troubles.get("scan", ""):

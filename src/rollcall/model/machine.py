@@ -92,6 +92,10 @@ class Blind(Exception):
     """The machine cannot be read in full. The text says why."""
 
 
+class StillReading(Blind):
+    """The scan has used all its time, and has got further. So the next one need not wait."""
+
+
 class ActionFailed(Exception):
     """The action changed nothing, and never will. Any other exception leaves the outcome to the next scan."""
 

@@ -67,7 +67,8 @@ def test_a_switch_that_is_described_during_the_first_reading_follows_a_later_edi
             )
         return described
 
-    monkeypatch.setattr(northbound, "_PORTS_PER_QUERY", 1)
+    monkeypatch.setattr(northbound.ovsdb, "ROWS_PER_QUERY", 1)
+    monkeypatch.setattr(northbound.ovsdb, "QUERIES_AHEAD", 1)
     monkeypatch.setattr(early, "_describe_switch", describe_and_edit)
     found, wanted = (sorted(each.read().tables["ips"]) for each in (early, fresh))
     assert edited[0] and found == wanted and "10.9.0.7" in {row[1] for row in found}

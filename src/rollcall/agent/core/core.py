@@ -269,10 +269,11 @@ class AgentCore:
                 self._send(line, self.pong(line.number, now))
                 line.answered_as_of = inf  # Once for each ping, or one that cannot hear would never fall silent.
 
-    def scan_failed(self, reason: str, now: Now) -> None:
+    def scan_failed(self, reason: str, now: Now, *, goes_on: bool = False) -> None:
         self._busy, self._hung_at, self._needs_whole = False, inf, True
         self.inventory.is_watching = False
         self._go_blind(reason or "the scan failed", now)
+        self._scan_at = now.steady if goes_on else self._scan_at
         self._proceed(now)
 
     def acted(self, now: Now, error: str = "", *, certain: bool = True) -> None:

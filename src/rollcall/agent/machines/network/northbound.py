@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Hashable, Iterator
 from itertools import groupby
 from typing import Any
 
-from rollcall.agent.machines.network import mentions, pairs
+from rollcall.agent.machines.network import mentions, ovsdb, pairs
 from rollcall.agent.machines.network.addresses import (
     Range,
     addresses_in,
@@ -21,7 +21,7 @@ from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.ovsdb import select
 from rollcall.agent.machines.settings import Database
 from rollcall.agent.machines.source import Fields
-from rollcall.model.machine import UP, Blind
+from rollcall.model.machine import UP, StillReading
 from rollcall.model.northbound import VOUCHED, Record, digest, mark, members, plain_row
 from rollcall.model.tables import spread
 
@@ -35,8 +35,6 @@ _COLUMNS: dict[str, tuple[str, ...]] = {
 _OWN = {"addresses", "dynamic_addresses"}  # Of a port.
 _COLUMNS |= {table: tuple({*_COLUMNS.get(table, ()), *maps, "external_ids"}) for table, maps in VOUCHED.items()}
 _PORT_IDS = (OURS, "neutron:cidrs", "neutron:device_id", "neutron:device_owner", "neutron:project_id")
-# The server has one thread, and neutron and ovn-northd wait while it writes a reply. See journal/reading-ovn.md.
-_PORTS_PER_QUERY = 500
 # Where it is no part of the prefix. Without it, most of a switch's masks are the same.
 _LAST_BYTE = re.compile(r"\.(?:25[0-5]|2[0-4]\d|1\d\d|[1-9]\d?)(?=/(?:2[0-4]|1?\d)(?!\S))")
 
@@ -78,11 +76,13 @@ class Mirror:
         while self._wanted:
             if time.monotonic() > deadline:
                 done = len(self.tables[_PORTS])
-                raise Blind(f"still reading OVN's ports, at {done:,} of {done + len(self._wanted):,}")
-            portion = [self._wanted.popitem()[0] for _ in range(min(_PORTS_PER_QUERY, len(self._wanted)))]
+                raise StillReading(f"still reading OVN's ports, at {done:,} of {done + len(self._wanted):,}")
+            portion = [self._wanted.popitem()[0] for _ in range(min(ovsdb.ROWS_PER_QUERY, len(self._wanted)))]
             queries = [select(_PORTS, *self._columns[_PORTS], _uuid=["uuid", port]) for port in portion]
             self.session.select(queries, self._fetched)
-            self.session.wait(deadline + 1, but=1)  # The server writes this portion while we take in the last.
+            self.session.wait(
+                deadline + 1, but=ovsdb.QUERIES_AHEAD
+            )  # The server writes those while we take in the last.
             if self._are_ports_private:
                 on_whole(list(self._newly_whole()))
             if not self._wanted:

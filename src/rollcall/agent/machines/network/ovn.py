@@ -16,7 +16,7 @@ from rollcall.agent.machines.network.relay import Relay
 from rollcall.agent.machines.network.southbound import Southbound, network_id
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
-from rollcall.model.machine import NORTHBOUND, ActionFailed, Blind
+from rollcall.model.machine import NORTHBOUND, ActionFailed, Blind, StillReading
 from rollcall.model.northbound import Record, members
 from rollcall.model.signed import Action
 from rollcall.model.tables import ANY_SUBNET, Tables
@@ -91,7 +91,7 @@ class Northbound(Source):
         switches = mirror.tables["Logical_Switch"]
         for done, uuid in enumerate(switches.keys() - self._switches.keys()):
             if done and time.monotonic() > deadline:
-                raise Blind(f"still reading OVN's switches, at {len(self._switches):,} of {len(switches):,}")
+                raise StillReading(f"still reading OVN's switches, at {len(self._switches):,} of {len(switches):,}")
             self._switches[uuid] = self._describe_switch(mirror, switches[uuid])
         whole, chassis, unplaced = Reading(self._host), set(), mirror.translated()
         for each in self._switches.values():

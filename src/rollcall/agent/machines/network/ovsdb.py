@@ -12,6 +12,11 @@ from rollcall.model.northbound import Record, plain_row
 
 Operation = dict[str, Any]
 
+# For fetching a whole table by its UUIDs. The server has one thread, and all its clients wait while it writes a reply.
+# With 100 rows in a query it also takes four times as long over each. See journal/reading-ovn.md.
+ROWS_PER_QUERY = 20
+QUERIES_AHEAD = 5  # All must fit in the socket's buffer, since a server that cannot send reads no request.
+
 
 class Ovsdb:
     def __init__(self, server: Database, schema: str, timeout_s: float) -> None:

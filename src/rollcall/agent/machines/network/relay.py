@@ -23,7 +23,7 @@ import msgspec
 
 from rollcall.agent.machines.network.cluster import CurrentSession
 from rollcall.agent.machines.network.monitor import Session
-from rollcall.agent.machines.network.ovsdb import select
+from rollcall.agent.machines.network.ovsdb import QUERIES_AHEAD, ROWS_PER_QUERY, select
 from rollcall.agent.machines.network.southbound import TIMEOUT_S, Binding, as_binding, blank_row, network_id
 from rollcall.agent.machines.settings import Database
 from rollcall.common.config import split_address
@@ -32,7 +32,6 @@ from rollcall.model.machine import Blind
 from rollcall.model.northbound import Record, members, plain_row
 
 _TABLE = "Port_Binding"
-_ROWS_PER_QUERY = 500  # The server has one thread, and every ovn-controller waits while it writes a reply.
 _ROUND_S = 1  # At most. While the table is being read, hypervisors are told so this often.
 _MAX_REQUEST = 1 << 20
 _BACKLOG = 4096
@@ -127,9 +126,9 @@ class _Mirror:
                 raise Blind(_STILL_READING)
             uuids, table = (self._wanted, _TABLE) if self._wanted else (self._unnamed, "Datapath_Binding")
             columns, then = (self._columns, self._keep) if self._wanted else (["external_ids"], self._name)
-            portion = [uuids.pop() for _ in range(min(_ROWS_PER_QUERY, len(uuids)))]
+            portion = [uuids.pop() for _ in range(min(ROWS_PER_QUERY, len(uuids)))]
             self.session.select([select(table, *columns, _uuid=["uuid", uuid]) for uuid in portion], then)
-            self.session.wait(deadline + _ROUND_S / 2)
+            self.session.wait(deadline + _ROUND_S / 2, but=QUERIES_AHEAD if uuids else 0)
 
     def _update(self, tables: Any) -> None:
         for uuid, change in tables.get(_TABLE, {}).items():
