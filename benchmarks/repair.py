@@ -22,21 +22,36 @@ from rollcall.openstack.repair.safeguards import IS_VERIFIED
 from rollcall.openstack.repair.steps import SCRIPT
 
 WRITE = """
-import csv, sys, time
-from contextlib import nullcontext
+import csv, gc, sys, time
+from contextlib import ExitStack
 from pathlib import Path
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from rollcall.openstack.repair.steps import write_repair
+from rollcall.openstack.repair import steps
 from rollcall.openstack.verify.rehearsal import rehearsing
 from rollcall.openstack.verify.steps import verify_on
 inputs, out, verify, began = *map(Path, sys.argv[1:3]), sys.argv[3:], time.monotonic()
 export, dumps, copy = inputs / "export", [inputs / "backup.sql.gz"], next(inputs.glob("northbound.db"), None)
 dark = [row["host"] for row in csv.DictReader((export / "hosts.csv").open()) if row["state"] == "unknown"]
-with rehearsing(dumps) if verify else nullcontext() as rehearsal:
-    write_repair(export, dumps, out, isolated=dark, northbound=copy)
+key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+gc.disable()
+def say(what):
+    print(f"  {what} after {time.monotonic() - began:.1f} s.", flush=True)
+with ExitStack() as stack:
+    rehearsal = stack.enter_context(rehearsing(dumps)) if verify else None
+    if "ahead" in verify and hasattr(steps, "write_from"):
+        prepared = stack.enter_context(steps.reading(dumps, copy))
+        prepared.prepare()
+        say("Read")
+        rehearsal.dumped_owners()
+        say("Loaded")
+        began, copy = time.monotonic(), prepared.northbound
+        steps.write_from(prepared, export, out, isolated=dark)
+    else:
+        steps.write_repair(export, dumps, out, isolated=dark, northbound=copy)
     if verify:
-        print(f"  Written after {time.monotonic() - began:.1f} s.", flush=True)
-        verify_on(rehearsal, lambda: export, out, Ed25519PrivateKey.from_private_bytes(bytes(32)), copy)
+        say("Written")
+        verify_on(rehearsal, lambda: export, out, key, copy)
+        say("Verified")
 """
 TABLES = (
     "SELECT CONCAT('`', table_schema, '`.`', table_name, '`') FROM information_schema.tables "
@@ -44,10 +59,10 @@ TABLES = (
 )
 
 
-def write(checkout, inputs, out, verify):
+def write(checkout, inputs, out, verify, ahead):
     """The seconds, and the most memory that its processes had together, with any scratch server."""
     began, most = time.monotonic(), 0
-    command = [sys.executable, "-c", WRITE, inputs, out, *["verify"] * verify]
+    command = [sys.executable, "-c", WRITE, inputs, out, *["verify"] * verify, *["ahead"] * (verify and ahead)]
     with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": str(checkout / "src")}) as process:
         while process.poll() is None:
             with suppress(psutil.Error):  # A page that forks share counts once.
@@ -77,10 +92,11 @@ def main():
     parser.add_argument("checkouts", type=Path, nargs="*")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--verify", action="store_true", help="time `export --verify`, and compare only the files")
+    parser.add_argument("--ahead", action="store_true", help="with that, restart the clock where `--wait` would wait")
     options, first = parser.parse_args(), None
     for checkout in [*options.checkouts, Path(__file__).parents[1]] * options.rounds:
         with tempfile.TemporaryDirectory() as out:
-            writing, memory = write(checkout, options.folder, out, options.verify)
+            writing, memory = write(checkout, options.folder, out, options.verify, options.ahead)
             result = {path.name: path.read_text() for path in Path(out).rglob("*.*")}
         done = "verified" if options.verify else "written"
         said = f"{checkout}: {done} in {writing:.1f} s and {memory / 2**30:.1f} GiB"

@@ -2,7 +2,8 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from typing import Protocol, TypeVar
 
 import msgspec
 
@@ -24,6 +25,14 @@ from rollcall.openstack.verify.volumes import unlike_their_storage
 
 _POWERED_OFF = ("stopped", "suspended", "shelved", "shelved_offloaded", "soft-delete")
 _AT_REST = ("active", "paused", "stopped", "suspended", "rescued", "error")  # In any other, nova has work to do.
+
+
+class _OfVm(Protocol):
+    @property
+    def instance_uuid(self) -> str: ...
+
+
+R = TypeVar("R", bound=_OfVm)
 
 
 class _Card(msgspec.Struct):
@@ -56,10 +65,16 @@ class Mismatch(msgspec.Struct, frozen=True):
         return self.what in ("cards", "volumes") and set(self.runs.split()) < set(self.built.split())
 
 
-def unlike_their_domains(work: Work, cell: Database) -> Iterator[tuple[schema.Instance, list[str], bool]]:
-    """Each with the reasons, and whether those are all leftovers."""
-    records = _Records(work, cell)
-    for row in cell.current(columns.Instance):
+def unlike_their_domains(
+    work: Work, cell: Database, share: int = 0, shares: int = 1
+) -> Iterator[tuple[schema.Instance, list[str], bool]]:
+    """Each with the reasons, and whether those are all leftovers. The shares, one after another, give every VM."""
+    rows = list(cell.current(columns.Instance))
+    rows = rows[len(rows) * share // shares : len(rows) * (share + 1) // shares]
+    if not rows:
+        return
+    records = _Records(work, cell, {row.uuid for row in rows})
+    for row in rows:
         vm = work.evidence.vms.get(row.uuid, Fact())
         if vm["state"] == "unknown" and row.host:
             yield row, [f"its domain cannot be read ({vm['reason']})"], False
@@ -89,22 +104,25 @@ def beyond_a_lock(work: Work) -> Iterator[str]:
 
 
 class _Records:
-    def __init__(self, work: Work, cell: Database) -> None:
+    def __init__(self, work: Work, cell: Database, vms: set[str]) -> None:
+        def own(rows: Iterable[R]) -> Iterator[R]:
+            return (row for row in rows if row.instance_uuid in vms)
+
         self.work, self.placement = work, Placement(work)
         api, cinder = work.databases.one("nova_api"), work.databases.one("cinder")
-        self.caches = {row.instance_uuid: row.network_info for row in cell.current(schema.InfoCache)}
+        self.caches = {row.instance_uuid: row.network_info for row in own(cell.current(schema.InfoCache))}
         self.extras = {
-            row.instance_uuid: (own_flavor(row), Derived.of(row)) for row in cell.current(schema.InstanceExtra)
+            row.instance_uuid: (own_flavor(row), Derived.of(row)) for row in own(cell.current(schema.InstanceExtra))
         }
-        self.devices = grouped(cell.current(columns.BlockDevice), lambda row: row.instance_uuid)
+        self.devices = grouped(own(cell.current(columns.BlockDevice)), lambda row: row.instance_uuid)
         self.nodes = grouped(cell.current(schema.ComputeNode), lambda row: row.host)
         self.hardware: dict[str, dict[str, str]] = defaultdict(dict)
-        for note in cell.rows(schema.SystemMetadata):
+        for note in own(cell.rows(schema.SystemMetadata)):
             if note.key in instances.USUAL_HARDWARE and note.value and not is_deleted(note):
                 self.hardware[note.instance_uuid][note.key] = note.value
-        self.interfaces = grouped(cell.current(columns.Interface), lambda row: row.instance_uuid)
+        self.interfaces = grouped(own(cell.current(columns.Interface)), lambda row: row.instance_uuid)
         self.flavor_names = {row.id: row.name for row in api.rows(schema.Flavor)}
-        self.requested = {row.instance_uuid: _requested_flavor(row) for row in api.rows(columns.RequestSpec)}
+        self.requested = {row.instance_uuid: _requested_flavor(row) for row in own(api.rows(columns.RequestSpec))}
         moves = (row for row in cell.current(schema.Migration) if row.status not in FINISHED_MIGRATIONS)
         self.pending = {row.instance_uuid: row.migration_type for row in moves}
         self.pending |= dict.fromkeys(api.column(schema.BuildRequest, "instance_uuid"), "build")
@@ -114,7 +132,7 @@ class _Records:
         self.volumes = {row.id: row for row in cinder.current(schema.Volume)}
         self.records = {row.id: row for row in cinder.current(columns.Attachment)}
         self.read_only = read_only(cinder)
-        seen = (each for each in work.evidence.attachments if each.reported)
+        seen = (each for each in work.evidence.attachments if each["vm"] in vms and each.reported)
         self.attached = grouped(
             (it for it in seen if NOT_ITS_DISKS.isdisjoint(it["features"].split())), lambda it: it["vm"]
         )

@@ -3,18 +3,24 @@
 from collections.abc import Iterator
 
 from rollcall.backup.openstack import schema
+from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.neutron.networks import unlinked
 from rollcall.openstack.repair.work import Work
 from rollcall.openstack.verify import columns
 
 
-def unlike_their_guests(work: Work) -> Iterator[str]:
-    """Yield what would have neutron give a guest's port, address or segment to another, or unbind it."""
-    neutron = work.databases.one("neutron")
+def _guests_ports(work: Work) -> tuple[dict[str, Fact], dict[str, schema.Port]]:
+    """Return the ports of the usable VMs, as their hosts and as neutron have them."""
     instances = (row for cell in work.databases.all("nova") for row in cell.current(schema.Instance))
     usable = {row.uuid for row in instances if row.vm_state != "error"}
     seen = {port: fact for port, fact in work.evidence.ports.items() if fact.live and fact["vm"] in usable}
-    rows = {row.id: row for row in neutron.rows(schema.Port) if row.id in seen and not seen[row.id].is_subport}
+    rows = work.databases.one("neutron").rows(schema.Port)
+    return seen, {row.id: row for row in rows if row.id in seen and not seen[row.id].is_subport}
+
+
+def unlike_their_guests(work: Work) -> Iterator[str]:
+    """Yield what would have neutron give a guest's port or segment to another, or unbind it."""
+    neutron, (seen, rows) = work.databases.one("neutron"), _guests_ports(work)
     networks = {row.network_id for row in rows.values()}
     segments = {row.id: row for row in neutron.rows(schema.Segment) if row.network_id in networks}
     levels = {
@@ -29,7 +35,6 @@ def unlike_their_guests(work: Work) -> Iterator[str]:
             yield f"port {port}: VM {seen[port]['vm']} has it, and neutron gives it to {row.device_id or 'nobody'}"
         if (port, hosts.get(port), row.network_id) not in levels:
             yield f"port {port}: {seen[port]['host']} has it, and neutron has bound it to no segment"
-    yield from _free_addresses(work, rows)
     taken = {
         (kind.network_type, row.physical_network, row.number)
         for kind in columns.SEGMENTS
@@ -43,9 +48,9 @@ def unlike_their_guests(work: Work) -> Iterator[str]:
             yield f"network {each.network_id}: it is on {' '.join(filter(None, place))}, which neutron counts as free"
 
 
-def _free_addresses(work: Work, ports: dict[str, schema.Port]) -> Iterator[str]:
-    """A subnet that has no row in `ipamsubnets` has another allocator."""
-    neutron = work.databases.one("neutron")
+def free_addresses(work: Work) -> Iterator[str]:
+    """Yield the guests' addresses that neutron could give out. A subnet with no `ipamsubnets` has another allocator."""
+    neutron, (_, ports) = work.databases.one("neutron"), _guests_ports(work)
     links = {row.neutron_subnet_id: row.id for row in neutron.rows(schema.IpamSubnet)}
     held = {
         (ipam, row.ip_address): row.port_id

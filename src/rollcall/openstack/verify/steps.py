@@ -5,14 +5,16 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.backup.openstack import schema
-from rollcall.backup.openstack.dump.aside import aside, uncollected
+from rollcall.backup.openstack.dump.aside import aside, is_large, uncollected
 from rollcall.backup.verdict import VERDICT, Verdict, read_verdict, require_current
+from rollcall.common.forks import cores
 from rollcall.model.errors import BadInput, Refused
 from rollcall.openstack.ovn.wiring import differences
 from rollcall.openstack.repair import sql
@@ -37,13 +39,14 @@ from rollcall.openstack.verify.agents import Difference, neutrons_hosts, unlike_
 from rollcall.openstack.verify.domains import beyond_a_lock, unlike_their_domains
 from rollcall.openstack.verify.owners import read_owners, unfounded
 from rollcall.openstack.verify.pools import offered_again
-from rollcall.openstack.verify.ports import unlike_their_guests
+from rollcall.openstack.verify.ports import free_addresses, unlike_their_guests
 from rollcall.openstack.verify.rehearsal import Rehearsal, rehearsing
 from rollcall.openstack.verify.side_by_side import MENDED
 
 DIFFERENCES = "differences.txt"
 MAX_BYTES = 2 << 30
 _END = "\nCOMMIT;\n"
+_SHARES = 4  # Of the VMs. With more, comparing them would end before the longest other check.
 _LISTED = 20  # In a refusal. The file has them all.
 _HEADING = (
     "# Rollcall's list of differences, format 1. neutron would change each of these, at its start or at an edit.",
@@ -153,6 +156,7 @@ def _compare(work: Work, rehearsal: Rehearsal, behind: list[str]) -> tuple[list[
         lambda work: offered_again(work, dumped),
         _unallocated,
         unlike_their_guests,
+        free_addresses,
         _unlike_ovn,
         ovn_rows.unlike_what_runs,
     ]
@@ -174,9 +178,18 @@ def _lines(check: Callable[[Work], Iterable[str]], work: Work) -> list[str]:
 
 def _lock_what_differs(work: Work) -> tuple[list[str], list[str]]:
     """The statements, and the VMs that they lock."""
-    locks = Locks(work, lock_all=False)
-    for cell in work.databases.all("nova"):
-        for row, reasons, are_leftovers in unlike_their_domains(work, cell):
+    cells = work.databases.all("nova")
+    shares = min(_SHARES, cores()) if is_large(work.databases.size) else 1
+
+    def compare(share: int) -> list[list[tuple[schema.Instance, list[str], bool]]]:
+        return [list(unlike_their_domains(work, cell, share, shares)) for cell in cells]
+
+    with ExitStack() as stack:
+        results = [stack.enter_context(aside(partial(compare, share), work.databases.size)) for share in range(shares)]
+        locks = Locks(work, lock_all=False)
+        by_share = [result() for result in results]
+    for cell, *found in zip(cells, *by_share, strict=True):
+        for row, reasons, are_leftovers in chain(*found):
             # A lock stops users. Only ERROR stops nova's own tasks, which pass over a VM that has no host.
             is_out_of_reach = are_leftovers or row.vm_state == "error" or not row.host
             if not (locks.has_locked(row.uuid) and row.locked_by and is_out_of_reach):
