@@ -14,6 +14,7 @@ from rollcall.model.errors import BadInput
 from rollcall.openstack.ovn import records
 from rollcall.openstack.repair.neutron import ovn, unread
 from rollcall.openstack.repair.neutron.addresses import Allocations
+from rollcall.openstack.repair.neutron.ports import dumped_ports
 
 TABLES = (*unread.FEATURES, *schema.TABLES, *records.TABLES)  # Of two for one table, the later one's columns are read.
 
@@ -35,7 +36,7 @@ class Inputs:
             databases = self._reading()
             recording = aside(partial(ovn.recorded, databases), databases.size if self.northbound else 0)
             with refusing_bad_values(), recording as recorded:
-                databases.ahead[Allocations] = Allocations(databases)
+                databases.ahead |= {build: build(databases) for build in (Allocations, dumped_ports)}
                 if self.northbound:
                     self.northbound.read()
                     databases.ahead[ovn.recorded] = recorded()

@@ -200,8 +200,9 @@ def _repair(work: Work, hypervisors: Hypervisors, locks: Locks) -> object:
         safe_values, storage = begin(work, give_safe_values, _repair_volumes)
         own = blank(work)
         own.doubts, own.doubted_aside = placed.doubts, lambda: records()["doubts"]
-        ports = repair_neutron(own, Segments(own), revision)
+        ports = _repair_ports(own, segments := Segments(own), revision)
         cards = begin(work, partial(order_cards, ports=ports), *cache_rules(work, ports))
+        _withhold(own, segments, ports)
         for part in (records, safe_values, lambda: written(own), *cards, storage):
             join(work, part())
     locks.repair(servers.rows)
@@ -214,7 +215,11 @@ def _repair_volumes(work: Work) -> None:
     order_volumes(work)
 
 
-def repair_neutron(work: Work, segments: Segments, revision: int) -> Ports:
+def repair_neutron(work: Work, segments: Segments, revision: int) -> None:
+    _withhold(work, segments, _repair_ports(work, segments, revision))
+
+
+def _repair_ports(work: Work, segments: Segments, revision: int) -> Ports:
     segments.lift()
     if work.northbound:
         ports = _follow_ovn(work, OvnNetworks(work, revision, work.northbound, ovn.recording(work)))
@@ -224,11 +229,15 @@ def repair_neutron(work: Work, segments: Segments, revision: int) -> Ports:
     agents.enable()
     repair_schedules(ports, agents)
     repair_tunnels(work, agents)
+    return ports
+
+
+def _withhold(work: Work, segments: Segments, ports: Ports) -> None:
+    """It changes no port."""
     segments.withhold()
     compare_routers(work, ports.addresses)
     ports.addresses.withhold()
     withhold_prefixes(work, ports.networks)
-    return ports
 
 
 def _follow_hosts(work: Work, revision: int) -> Ports:

@@ -19,7 +19,7 @@ from rollcall.common.forks import cores
 from rollcall.model.errors import RollcallError
 
 ALONE = 24  # So many items are done here first: a small job ends sooner than a process starts.
-MAX_PROCESSES = 6  # The parent, which reads the dump, cannot keep more busy.
+MAX_PROCESSES = 12  # The parent, which reads the dump, cannot keep more busy.
 _START = "import sys; sys.path[:] = sys.argv[1:]; from rollcall.backup.openstack.dump.workers import serve; serve()"
 
 A = TypeVar("A")

@@ -4,10 +4,12 @@ import re
 from collections import defaultdict
 from itertools import chain, filterfalse
 from operator import attrgetter
+from typing import NamedTuple
 
 import msgspec
 
 from rollcall.backup.openstack import schema
+from rollcall.backup.openstack.dump.databases import Databases
 from rollcall.model.ids import UUID, mac_for
 from rollcall.openstack.repair import understood
 from rollcall.openstack.repair.entries import dumped, lost, seen, withheld
@@ -31,15 +33,26 @@ class Plugged(msgspec.Struct, frozen=True):
     binding: schema.Binding
 
 
+class _Dumped(NamedTuple):
+    rows: dict[str, schema.Port]
+    withheld: set[str]  # By an earlier repair. Their rows are as before that.
+    by_mac: dict[tuple[str, str], str]  # With the network.
+    by_nic: dict[tuple[str, str], str]  # The device and the MAC.
+
+
+def dumped_ports(databases: Databases) -> _Dumped:
+    rows = {port.id: port for port in databases.one("neutron").rows(schema.Port)}
+    withheld = {port.id for port in rows.values() if port.device_id == MARK}
+    rows |= {port: msgspec.structs.replace(rows[port], device_id="") for port in withheld}
+    by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in rows.values()}
+    by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in rows.values()}
+    return _Dumped(rows, withheld, by_mac, by_nic)
+
+
 class Ports:
     def __init__(self, work: Work, networks: Networks, addresses: Addresses) -> None:
         self.work, self.networks, self.addresses, self.sql = work, networks, addresses, networks.sql
-        database = work.databases.one("neutron")
-        self.rows = {port.id: port for port in database.rows(schema.Port)}
-        self._withheld_before = {port.id for port in self.rows.values() if port.device_id == MARK}
-        self.rows |= {port: msgspec.structs.replace(self.rows[port], device_id="") for port in self._withheld_before}
-        self._by_mac = {(port.network_id, port.mac_address.lower()): port.id for port in self.rows.values()}
-        self._by_nic = {(port.device_id, port.mac_address.lower()): port.id for port in self.rows.values()}
+        self.rows, self._withheld_before, self._by_mac, self._by_nic = work.databases.take(dumped_ports)
         self._leases = {  # Of the guests' ports that a silent host may have.
             port.id: leases
             for port in self.rows.values()
@@ -64,8 +77,8 @@ class Ports:
                 self.delete(row)
             elif row.id not in reported:
                 self._unreported(row)
-        for port, fact in sorted(reported.items()):
-            if server := self.work.servers.get(fact["vm"]):
+        for port in sorted(reported):
+            if server := self.work.servers.get((fact := reported[port])["vm"]):
                 self._of_server(port, fact, server)
             elif fact["vm"] in self.work.doubts and port not in self.rows:
                 self.work.keep_stopped(f"{fact['host']}: port {port} of VM {fact['vm']} is not added", fact["host"])
@@ -353,7 +366,7 @@ class Ports:
     def _add_stand_ins(self, newer: list[Fact]) -> None:
         """DHCP serves only ports that neutron has. Any other guest would lose its address when it renews."""
         macs = {fact["port"]: fact["mac"] for fact in newer}
-        addresses = self.work.evidence.addresses
+        addresses = [each for each in self.work.evidence.addresses if each.state != "live" or each.port in macs]
         # Of two guests that claim an address, it is for the one that DHCP gives it to.
         for address in chain(filter(attrgetter("mac"), addresses), filterfalse(attrgetter("mac"), addresses)):
             # One that is on no host may be that of a machine which no agent sees.

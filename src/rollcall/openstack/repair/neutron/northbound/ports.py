@@ -72,17 +72,26 @@ class OvnPorts(Ports):
 
     def _follow_network(self, reported: dict[str, Fact]) -> None:
         plugged = {each.row.id for ports in self.plugged.values() for each in ports}
-        for port, wired in sorted(self.running.ports.items()):
-            self._follow_port(port, wired, is_plugged=port in plugged)
+        # In OVN's order, in which its objects lie in memory, most ports are passed over sooner.
+        unsettled = {port for port, wired in self.running.ports.items() if not self._is_as_dumped(port, wired)}
+        for port in sorted(self.running.ports):
+            if port in unsettled or port in self.addresses.changed or port not in self.rows:
+                self._follow_port(port, self.running.ports[port], is_plugged=port in plugged)
         self._follow_trunks()
         self._follow_unseen_vms(reported)
+
+    def _is_as_dumped(self, port: str, wired: wiring.Port) -> bool:
+        row, about = self.rows.get(port), self.running.about[port]
+        if not row or (row.device_id, row.device_owner) != (about.device, about.owner) or self._new_status(row):
+            return False
+        return not wired.unlike(self.recorded.ports.get(port))
 
     def _follow_unseen_vms(self, reported: dict[str, Fact]) -> None:
         """nova-compute binds the ports of each VM on its record to itself, also of one in ERROR that runs elsewhere."""
         hosts: dict[str, set[str]] = {}
-        for port, wired in self.running.ports.items():
-            vm = self.running.about[port].device
-            if wired.host and port not in reported and vm in self.work.doubts and vm not in self.work.servers:
+        for port in self.running.ports.keys() - reported.keys():
+            wired, vm = self.running.ports[port], self.running.about[port].device
+            if wired.host and vm in self.work.doubts and vm not in self.work.servers:
                 hosts.setdefault(vm, set()).add(wired.host)
         for cell in self.work.databases.all("nova") if hosts else ():
             nodes = {row.host: row.hypervisor_hostname for row in cell.current(schema.ComputeNode)}
@@ -124,15 +133,16 @@ class OvnPorts(Ports):
         if "addresses" in changes or port in self.addresses.changed:
             self._follow_addresses(row, {address.partition("/")[0] for address in wired.addresses})
         self._follow_settings(port, wired, changes)
-        self._follow_status(self.rows.get(port) or self.added[port])
+        if status := self._new_status(self.rows.get(port) or self.added[port]):
+            self.sql.update("ports", {"id": port}, {"status": status})
 
-    def _follow_status(self, row: schema.Port) -> None:
+    def _new_status(self, row: schema.Port) -> str:
         """neutron sets each port's status anew as it starts, but takes hours to reach the last of a large cloud."""
         about = self.running.about[row.id]
         # OVN can go on saying that a port is up when its guest has gone.
         is_up = about.is_up and self.work.evidence.is_in_use(self.work.evidence.ports.get(row.id, Fact()))
-        if not about.owner.startswith("network:") and row.status != (status := "ACTIVE" if is_up else "DOWN"):
-            self.sql.update("ports", {"id": row.id}, {"status": status})
+        status = "ACTIVE" if is_up else "DOWN"
+        return "" if about.owner.startswith("network:") or row.status == status else status
 
     def _place(self, row: schema.Port, wired: wiring.Port, changes: dict[str, Any]) -> None:
         if "mac" in changes and (row.network_id, changes["mac"]) not in self._by_mac:
@@ -194,10 +204,12 @@ class OvnPorts(Ports):
     def _follow_trunks(self) -> None:
         trunks = {row.port_id: row.id for row in self.work.databases.one("neutron").rows(records.Trunk)}
         dumped, written = self.recorded.ports, self.rows.keys() | self.added.keys()
+        subports = {port for ports in (dumped, self.running.ports) for port, wired in ports.items() if wired.trunk}
+        places = ((port, self.running.ports[port].trunk) for port in sorted(subports) if port in self.running.ports)
         changed = [
-            (port, wired.trunk)
-            for port, wired in sorted(self.running.ports.items())
-            if wired.trunk != (dumped[port].trunk if port in dumped else ()) and {port, *wired.trunk[:1]} <= written
+            (port, trunk)
+            for port, trunk in places
+            if trunk != (dumped[port].trunk if port in dumped else ()) and {port, *trunk[:1]} <= written
         ]
         self.work.script.about("Trunks as OVN has them")
         for port, _ in changed:  # First, since two may have exchanged their VLANs.
