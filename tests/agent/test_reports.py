@@ -245,6 +245,17 @@ def test_a_failed_scan_blinds_and_sight_starts_a_new_session():
     assert report.sequence == 1 and not (report.added or report.removed or report.departures)
 
 
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_only_a_scan_that_has_got_further_is_followed_by_the_next_at_once(goes_on):
+    world, agent = started(WEB)
+    agent.holding = (Look,)
+    world.store.call()
+    world.run(1)
+    assert agent.held
+    agent.core.scan_failed("still reading", world.now, goes_on=goes_on)
+    assert any(isinstance(each, Look) for each in agent.core.take_effects()) == goes_on
+
+
 def test_a_hung_scan_blinds_and_its_late_result_proves_nothing():
     world, agent = started(WEB)
     agent.holding = (Look,)
