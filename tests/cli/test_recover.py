@@ -69,7 +69,7 @@ def test_it_gives_no_word_by_itself_and_goes_on_from_wherever_it_stopped(cloud):
     shutil.rmtree(cloud.folder / "handback")  # As on another machine.
     assert due(cloud) == ("place", "asking")
     write_tables(cloud.folder / "wrong", {"hosts": cloud.hosts, "subnets": [SUBNET]})
-    cloud.cli("recover", *GIVEN, *answering("reloaded=wrong"), codes=(3,))
+    assert "step-failed" in cloud.cli("recover", *GIVEN, *answering("reloaded=wrong"), "--json", codes=(3,))
     assert "database-differs" in cloud.log("cli") and not cloud.tables("a")["legacy"]
     lines = json.loads(cloud.cli("recover", *GIVEN, *answering("reloaded=handback/export"), "--json"))
     assert {line["state"] for line in lines} == {"done"}

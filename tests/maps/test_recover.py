@@ -1,5 +1,6 @@
 """`rollcall recover` through a map, from a standby and beside a dark host."""
 
+import json
 import shutil
 
 import pytest
@@ -55,3 +56,15 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         generation = cloud.read(0, "status")["generation"]
         assert "has ended" in cloud.cli("recover", *given, *answering("lost=yes"))
         assert (now := cloud.read(0, "status"))["phase"] == "standby" and now["generation"] == generation
+
+        held = json.loads((tmp_path / "repair-from-store/holds.json").read_text())
+        (tmp_path / "repair-from-store").rename(tmp_path / "repair")
+        cloud.cli("standby", *given[:4])
+        assert question(cloud, *given) == "lost=yes", "a backup that reads like the last is still a new one"
+        given = *given[:3], new.dump(tmp_path / "repaired.sql"), *given[4:]
+        answers = ["lost=yes", "seal=no"]
+        while (asked := question(cloud, *given, *answering(*answers))) != "repair=yes":
+            answers.append(asked)
+        assert held["vms"] and held["withheld"] and len(list(tmp_path.glob("repair-generation-*/holds.json"))) == 1
+        carried = json.loads((tmp_path / "repair/holds.json").read_text())
+        assert set(carried["vms"]) >= set(held["vms"]) and carried["withheld"] == held["withheld"]

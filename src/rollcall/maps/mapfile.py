@@ -37,6 +37,7 @@ OPTIONAL_KINDS = (
     "second-volume",
     "detach",
 )
+STAMPS = "rollcall_repairs"  # The one table that a repair adds.
 VERBS = ("close", "open", "at-work", "first-round", "asked")  # Of a hand-back. The last three are queries.
 _MOST_EVIDENCE = 10
 _HEADING = re.compile(r"\s*--\s*rollcall:\s*(\S*)\s*(.*?)\s*", re.IGNORECASE | re.DOTALL)
@@ -113,6 +114,10 @@ class Map:
 
     def mentions(self, table: str) -> bool:
         return any(section.mentions(table) for section in self.sections)
+
+    def needs_rows_of(self, table: str) -> bool:
+        """Returns whether the scratch server must have a table's rows."""
+        return self.mentions(table) or table.rpartition(".")[2] == STAMPS
 
     def steps_with(self, table: str) -> str:
         """Returns the names of the repair's sections that mention a table, or that there are none."""

@@ -47,7 +47,7 @@ def restored(map: Map, dump: Path) -> Iterator[Scratch]:
     found, kin = engine_of(dump), {"mariadb", "mysql"}
     if found != map.engine_name and not {found, map.engine_name} <= kin:
         raise BadInput(f"{map.path} is for {map.engine_name}, but {dump} is a dump of {found}")
-    with map.engine.restored(dump, map.database, map.mentions) as scratch:
+    with map.engine.restored(dump, map.database, map.needs_rows_of) as scratch:
         yield scratch
 
 

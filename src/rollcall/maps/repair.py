@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from rollcall.database.session import Scratch, Session
-from rollcall.maps import sequel, staging
+from rollcall.maps import recorded, sequel, staging
 from rollcall.maps.checks import read_back, side_effects
 from rollcall.maps.checks.side_effects import RestoreAgain, Snapshot
 from rollcall.maps.cloud import Evidence, Reading, Row
@@ -74,6 +74,7 @@ def repair(
     changes.deleted = [site.dump.rows["vms"][id] for id in sorted(deleted)]
     sequel.lift(changes, earlier, evidence, dump)
     with prepared(map, site.scratch) as session:
+        on_record = recorded.read(session)
         staging.mark_taken_names(map, changes, dump, session)
         numbering = number(map, changes, site.dump, session, reached or {})
         script = site.script(changes, numbering, session)
@@ -90,6 +91,10 @@ def repair(
     own, holds = (
         read_back.locked_by_the_map(changes, ids, repaired),
         sequel.holds_after(changes, ids, earlier, evidence, dump),
+    )
+    holds = recorded.carried_on(holds, on_record, earlier, dump)
+    script.end_with(
+        "Record what is held, for a later repair", recorded.writing(holds, script.stamp.table), site.scratch
     )
     return Repair(changes, script, ids, repaired, own, holds, numbering.reached())
 

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from rollcall.common.display import one_line
@@ -10,12 +10,11 @@ from rollcall.database.applied import Stamp
 from rollcall.database.mysql.restoring import UNFINISHED
 from rollcall.database.session import Scratch, Session, Statement
 from rollcall.maps.cloud import Reading
-from rollcall.maps.mapfile import MARK, Map, Section
+from rollcall.maps.mapfile import MARK, STAMPS, Map, Section
 from rollcall.maps.numbering import Numbering
 from rollcall.maps.reading import blaming
 
 TITLE = "-- Rollcall's repair through a map, format 1"
-STAMPS = "rollcall_repairs"
 
 
 class Part(NamedTuple):
@@ -38,6 +37,11 @@ class Script:
                         session.execute(*statement)
                 if isinstance(about, Section) and about.kind == "repair":
                     after_step(about, session)
+
+    def end_with(self, about: str, statements: Iterable[str], scratch: Scratch) -> None:
+        """Adds a last part to the transaction of a script that has run, and runs that too."""
+        self.parts.insert(-1, part := _part(about, statements))
+        replace(self, parts=[part]).run(scratch)
 
     def text(self) -> Iterator[str]:
         yield f"{TITLE}. It has been verified: apply it unchanged.\n{self.client_opening}"
@@ -64,7 +68,10 @@ def write_script(
         _part("Stop unless this is the database in the dump", _guard(map, dump, session)),
         *(Part(f"Stage {table}", statements) for table, statements in staged.items()),
         _part("Skip the ids that the lost database may have given out", leaps),
-        _part("A table for the stamp", [f"CREATE TABLE IF NOT EXISTS {stamps} (stamp varchar(100) PRIMARY KEY)"]),
+        _part(
+            "A table for the stamp",
+            [f"CREATE TABLE IF NOT EXISTS {stamps} (stamp varchar(100) PRIMARY KEY, holds text)"],
+        ),
         *begin * (not is_early),
         *_steps(map, session),
     ]
@@ -72,7 +79,7 @@ def write_script(
     for part in parts:
         digest.update("".join(str(statement) for statement in part.statements).encode())
     stamp = Stamp(database, f"rollcall-repair-{digest.hexdigest()}", map.engine_name, stamps, "stamp")
-    stamping = f"INSERT INTO {stamps} VALUES ('{stamp.name}')"
+    stamping = f"INSERT INTO {stamps} (stamp) VALUES ('{stamp.name}')"
     parts += [_part("Hide rows as before", session.hiding)] * bool(session.hiding)
     parts += [_part("By this the hand-back knows of the repair", [stamping]), _part("The end", ["COMMIT"])]
     return Script(map, parts, stamp, session.client_opening)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol
 
-from rollcall.backup.verdict import Verdict
+from rollcall.backup.verdict import Verdict, read_verdict
 from rollcall.cli import compare, differences, handback, handback_records
 from rollcall.cli.common import say
 from rollcall.cli.export import how_to_apply
@@ -15,8 +15,9 @@ from rollcall.cli.recover import kept
 from rollcall.cli.recover.board import Board
 from rollcall.cli.recover.operator import Answers, Commands, Run, Word
 from rollcall.client import Client
+from rollcall.client.rebuild import operator_key
 from rollcall.database.applied import require_applied
-from rollcall.model.errors import BadInput, Refused
+from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.requests import DatabaseKind
 
 _LOADING = "The dump is loaded into your database server, under other names."
@@ -143,6 +144,7 @@ class _Repaired:
 
     def resume(self) -> None:
         """Turns to the store's copy of the verdict, if the database shows that repair and not this machine's."""
+        self._put_an_earlier_repair_aside()
         own = self.repair
         if self.client.handback().stage in ("open", "releasing") or self.is_in_place():
             return
@@ -150,6 +152,20 @@ class _Repaired:
         if not (kept.fetch(self.client, self.repair) and self.is_in_place()):
             shutil.rmtree(self.repair, ignore_errors=True)
             self.repair = own
+
+    def _put_an_earlier_repair_aside(self) -> None:
+        """A second repair needs its lists, so another incident's folder is never written over."""
+        try:
+            earlier = read_verdict(self.repair, operator_key(self.client.config).public_key()).generation
+        except RollcallError:
+            return
+        if earlier != self.client.status(allow_stale=False).generation:
+            aside = self.repair.absolute().with_name(f"{self.repair.absolute().name}-generation-{earlier}")
+            try:
+                self.repair.rename(aside)
+            except OSError as error:
+                raise BadInput(f"cannot move the earlier repair to {aside}: {error}", code="write-failed") from error
+            say(f"Moved the repair of an earlier generation to {aside}.", stderr=True)
 
     def _verdict(self) -> Verdict:
         return handback.verdict_of(self.client, self.repair)

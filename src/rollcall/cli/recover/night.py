@@ -127,18 +127,15 @@ class Night:
             self._answered.add("renew")
             return self.commands.run("epoch", "renew")
         options = option("--roster", self.roster)
-        if self.backups and self._lacks_the_backup(status):
-            options += [*option("--backup", *self.backups), *option("--map", self.map)]
+        reading = [*option("--backup", *self.backups), *option("--map", self.map)]
+        if status.phase != "standby":
+            options += reading
+        elif self.backups and written_at(self.backups, takes_any_dump=bool(self.map)) > status.backup_taken_at:
+            self.commands.run("standby", *reading)  # Which checks it against last night's.
         self.commands.run("rebuild", *options)
         first_readings.wait(self.client, self.board.doing)
         self._answered.add("fence")
         return None
-
-    def _lacks_the_backup(self, status: Status) -> bool:
-        """Returns whether it must be read. A standby has last night's, and reading a large one takes a minute."""
-        if status.phase != "standby":
-            return True
-        return written_at(self.backups, takes_any_dump=bool(self.map)) > status.backup_taken_at
 
     def _unlisted(self) -> str:
         return "".join(f"{item.title}." for item in self._items("no-roster"))

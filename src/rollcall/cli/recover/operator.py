@@ -12,10 +12,11 @@ from typing import IO, Literal, get_args
 
 import typer
 
-from rollcall.cli.common import Exit, say
+from rollcall.cli.common import Exit, print_json, say
 from rollcall.common.display import plain
 from rollcall.model.commands import for_shell
 from rollcall.model.errors import BadInput, Refused
+from rollcall.model.views import Problem
 
 Question = Literal["lost", "hold", "hosts", "seal", "queue", "reloaded", "accept", "repair", "again"]
 Word = str | Path
@@ -138,12 +139,15 @@ class Commands:
         output.seek(0)
         shutil.copyfileobj(output, sys.stderr)
 
-    @staticmethod
-    def _check(words: Sequence[Word], code: int, tolerated: Exit) -> None:
+    def _check(self, words: Sequence[Word], code: int, tolerated: Exit) -> None:
         if code not in (Exit.OK, tolerated):
             say("The recovery waits at this step. Once that is mended, run `rollcall recover` again.", stderr=True)
             ended = typer.Exit(code if code > 0 else Exit.FAILED)
-            ended.add_note(f"`{for_shell('rollcall', str(words[0]))}` has failed, and its terminal says why.")
+            ended.add_note(
+                message := f"`{for_shell('rollcall', str(words[0]))}` has failed, and its terminal says why."
+            )
+            if self._output:
+                print_json(Problem(code="step-failed", message=message, next_step="Mend that, and run this again."))
             raise ended
 
     @contextmanager

@@ -6,9 +6,9 @@ from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
 from rollcall.database.session import Cells, Scratch, Session, Table
-from rollcall.maps.mapfile import MARK, Map, Section
+from rollcall.maps.mapfile import MARK, STAMPS, Map, Section
 from rollcall.maps.reading import shown
-from rollcall.maps.script import STAMPS, Script
+from rollcall.maps.script import Script
 
 RestoreAgain = Callable[[], AbstractContextManager[Scratch]] | None  # None if no dump has the same state.
 

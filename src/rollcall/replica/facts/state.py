@@ -66,6 +66,11 @@ class State(Struct):
         return self.stands_by and self.backup.index < self.evidence.given_up
 
     @property
+    def awaits_a_backup(self) -> bool:
+        """Returns whether none has come since an incident's end, not even one that reads like that incident's."""
+        return self.is_handed_back and not self.standby.arrivals
+
+    @property
     def in_incident(self) -> bool:
         return self.epoch.signed is not None and not self.handback.is_late
 

@@ -38,7 +38,7 @@ def is_quick(world: World) -> bool:
 def recovery(world: World, with_repair: bool = False) -> Recovery:
     """Returns each step with its state, what the one that is due waits for, and the time left."""
     state, is_open = world.state, world.state.epoch.signed is not None
-    has_ended = state.is_handed_back and not is_open
+    has_ended = state.awaits_a_backup and not is_open
     generation = state.epoch.last_generation if has_ended else state.epoch.generation
     noted = state.operator.noted if state.operator.noted and state.operator.noted.generation == generation else None
     due = None if has_ended else _due(world, noted) if is_open else ("fence", "to-come", "No rebuild has been ordered.")

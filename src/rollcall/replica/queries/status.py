@@ -298,7 +298,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         hosts_whole=world.cover.hosts_whole(),
         backup_foreign=misfit,
         waits=_waits(world),
-        handback=handback.stage(world) if state.handback.closed else "done" * state.is_handed_back,
+        handback=handback.stage(world) if state.handback.closed else "done" * state.awaits_a_backup,
         awaiting_renewal=_awaiting_renewal(world),
         rereading=_rereading(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
