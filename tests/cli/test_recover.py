@@ -6,6 +6,7 @@ import pty
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -140,3 +141,8 @@ def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progre
     monkeypatch.setattr(first_readings, "time", clock)
     first_readings.wait(SimpleNamespace(hosts=hosts), print)
     assert len(asked) == looks
+
+
+def test_all_that_must_be_read_on_the_night_is_short():
+    pages = (Path(__file__).parents[2] / "docs" / name for name in ("recover.md", "runbook.md"))
+    assert sum(len(page.read_text().split()) for page in pages) <= 3000
