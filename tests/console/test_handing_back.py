@@ -5,6 +5,7 @@ from playwright.sync_api import expect
 
 from rollcall.model import requests
 from rollcall.replica.queries import queue, status
+from tests.api import scripted
 from tests.handback.incident import Incident
 from tests.ledger.desk import vm
 from tests.report.test_report import serving
@@ -60,6 +61,12 @@ def test_the_end_is_plain(page, shows):
     desk.finish()
     shows(desk, "Handed back", "The recovery has ended.", "far: it was never fenced.", "rollcall standby --backup")
     expect(page.locator(".steps .done")).to_have_count(8)
+
+
+def test_it_stays_in_sight_once_the_new_backup_has_come(page, replicas):
+    replicas.script(status=scripted.status(phase="standby", generation=0, handed_back_at=60, backup_taken_at=61))
+    page.goto("")
+    expect(page.locator(".recovery")).to_contain_text("The recovery ended at 1970-01-01 00:01:00Z.")
 
 
 def test_a_healthy_standby_raises_no_alarm(page, shows):

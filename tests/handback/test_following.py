@@ -30,6 +30,7 @@ def test_a_recovery_by_hand_is_followed_too():
     assert due(desk) == ("release", "working")
     desk.finish()
     assert (found := recovery(desk.world)).stage == "ended" and not found.due and not found.left_s
+    assert 0 < desk.now - desk.state.operator.handed_back_at < 10
     note(desk, "fence")
     assert recovery(desk.world) == found, "a standby takes no note"
 

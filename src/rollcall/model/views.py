@@ -209,6 +209,7 @@ class Status(View, kw_only=True):
     handback: str = ""  # The stage of one that is under way. From its end until the next backup, `done`.
     notices: list[str] = []  # What needs the operator, each with the next step.
     rereading: list[str] = []  # Hosts that answer, and still have readings from before an operator's last roll call.
+    handed_back_at: float = 0.0  # When the last incident ended, in Unix time.
 
 
 Outcome = Literal["created", "refused", "lapsed", "uncertain", "reserved", "cancelled"]

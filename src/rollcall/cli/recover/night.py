@@ -223,9 +223,7 @@ class Night:
         if stop := (progress := self.client.handback()).stop:
             return f"The hand-back has stopped: {stop.why}."
         if progress.stage == "releasing":
-            return (
-                f"Hosts that have passed: {progress.released:,}. To come: {len(progress.batch) + progress.waiting:,}."
-            )
+            return "It is under way."
         return "Some hosts stay held." if progress.stage == "released" else "No daemon has been released."
 
     def _release(self) -> None:

@@ -32,6 +32,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             state.handback.control_plane = back.control_plane if left else ""
             if not back.is_late:
                 state.deeds.end_incident()
+                state.operator.handed_back_at = state.at
             _give_up_the_generation(facts)
         case effects.JobsEnded():
             eras.end_jobs(facts, "the cloud was handed back while the request was under way")

@@ -98,7 +98,7 @@ def _releasing(world: World, note: NoteRecovery | None) -> _Due:
         return "release", "stopped", f"The hand-back has stopped: {release.stop.why}."
     if release.is_over:
         return "release", "asking", "Every host that can be released has been, and the store was told to stay."
-    counts = f"Hosts that have passed: {passed:,}. To come: {len(release.watched_hosts) + len(release.waiting):,}."
+    counts = f"Released: {passed:,}. Being watched: {len(release.watched_hosts):,}. To come: {len(release.waiting):,}."
     if not release.control_plane:
         return "release", "working", counts
     if note and note.has_left and world.state.operator.noted and world.state.operator.noted.index > release.began:

@@ -301,6 +301,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         handback=handback.stage(world) if state.handback.closed else "done" * state.awaits_a_backup,
         awaiting_renewal=_awaiting_renewal(world),
         rereading=_rereading(world),
+        handed_back_at=state.operator.handed_back_at,
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
         + handback.notices(world)

@@ -20,7 +20,10 @@ function named(hosts) {
   return [links, hosts.length > NAMED_HOSTS && `, … (${counted(hosts.length, "host")})`];
 }
 
-const reasons = (stop) => [el("strong", {}, prose(stop.why)), stop.evidence.map((line) => el("p", {}, prose(line)))];
+const reasons = ({ why, evidence }) => [
+  el("strong", {}, prose(`Stopped: ${why}.`)),
+  evidence.map((line) => el("p", {}, prose(line))),
+];
 
 function batches({ batch, lanes, watch_left_s, terms, stop }) {
   if (stop) return el("p", {}, "Held again: ", named(batch), ".");

@@ -29,7 +29,7 @@ const MEANINGS = {
 const CALM = ["covered", "reported", "connected", "retired", "watched", "released"];
 const PHASES = {
   empty: "No rebuild has been ordered.",
-  standby: "Standing by: nobody is fenced, and nothing opens until a rebuild.",
+  standby: "Nobody is fenced, and nothing opens until a rebuild.",
   observing: "Only looking: nobody is fenced, and nothing can open.",
   rebuilding: "Collecting reports and calling the roll.",
   "handing-back": "Provisioning is closed: the cloud is being handed back.",

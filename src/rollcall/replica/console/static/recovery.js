@@ -3,6 +3,7 @@
 import { badge, clock, command, el, note, prose, section } from "./dom.js";
 import { live, read, when } from "./store.js";
 
+const TOLD_FOR_S = 12 * 3600; // Until a backup comes that is so much later.
 const MARKS = { done: "✓", working: "▶", asking: "?", stopped: "✕", "to-come": "" };
 const WORDS = { working: "under way", asking: "waits for a person", stopped: "stopped" };
 
@@ -25,7 +26,7 @@ function step({ title, state, waits_for, left_s }) {
 function timeLeft({ steps, left_s }) {
   const due = steps.filter((each) => each.state !== "done");
   const unknown = due.some((each) => each.left_s === null) ? ", and the steps that have no figure" : "";
-  const time = left_s > 0 && ` Time left: ${about(left_s)}${unknown}.`;
+  const time = left_s > 0 && ` Time left: ${about(left_s)}${due[0].state === "stopped" ? " once it goes on" : ""}${unknown}.`;
   return el("p", {}, el("strong", {}, `Step ${steps.length - due.length + 1} of ${steps.length}.`), time);
 }
 
@@ -51,6 +52,10 @@ function ended({ steps }) {
 const card = (found) => el("div.card.recovery", {}, found.stage === "ended" ? ended(found) : underWay(found));
 
 export function recovery() {
-  if (!live.status.generation && live.status.handback !== "done") return null;
-  return section("Recovery", when(read("recovery"), card));
+  const { generation, handback, handed_back_at, backup_taken_at } = live.status;
+  if (generation || handback === "done") return section("Recovery", when(read("recovery"), card));
+  // With tables the new backup follows within seconds, and the end must not pass unseen.
+  if (!handed_back_at || backup_taken_at > handed_back_at + TOLD_FOR_S) return null;
+  const end = el("strong", {}, `The recovery ended at ${clock(handed_back_at)}.`);
+  return section("Recovery", el("div.card.recovery", {}, el("p", {}, end, " The standby has had a backup since.")));
 }
