@@ -17,7 +17,8 @@ In the same run, [a VM left its default group](forgotten-member-stays-out.md).
 | Pass revoked rules to the inference as already explained | Rejected. A host joins neighbouring ports into one flow, so a revoked half would come back with the other |
 | **Note the groups in a table of our own, and take from the flows what has gone from those** | Built. All that follows sees the flows that a connected host would have, so the inference is unchanged |
 
-The table has each unseen port's groups, their rules, and every group's members, at one row each. A stand-in's groups count for its port.
+The table has each group's rules, members and ports, and each unseen port's groups, at one row each. A stand-in's groups count for its port.
+A host that answers but stays held misses the same edits, so the table is written with no dark host too. [The guard on held hosts](deletion-on-a-held-host.md) tells the second repair which those are.
 `verify` must not work the difference out again, since it would take the repair's own changes for revocations. So the second repair notes the narrowed flows, with a digest of the true ones. A third that comes before the host's release uses them too.
 
 **Wrong guesses.** We first noted only the members of groups that unseen ports' rules named. A rule that only the lost database had then kept a member that had left.

@@ -39,7 +39,7 @@ def test_a_stopped_vm_with_no_domain_is_left_as_it_is(site):
     assert done.repaired == site.dump and not done.locks("vms")
 
 
-def test_one_that_was_locked_for_a_dark_host_is_never_called_gone(site):
+def test_one_that_is_behind_for_a_dark_host_is_never_called_gone(site):
     """Its lock hides that it was stopped, so the next store finds it absent."""
     first = repair(site, evidence_with(site, SUSPENDED, "unknown", "unknown", "unconfirmed"))
     later = Site.of(site.map, None, site.scratch)

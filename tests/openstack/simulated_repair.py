@@ -221,8 +221,8 @@ def repair(database, evidence, machines, **settings):
     for name, fact in evidence.ports.items():
         if fact.reported:
             vm, project = evidence.vms[fact["vm"]], machines.ports[name].project
-            was_locked = fact["vm"] in database.locked
-            work.servers[fact["vm"]] = Server(vm, fact["host"], database, project, "", "nova", False, False, was_locked)
+            is_behind = fact["vm"] in database.locked
+            work.servers[fact["vm"]] = Server(vm, fact["host"], database, project, "", "nova", False, False, is_behind)
         else:
             work.doubt(fact["vm"], Doubt.UNKNOWN, "no host reports it")
     highest = max(map(int, database.column(schema.Standard, "revision_number")))

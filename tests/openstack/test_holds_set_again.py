@@ -125,3 +125,11 @@ def test_nor_does_it_thaw_a_detached_volumes_snapshot(complete, repair, changed_
 def test_the_marks_are_dated_after_every_change_to_a_volume(complete, repair):
     script, _ = repair(complete)
     assert script.rindex(VOLUMES) < script.index("`volume_admin_metadata` SET updated_at")
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_a_host_that_a_hand_back_has_left_held_may_be_behind_the_dump(complete, repair, is_held):
+    table = "CREATE TABLE `rollcall_held_services` (\n  `id` int NOT NULL\n);\n"
+    table += f"INSERT INTO `rollcall_held_services` VALUES {','.join(f'({n})' for n in range(99 if is_held else 1))};\n"
+    script, _ = repair(complete, dump_text().replace("USE `nova`;\n", f"USE `nova`;\n{table}", 1))
+    assert ('"behind":["hv1","hv2"]' if is_held else '"behind":[]') in script

@@ -56,7 +56,12 @@ def test_the_policy_names_each_column_once_and_none_that_no_release_has():
 
 def test_every_column_that_is_read_has_a_treatment():
     named = {(table, column) for _, table, column in TREATED}
-    kinds = set(schema.TABLES) - {schema.OldVersion, schema.WithheldSegment, schema.Admission}  # Refused, and our own.
+    kinds = set(schema.TABLES) - {
+        schema.OldVersion,
+        schema.WithheldSegment,
+        schema.HeldService,
+        schema.Admission,
+    }  # Refused, and our own.
     read = {(kind.table, field.encode_name) for kind in kinds for field in msgspec.structs.fields(kind)}
     assert not {each for each in read - named if each[1] not in policy.BOOKKEEPING}
 

@@ -6,6 +6,7 @@
 import copy
 import os
 from dataclasses import replace
+from itertools import product
 from random import Random
 
 import pytest
@@ -97,12 +98,14 @@ def test_a_repair_opens_nothing_and_cuts_nothing(seed, tmp_path):
     incident.check_what_starts_later(now)
 
 
-def repair_twice(incident, calls):
+def repair_twice(incident, calls, *, is_only_held=False):
     """The other hosts follow the first repair, and tenants go on working. Then the dark host is back.
 
     Returns the isolated ports, and what neutron has after the first repair, after those calls, and after the second.
     """
+    incident.dark = "" if is_only_held else incident.dark
     first, lost, tenants = incident.repair(), incident.lost, incident.tenants
+    incident.dark = HOSTS[0] if is_only_held else incident.dark
     isolated = {name: port for name, port in lost.ports.items() if port.host == incident.dark}
     tenants.cloud, tenants.lags = copy.deepcopy(first), False
     tenants.frozen = {
@@ -156,10 +159,11 @@ def with_revocations(lost, first, used):
     return left
 
 
-@pytest.mark.parametrize("seed", SEEDS[::3])
-def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, tmp_path):
+@pytest.mark.parametrize(("seed", "is_only_held"), [*product(SEEDS[::3], [False]), *product(SEEDS[1::6], [True])])
+def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, is_only_held, tmp_path):
     """Unless a rule that only the lost database had passes it too."""
-    isolated, first, used, now = repair_twice(incident := Incident(seed, tmp_path, calls=12), calls=3 + seed % 4)
+    incident = Incident(seed, tmp_path, calls=12)
+    isolated, first, used, now = repair_twice(incident, calls=3 + seed % 4, is_only_held=is_only_held)
     left = with_revocations(incident.lost, first, used)
     for name in (name for name, port in isolated.items() if port.is_running and name in first.ports):
         assert passed_by(now, name).isdisjoint(passed_by(first, name) - passed_by(used, name) - passed_by(left, name))

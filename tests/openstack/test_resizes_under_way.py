@@ -25,11 +25,11 @@ def test_a_vm_whose_disk_may_be_set_aside_stays_locked_unless_it_runs(complete, 
     assert (vm in locked(report)) == (is_in_doubt or power == "unseen")
 
 
-@pytest.mark.parametrize("was_locked", [False, True])
-def test_a_resize_that_awaited_its_owner_stands_and_is_named(complete, repair, was_locked):
+@pytest.mark.parametrize("is_behind", [False, True])
+def test_a_resize_that_awaited_its_owner_stands_and_is_named(complete, repair, is_behind):
     vm = complete.vm("steady")
-    state = {"vm_state": "error", "locked": 1, "locked_by": "admin"} if was_locked else {"vm_state": "resized"}
-    notes = {MARK: "resized ", "locked_reason": REASON} if was_locked else {}
+    state = {"vm_state": "error", "locked": 1, "locked_by": "admin"} if is_behind else {"vm_state": "resized"}
+    notes = {MARK: "resized ", "locked_reason": REASON} if is_behind else {}
     script, report = repair(complete, with_notes(with_columns(dump_text(), "instances", vm, **state), vm, notes))
     assert statements(script, vm, "`migration_context` = NULL") and vm not in locked(report)
     assert f"{vm}_resize" in "".join(section(report, "Not recovered"))

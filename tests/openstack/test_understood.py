@@ -11,7 +11,9 @@ BINDING = "INTO `neutron`.`ml2_port_bindings`"
 
 
 def statements(script, *words):
-    return [line for line in script.splitlines() if line[:2] != "--" and all(word in line for word in words)]
+    """Of OpenStack's tables. The repair's own notes on groups name every port."""
+    lines = (line for line in script.splitlines() if line[:2] != "--" and "`.`rollcall_admissions`" not in line)
+    return [line for line in lines if all(word in line for word in words)]
 
 
 def port_of(export, name):

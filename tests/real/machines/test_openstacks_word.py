@@ -303,6 +303,7 @@ def test_a_firewall_may_change_where_verify_found_it_lagging(server):
 def test_a_repairs_notes_on_flows_go_with_their_host(server, plane):
     table = "neutron.rollcall_admissions"
     run(server, f"CREATE TABLE {table} AS SELECT 'flows' kind, 'hv1' host UNION SELECT 'flows', 'hv2'")
+    plane.close({"hv1": [], "hv2": []})
     plane.open({"hv1": []})
     assert server.select(["host"], table) == [("hv2",)]
     plane.open({"hv2": []})

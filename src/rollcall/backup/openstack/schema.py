@@ -61,6 +61,7 @@ class Service(SoftDeleted, frozen=True):
     forced_down: str = ""
     cluster_name: str = ""
     version: str = ""
+    id: str = ""
 
 
 # A nova cell.
@@ -325,8 +326,16 @@ class WithheldSegment(Record, frozen=True):
     vxlan_vni: str
 
 
+class HeldService(Record, frozen=True):
+    table = "rollcall_held_services"  # Only a hand-back makes it.
+    id: str
+
+
+OF_AN_UNSEEN_PORT = "groups"  # A kind of `Admission`.
+
+
 class Admission(Record, frozen=True):
-    table = "rollcall_admissions"  # Likewise.
+    table = "rollcall_admissions"  # Only an earlier repair makes it.
     kind: str
     subject: str
     value: str

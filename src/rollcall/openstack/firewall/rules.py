@@ -91,7 +91,7 @@ class View(NamedTuple):
     project: str
     is_hybrid: bool  # The firewall is iptables.
     own: frozenset[str]  # The port's addresses, if that firewall has no ipsets. It then leaves them out of a group.
-    is_behind: bool  # The host may have been kept from the message bus since an earlier repair.
+    is_behind: bool  # The host may have been held, or kept from the message bus, since an earlier repair.
     provisional: frozenset[Rule]  # The project's rules that a repair made for addresses in a list.
 
     @property

@@ -7,11 +7,12 @@ table only while one of its hosts is held. See journal/bugs/deletion-on-a-held-h
 
 from collections.abc import Collection
 
+from rollcall.backup.openstack.schema import HeldService
 from rollcall.database.mysql import sql
 from rollcall.openstack.live.databases import COMPUTE, LiveDatabases, among
 from rollcall.openstack.live.scheduling import HAS_MARK
 
-_TABLE, _TRIGGER = "rollcall_held_services", "rollcall_guard"
+_TABLE, _TRIGGER = HeldService.table, "rollcall_guard"
 _COMPUTES = f"deleted = 0 AND `binary` = '{COMPUTE}'"
 # To force a host down is to say that it has been fenced.
 _IS_ITS_HOST = f"host = OLD.host AND NOT forced_down <=> 1 AND id IN (SELECT id FROM {_TABLE})"

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterator
 from typing import Literal
 
-from rollcall.backup.openstack.schema import Admission
+from rollcall.backup.openstack.schema import OF_AN_UNSEEN_PORT, Admission, HeldService
 from rollcall.backup.verdict import Firewalls
 from rollcall.client import Client
 from rollcall.client.control_plane import Forecast, Hosts
@@ -65,11 +65,13 @@ class OpenStack:
         scheduling.enable(self._databases, None)
 
     def _forget_revocations(self, hosts: Collection[str]) -> None:
-        """Removes what a repair has noted of these hosts' old flows, and its table once that is empty."""
+        """Removes what a repair has noted of these hosts' old flows, and all its notes once no host can lag."""
         server, table = self._databases.server, Admission.table
         for name in self._databases.having("table", table):
-            where = f"{sql.name(name)}.{table}"
-            is_needed = server.select(["kind"], f"{where} WHERE NOT {among('host', hosts)} LIMIT 1")
+            where, has_unseen = f"{sql.name(name)}.{table}", f"kind = {sql.literal(OF_AN_UNSEEN_PORT)} LIMIT 1"
+            is_needed = self._databases.having("table", HeldService.table) or server.select(
+                ["kind"], f"{where} WHERE {has_unseen}"
+            )
             change = f"DELETE FROM {where} WHERE {among('host', hosts)};" if is_needed else f"DROP TABLE {where};"
             server.execute([*sql.SESSION, change], "removing the repair's notes on hosts that have passed")
 

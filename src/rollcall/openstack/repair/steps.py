@@ -152,7 +152,7 @@ def _compose(work: Work, isolated: Collection[str], lock_all: bool) -> tuple[dic
     position = f"generation {evidence.manifest.get('generation')}, log index {evidence.manifest.get('index')}"
     title = sql.one_line(f"{TITLE} {release}, from {position}")
     usage = f"Apply the {VERIFIED} that `rollcall verify` makes of this. Never use --force: an error must stop it."
-    behind = {server.host for server in work.servers.values() if server.was_locked}
+    behind = {server.host for server in work.servers.values() if server.is_behind}
     premises = Premises(sorted(isolated), sorted(behind), msgspec.convert(evidence.manifest.get("index", 0), int))
     heading = [f"-- {title}", f"-- {usage}", PREMISES + msgspec.json.encode(premises).decode()]
     files: dict[str, Iterable[str]] = {REPORT: report_lines(work, title), ENTRIES: report_json(work, title)}

@@ -79,7 +79,7 @@ class Server:
     zone: str
     is_new: bool  # The dump has no current row for it.
     is_half_built: bool = False  # The dump has it from before its first launch.
-    was_locked: bool = False  # By an earlier repair. Its host may have been isolated since, and be behind the dump.
+    is_behind: bool = False  # Its host may have been isolated or held since an earlier repair, and lag the dump.
 
 
 @dataclass(frozen=True, slots=True)

@@ -44,7 +44,7 @@ def unlike_the_hosts(work: Work, scratch: Scratch, behind: Sequence[str]) -> Ite
     Servers(work, Hypervisors(work), Locks(work, lock_all=False)).repair()
     # No service has run on this repair's result, so its locks and its leap say nothing of what a host has missed.
     hosts_behind, work.leaps, work.is_verifying = set(behind), 2, True
-    work.servers = {vm: replace(each, was_locked=each.host in hosts_behind) for vm, each in work.servers.items()}
+    work.servers = {vm: replace(each, is_behind=each.host in hosts_behind) for vm, each in work.servers.items()}
     work.script = sql.Script()
     segments = Segments(work)
     segments.prepare()

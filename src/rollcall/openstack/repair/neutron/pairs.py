@@ -74,7 +74,7 @@ class Pairs:
     def _firewalls(self) -> dict[str, set[str]]:
         """By project, the rules of running ports on hosts that cannot be behind."""
         work, found = self.work, defaultdict(set)
-        behind = {server.host for server in work.servers.values() if server.was_locked}
+        behind = {server.host for server in work.servers.values() if server.is_behind}
         for fact in work.evidence.ports.values():
             server = work.servers.get(fact["vm"])
             if server and fact.live and work.evidence.is_in_use(fact) and server.host not in behind:

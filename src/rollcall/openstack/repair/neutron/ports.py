@@ -240,7 +240,7 @@ class Ports:
             self.sql.update("ports", {"id": row.id}, {"admin_state_up": 1})
         elif is_cut_off and not is_disabled:
             # One with no network was never wired: nova plugs every port in cut off.
-            if fact.live and fact["network_type"] and not server.was_locked:
+            if fact.live and fact["network_type"] and not server.is_behind:
                 self.sql.update("ports", {"id": row.id}, {"admin_state_up": 0, "status": "DOWN"})
                 outcome = "so it is disabled. If nobody meant that, run `openstack port set --enable`"
             else:

@@ -45,7 +45,7 @@ class Security:
         self._given: dict[str, frozenset[str]] = {}  # By port, groups that replace the dump's.
         self._newer: set[str] = set()
         self._guessed: dict[str, str] = {}  # Those of them whose groups nothing shows, each with its project.
-        self._behind = {server.host for server in work.servers.values() if server.was_locked}
+        self._behind = {server.host for server in work.servers.values() if server.is_behind}
 
     def secure(self, port: str, fact: Fact, server: Server) -> bool:
         """Note a port that the dump lacks, and return whether its groups or its rules are known."""

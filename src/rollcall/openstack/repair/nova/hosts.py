@@ -50,6 +50,13 @@ class Hypervisors:
         self._foreign = self._known.keys() - with_domains  # An agent there has another role, and sees no instance.
         work.evidence.left_out = sorted(filterfalse(self.is_in_sight, with_domains))
         self.retired = sorted(host for host in with_domains if self.state(host) == "absent")
+        self.still_held = {  # No hand-back has passed these since the last repair.
+            service.host
+            for cell in cells
+            if (held := set(cell.column(schema.HeldService, "id")))
+            for service in cell.current(schema.Service)
+            if service.id in held
+        }
 
     def of(self, agent: str) -> Hypervisor:
         fact = self.work.evidence.hosts.get(agent, Fact())

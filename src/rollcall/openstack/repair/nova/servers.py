@@ -164,9 +164,8 @@ class Servers:
         zone = self.zones.get(hypervisor.host) or (row.availability_zone if row else "") or "nova"
         is_new, is_half_built = row is None or is_deleted(row), row is not None and not row.launched_at
         fact = self._with_its_image(fact, row)
-        server = Server(
-            fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built, self.locks.has_locked(uuid)
-        )
+        is_behind = self.locks.has_locked(uuid) or hypervisor.host in self.hypervisors.still_held
+        server = Server(fact, hypervisor.host, cell, project, user, zone, is_new, is_half_built, is_behind)
         self.work.servers[uuid] = server
         if row and is_new:
             self.work.restored.add(uuid)

@@ -1,8 +1,8 @@
-"""Carries what tenants revoke between two repairs to the ports of a host that was isolated meanwhile.
+"""Carries what tenants revoke between two repairs to the ports of a host that was isolated or held meanwhile.
 
 Its flows cannot tell a revoked rule from one that the first dump lacked. So a repair notes, in a table of its own, how
-it leaves the groups while ports are unseen. The next one takes from their flows whatever has gone from those since, and
-notes the result for `verify`. The hand-back removes that as it releases the host.
+it leaves the groups. The next one takes from such a host's flows whatever has gone from those since, and notes the
+result for `verify`. The hand-back removes the table with the last host.
 See journal/bugs/revocation-misses-an-isolated-port.md.
 """
 
@@ -14,7 +14,8 @@ from itertools import product
 
 import msgspec
 
-from rollcall.backup.openstack.schema import Admission
+from rollcall.backup.openstack.schema import OF_AN_UNSEEN_PORT, Admission
+from rollcall.openstack.firewall.model import Model, Recent
 from rollcall.openstack.firewall.revoking import Change, revoke
 from rollcall.openstack.firewall.rules import VIA, Rule, View
 from rollcall.openstack.firewall.tables import Tables, read_places
@@ -25,20 +26,21 @@ from rollcall.openstack.repair.neutron.pairs import usable
 from rollcall.openstack.repair.policy import Driver
 from rollcall.openstack.repair.work import Topic, Work, is_derived, stand_in_id
 
-# The kinds of rows: a port's groups, a group's rules and members, and a port's flows without what has been revoked.
-_GROUPS, _RULES, _MEMBERS, _FLOWS = "groups", "rules", "members", "flows"
+# The kinds of rows: an unseen port's groups, and a port's flows without what has been revoked.
+_GROUPS, _FLOWS = OF_AN_UNSEEN_PORT, "flows"
+_RULES, _MEMBERS, _PORTS = "rules", "members", "ports"  # Likewise, of a group. The members are addresses.
 _COLUMNS = "id INT AUTO_INCREMENT PRIMARY KEY, kind TEXT, subject TEXT, value MEDIUMTEXT, host TEXT"
 
 
 def prepare(work: Work) -> None:
     """Make the table if it is needed. This comes before the transaction, which it would end."""
     if _is_noted(work):
-        work.script.about("Room to note whom the groups of unseen ports admit")
+        work.script.about("Room to note whom each security group admits")
         work.script.add(f"CREATE TABLE IF NOT EXISTS {_table(work)} ({_COLUMNS})")
 
 
 def _is_noted(work: Work) -> bool:
-    return work.evidence.has_blind_spot and Driver.OVS in work.drivers
+    return Driver.OVS in work.drivers
 
 
 def _table(work: Work) -> str:
@@ -52,9 +54,9 @@ class Revocations:
         self._flows = {row.subject: row.value.split("|") for row in self._rows if row.kind == _FLOWS}
         # `verify` must not take the repair's own changes for tenants'.
         noted = [] if work.is_verifying else self._rows
-        self._groups, self._rules, self._members = (
+        self._groups, self._rules, self._members, self._ports = (
             {row.subject: set(row.value.split()) for row in noted if row.kind == kind}
-            for kind in (_GROUPS, _RULES, _MEMBERS)
+            for kind in (_GROUPS, _RULES, _MEMBERS, _PORTS)
         )
         self.narrowed: dict[str, Admission] = {}  # By port.
 
@@ -63,8 +65,20 @@ class Revocations:
         return Tables(self._neutron, read_places(self._neutron, {}))
 
     @cached_property
+    def _model(self) -> Model:
+        return Model(self._now, {}, Recent(set(), set(), set()))
+
+    @cached_property
     def _departed(self) -> dict[str, set[str]]:
         return {group: left for group, own in self._members.items() if (left := own - _members(self._now, group))}
+
+    @cached_property
+    def _of_seen_ports(self) -> dict[str, set[str]]:
+        found = defaultdict(set)
+        for group, ports in self._ports.items():
+            for port in ports:
+                found[port].add(group)
+        return found
 
     @cached_property
     def _of_projects(self) -> dict[str, list[str]]:
@@ -81,15 +95,17 @@ class Revocations:
         if not self._rows:
             return view
         digest, now = hashlib.sha256(view.firewall.encode()).hexdigest(), view
-        known = port if port in self._groups else stand_in_id(fact["network"], fact["mac"])
+        stand_in = stand_in_id(fact["network"], fact["mac"])
+        known = stand_in if stand_in in self._groups else port
         if (noted := self._flows.get(port)) and noted[0] == digest:
             now = view._replace(firewall=noted[1], memberless=noted[2])
-        elif then := self._groups.get(known):
+        if then := self._groups.get(known) or (self._of_seen_ports.get(port) if view.is_behind else None):
             groups = self._groups_now(known) if known in self._now.places.networks else then  # It is added again.
             rules_then = {Rule._make(text.split(",")) for group in then for text in self._rules.get(group, ())}
             rules_now = {rule for group in groups for rule in self._dumped.rows.get(group, ())}
             change = Change(rules_then, rules_now, self._of_projects[view.project], self._members_then, self._departed)
-            now = revoke(view, usable(self._work.evidence, fact), change)
+            if self._model.unshown(now, rules_now):  # Or else its host has heard of it all.
+                now = revoke(now, usable(self._work.evidence, fact), change)
         if now != view:
             self.narrowed[port] = Admission(_FLOWS, port, "|".join((digest, now.firewall, now.memberless)), host)
         return now
@@ -100,7 +116,7 @@ class Revocations:
         for port, row in sorted(self.narrowed.items()):
             work.note(Topic.CORRECTED, f"port {port} on {row.host} loses what has been revoked since the last repair")
         if self._rows or _is_noted(work):
-            work.script.about("Whom the groups of unseen ports admit, and what isolated ones have lost")
+            work.script.about("Whom each security group admits, for a later repair")
             work.script.add(f"DELETE FROM {_table(work)}")
         for row in (*self.narrowed.values(), *(self._as_left(plan) if _is_noted(work) else ())):
             work.writer(self._neutron).insert(Admission.table, msgspec.structs.asdict(row))
@@ -112,18 +128,19 @@ class Revocations:
         groups = {
             port: {originals.get(group, group) for group in tables.groups.get(port, ())}
             | (self._groups.get(port, set()) - self._groups_now(port))
-            for port in scene.unseen | scene.stand_ins
+            for port in (scene.unseen | scene.stand_ins if self._work.evidence.has_blind_spot else ())
         }
         rules = {
             group: {*map(str, tables.rules.get(group, ()))}
             | (self._rules.get(group, set()) - {*map(str, dumped.rows.get(group, ()))})
-            for group in set[str]().union(*groups.values())
+            for group in set(tables.rules).union(*groups.values())
         }
         members = {
             group: _members(tables, group) | self._departed.get(group, set())
             for group in {*tables.ports, *tables.ranges, *self._departed}
         }
-        for kind, lists in ((_GROUPS, groups), (_RULES, rules), (_MEMBERS, members)):
+        seen = {group: {port for port in ports if port in scene.projects} for group, ports in tables.ports.items()}
+        for kind, lists in ((_GROUPS, groups), (_RULES, rules), (_MEMBERS, members), (_PORTS, seen)):
             yield from (Admission(kind, key, " ".join(sorted(own))) for key, own in sorted(lists.items()) if own)
 
     def _groups_now(self, port: str) -> set[str]:
