@@ -1,7 +1,7 @@
 """A Unix socket to another process of this replica.
 
 Small messages are read and written on the loop, at once. A large one is one blocking call on a thread: the socket
-holds only some 200 KiB, and the loop would move no more than that in a turn.
+may hold only some 200 KiB, and the loop would move no more than that in a turn.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ from rollcall.replica.log.peers import MAX_FRAME_BYTES
 from rollcall.replica.log.wire import LARGE_BYTES, Paced, parts_of, room_for
 
 _READS_PER_TURN = 8
+_BUFFER_BYTES = 4 << 20  # Of what it sends, if `net.core.wmem_max` allows. A busy store then finds a turn's worth.
 _PARTS_AT_ONCE = 512  # Under the limit of one call.
 
 Parts = list[Opaque | bytearray]
@@ -41,6 +42,7 @@ class Line(Paced[FromStore]):
         self._writing = False  # On a thread.
         self.open = True
         plain.setblocking(True)
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
         self._watch = select.epoll()  # The loop would make the socket non-blocking if it watched it itself.
         self._watch.register(plain, select.EPOLLIN)
         self._loop.add_reader(self._watch.fileno(), self._read)

@@ -5,7 +5,10 @@ The rules thread pays for whatever this takes, and a fresh page costs it more th
 
 import asyncio
 import mmap
+import os
+import select
 import sys
+import time
 from collections.abc import Callable
 from typing import cast
 
@@ -20,6 +23,7 @@ from rollcall.replica.store.warm_heap import BLOCK_BYTES, WarmHeap
 
 ARENA_BYTES = 4 << 20
 _LARGE_BYTES = 64 << 10  # Only entries make a message this long.
+_DRAIN_S, _REST_MS = 0.01, 1  # How long it goes on receiving, and waits for more of a large frame.
 _ARENAS_KEPT = 12  # The log has at most 32 MiB in flight.
 
 
@@ -41,8 +45,11 @@ class Inlet(asyncio.BufferedProtocol):
         self._heap = WarmHeap()
         self._arena = self._free_arena(ARENA_BYTES)
         self._start = self._end = 0  # Of what has come and is not yet passed on.
+        self._socket, self._poll = -1, select.poll()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = transport.get_extra_info("socket").fileno()
+        self._poll.register(self._socket, select.POLLIN)
         self._link.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -52,6 +59,22 @@ class Inlet(asyncio.BufferedProtocol):
         return self._arena[self._end :]
 
     def buffer_updated(self, nbytes: int) -> None:
+        """Goes on to take all that the log has for it. The loop would take one socketful between two turns, and
+        releases and reads' indexes would wait behind the rest. See journal/the-stores-socket.md."""
+        self._take(nbytes)
+        until = time.monotonic() + _DRAIN_S
+        while self._link.open and ((is_begun := self._frame_size() > _LARGE_BYTES) or nbytes > _LARGE_BYTES):
+            if time.monotonic() > until or not self._poll.poll(_REST_MS * is_begun):
+                return
+            try:
+                nbytes = os.readv(self._socket, [self.get_buffer(0)])
+            except OSError:  # The loop will find the connection closed.
+                return
+            if not nbytes:
+                return
+            self._take(nbytes)
+
+    def _take(self, nbytes: int) -> None:
         self._end += nbytes
         while self._link.open and (size := self._frame_size()) <= self._end - self._start:
             frame = self._arena[self._start : self._start + size]
