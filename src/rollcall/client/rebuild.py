@@ -28,7 +28,7 @@ if TYPE_CHECKING:
     from rollcall.backup import Backup, Head
     from rollcall.backup.read import Converter
 
-UPLOADS_AT_ONCE = 30  # A provision may wait behind them all.
+UPLOADS_AT_ONCE = 60  # Against the gateways' windows, these decide the backup's share of a storm. It should end first.
 ORDER_TRIES = 5
 EPOCH_MARGIN = 1_000_000
 SAMPLE_BYTES = 16 << 10  # Of the backup's hosts, or VMs, in the order.

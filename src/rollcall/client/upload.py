@@ -11,12 +11,14 @@ from typing import Self
 from rollcall.client import Client, calls
 from rollcall.model.errors import RollcallError
 
+MOST_PER_SERVER = 15  # A replica takes 32, so it can stand in for another.
+
 
 class Upload:
     """Each lane carries one part at a time. Only a replica that has just answered gets a lane."""
 
     def __init__(self, client: Client, lanes: int) -> None:
-        self._client = client
+        self._client, lanes = client, min(lanes, MOST_PER_SERVER * max(len(client.config.servers), 2))
         self._pool = ThreadPoolExecutor(max(lanes, 1))
         self._lanes = SimpleQueue[Client]()
         self._offered: list[Future[None]] = []

@@ -15,7 +15,7 @@ TICKED_WINDOW = 64
 # A provision may wait behind all that is on its way, so a gateway's window is a time at its own rate.
 # Under about a second, the stores stand idle: see journal/the-storm-on-many-machines.md.
 WINDOW_S = 1.2
-LEAST_SHARED_BYTES, MOST_SHARED_BYTES = 24 << 20, 96 << 20  # By all gateways.
+LEAST_SHARED_BYTES, MOST_SHARED_BYTES = 24 << 20, 48 << 20  # By all gateways. More would crowd out the backup.
 LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES = BATCH_BYTES, 8 << 20
 HELD_UP_AFTER_S = 0.3
 
