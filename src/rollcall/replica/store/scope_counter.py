@@ -17,6 +17,7 @@ STEP_S = 0.003
 KEYS_PER_STEP = 100
 FEW = 100  # Racks and subnets. A caller waits for these to be counted.
 PUT_OFF_S = 10.0  # Most rebuilds have settled by then, and would only be delayed by a count that is out of date.
+HOSTS_PER_PAUSE_S = 20_000  # A large store that has just settled first serves the requests that have waited for that.
 FOLLOW_S = 3.0  # If news of traces keeps coming for this long, no more is waited for.
 
 
@@ -47,6 +48,7 @@ class ScopeCounter:
         self._phase: tuple[bool, bool, int] | None = None
         self._counts = status.count_states(())
         self._behind = True
+        self._is_first = True  # No count has begun since the store settled.
         self._fresh_until = 0.0
         self._recount: asyncio.Task[None] | None = None
 
@@ -64,11 +66,13 @@ class ScopeCounter:
         """Entries are applied between the steps, so each scope is counted as it stood at some time during the call."""
         task, spent_s, counts = asyncio.current_task(), 0.0, Counter[str]()
         try:
-            if world.state.reports_count and is_gathering(world) and not _are_few(world):
-                await asyncio.sleep(PUT_OFF_S)
+            if world.state.reports_count and (is_gathering(world) or self._is_first) and not _are_few(world):
+                pause_s = PUT_OFF_S if is_gathering(world) else len(world.topology.hosts) / HOSTS_PER_PAUSE_S
+                await asyncio.sleep(pause_s)
                 if task is not self._recount or world.cover.behind or _phase(world) != self._phase:
                     return
             start = began = time.monotonic()
+            self._is_first = is_gathering(world)
             behind = False
             for gave_up in _work(world, counts):
                 behind |= gave_up
