@@ -255,7 +255,7 @@ def test_behind_bulk_a_gateway_sends_one_partial_batch_a_tick():
 
 @pytest.mark.parametrize(
     ("gateways", "mib_per_s", "mib"),
-    [(0, 0, 0.5), (3, 100, 8), (6, 0, 4), (5, 5, 6), (24, 0.1, 1), (24, 100, 4), (500, 100, 0.5)],
+    [(0, 0, 0.5), (3, 100, 8), (6, 0, 4), (5, 5, 6), (24, 0.1, 1), (24, 100, 2), (500, 100, 0.5)],
 )
 def test_a_window_is_a_time_at_a_gateways_rate_within_its_share(gateways, mib_per_s, mib):
     outbox = Outbox("gateway")
