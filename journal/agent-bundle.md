@@ -30,6 +30,7 @@ A host uses its own Python if that loads the agent, so that it gets its distribu
 The launcher passes `--library-path` and sets no variable, which the host's own programs would inherit. For the same reason SASL is told of its plugins by a call.
 
 **Cost.** A bundle for hypervisors grew from 14 MB to 50 MB, of which ICU's data, which libxml2 needs, is the largest part. Every host is sent that, whether it needs it or not.
+Making it takes 7.5 s of processor time. One made on Debian 12 read, stopped and started a guest on Debian 11, with glibc 2.31, Python 3.9 and libvirt 7.0, in 62 MB of memory. Rocky, Ubuntu and SELinux were not tried.
 
 **libvirt.** PyPI has no wheel of the bindings. The bundle takes them from the environment, or else from the
 distribution's package for the same Python, so no compiler is needed on either side. `libvirt.so.0` is the host's own.
@@ -48,6 +49,6 @@ Each agent had 41 MB resident, 20 MB with shared pages divided.
 
 ## What a bundle needs and leaves
 
-It unpacks into `/opt/rollcall-agent`, and needs 50 MB, or about 160 MB with its own Python. A new bundle keeps the last `agent.toml` as
+It unpacks into `/opt/rollcall-agent`, and needs 50 MB, or 140 MB with its own Python. A new bundle keeps the last `agent.toml` as
 `agent.old`, and older `code-` folders may be deleted. With `--dir`, the agent logs to `hosts/HOST/agent.log` there.
 A token enrols only the hosts that it names, and only while the store has a quorum.

@@ -20,3 +20,4 @@ with no agent that lists the folder, it would rename disks that the backup now j
 **OVN.** Nothing on a hypervisor says where the relay is, so it proposes the southbound database, which is right but slow in a large cloud, and says so.
 
 **Tests.** tests/real/machines/test_sites_own_libvirt.py has a real libvirt and its clients, and tests/machines/test_proposals.py stand-ins for the rest.
+By hand, every node of two OpenStack labs (Zed with Open vSwitch, 2025.1 with OVN, both with Ceph) proposed the sources that their tests give it, less `clients`.

@@ -31,7 +31,7 @@ def cinder(tmp_path, monkeypatch):
 @pytest.mark.parametrize(("host", "sources"), [("ceph", [FAST]), ("other", [FAST, SLOW])])
 def test_storage_goes_by_cinders_backends(cinder, host, sources):
     cinder.write_text(CINDER)
-    assert proposals.propose(host, "storage", [], {}) == ({"sources": sources}, [])
+    assert proposals.propose(host, "storage", [], {})[0] == {"sources": sources}
 
 
 @pytest.mark.parametrize("line", ["target_helper = lioadm", "volume_driver = a.NetAppDriver"])

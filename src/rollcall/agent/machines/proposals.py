@@ -47,6 +47,8 @@ def propose(host: str, kind: str, roster: Collection[str], earlier: Table) -> tu
     sources = [fresh.get(key, {}) | kept.get(key, {}) for key in kept | fresh]
     if not sources:
         raise _refusal(host, f"it has nothing that Rollcall can read as a {kind}")
+    if any(each["type"] == "tgt" and "clients" not in each for each in sources):
+        found.notes.append("tgt can give a volume only to the hypervisors that `clients` names.")
     names = list(dict.fromkeys([*earlier.get("legacy", DAEMONS[kind]), *found.legacy]))
     return {"sources": sources} | ({} if names == list(DAEMONS[kind]) else {"legacy": names}), found.notes
 
