@@ -14,7 +14,8 @@ from itertools import product
 
 import msgspec
 
-from rollcall.backup.openstack.schema import OF_AN_UNSEEN_PORT, Admission
+from rollcall.backup.openstack.schema import OF_AN_UNSEEN_PORT, Admission, Standard
+from rollcall.model.ids import LEAP
 from rollcall.openstack.firewall.model import Model, Recent
 from rollcall.openstack.firewall.revoking import Change, revoke
 from rollcall.openstack.firewall.rules import VIA, Rule, View
@@ -29,6 +30,7 @@ from rollcall.openstack.repair.work import Topic, Work, is_derived, stand_in_id
 # The kinds of rows: an unseen port's groups, and a port's flows without what has been revoked.
 _GROUPS, _FLOWS = OF_AN_UNSEEN_PORT, "flows"
 _RULES, _MEMBERS, _PORTS = "rules", "members", "ports"  # Likewise, of a group. The members are addresses.
+_LEAPS = "leaps"  # And one for how many repairs the database has had.
 _COLUMNS = "id INT AUTO_INCREMENT PRIMARY KEY, kind TEXT, subject TEXT, value MEDIUMTEXT, host TEXT"
 
 
@@ -51,6 +53,9 @@ class Revocations:
     def __init__(self, work: Work, dumped: Dumped) -> None:
         self._work, self._dumped, self._neutron = work, dumped, work.databases.one("neutron")
         self._rows = list(self._neutron.rows(Admission))
+        # Restoring an older dump leaves our table as it was. Each repair advances every revision.
+        if any(int(row.value) > self._leaps for row in self._rows if row.kind == _LEAPS):
+            self._rows = []
         self._flows = {row.subject: row.value.split("|") for row in self._rows if row.kind == _FLOWS}
         # `verify` must not take the repair's own changes for tenants'.
         noted = [] if work.is_verifying else self._rows
@@ -59,6 +64,10 @@ class Revocations:
             for kind in (_GROUPS, _RULES, _MEMBERS, _PORTS)
         )
         self.narrowed: dict[str, Admission] = {}  # By port.
+
+    @cached_property
+    def _leaps(self) -> int:
+        return max(map(int, self._neutron.column(Standard, "revision_number")), default=0) // LEAP
 
     @cached_property
     def _now(self) -> Tables:
@@ -140,6 +149,7 @@ class Revocations:
             for group in {*tables.ports, *tables.ranges, *self._departed}
         }
         seen = {group: {port for port in ports if port in scene.projects} for group, ports in tables.ports.items()}
+        yield Admission(_LEAPS, "", str(self._leaps + 1))
         for kind, lists in ((_GROUPS, groups), (_RULES, rules), (_MEMBERS, members), (_PORTS, seen)):
             yield from (Admission(kind, key, " ".join(sorted(own))) for key, own in sorted(lists.items()) if own)
 
