@@ -135,6 +135,14 @@ def test_the_report_names_that_loss_and_its_remedy(complete, repair):
     assert "Owners' locks. `--lock-all`" in "".join(section(repair(complete)[1], "No agent reads these"))
 
 
+def test_the_report_says_that_a_newer_wish_to_delete_a_volume_with_its_vm_is_lost(complete, repair, tmp_path):
+    vm = complete.vm("holder")
+    attachment = f"{complete.one('attachments', vm=vm)['volume']}/{vm}"
+    assert "delete_on_termination" in "".join(section(repair(complete)[1], "No agent reads these"))
+    (report,) = tmp_path.rglob("report.json")
+    assert f'"id":"{attachment}","field":"delete_on_termination","standing":"lost"' in report.read_text()
+
+
 def test_every_report_says_how_keystones_revocations_come_back(complete, repair):
     """The dump and the export are the same with or without one, so only binary logs can tell."""
     assert "`rollcall backup merge`" in "".join(section(repair(complete)[1], "These come back as dumped"))

@@ -40,6 +40,7 @@ def report_lines(work: Work, title: str) -> Iterator[str]:
     yield from (f"  {what}" for what in _unshown(work).values())
     harmless = (each for *_, each in policy.entries() if isinstance(each, policy.Harmless))
     yield from sorted({f"  {each.what}" for each in harmless if each.is_missed})
+    yield "  Owners' wishes that a volume be deleted with its VM (delete_on_termination). It is kept"
     yield from ("", "These come back as dumped, since no machine shows what has changed in them")
     yield from (f"  {service}: {what}" for service, what in policy.UNREPAIRED.items())
 

@@ -8,9 +8,10 @@ from typing import Any
 
 import msgspec
 
+from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import is_deleted
 from rollcall.openstack.repair import policy
-from rollcall.openstack.repair.entries import made_safe
+from rollcall.openstack.repair.entries import lost, made_safe
 from rollcall.openstack.repair.neutron.shares import Shares
 from rollcall.openstack.repair.sql import Writer
 from rollcall.openstack.repair.work import Topic, Work
@@ -35,6 +36,16 @@ def give_safe_values(work: Work) -> None:
                 undo.about(f"Undo: {effect}")
                 Writer(undo, database.name).update(table, key, {column: dumped[column] for column in columns})
     shares.narrow()
+    _note_unset_flags(work)
+
+
+def _note_unset_flags(work: Work) -> None:
+    """Says of each volume that the dump keeps when its VM is deleted that its owner may have changed that since."""
+    for cell in work.databases.all("nova"):
+        for row in cell.current(schema.BlockDevice):
+            if row.volume_id and row.delete_on_termination != "1":
+                entry = lost("attachment", f"{row.volume_id}/{row.instance_uuid}", delete_on_termination=False)
+                work.state("No machine shows it", entry)
 
 
 def _tests(shares: Shares) -> dict[policy.Safe, Callable[[Any], object]]:
