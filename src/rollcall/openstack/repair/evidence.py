@@ -164,6 +164,7 @@ class Evidence:
         for host, fact in sorted(self.hosts.items()):
             for vm in () if fact.absent or not fact.as_reported(RESIZING) else gathered(fact, RESIZING):
                 self.resizing[vm].append(host)
+        pa.default_memory_pool().release_unused()
         self.hosts_whole = self.manifest.get("hosts_whole") is True
         self.left_out: list[str] = []  # The dump's hypervisors that were to have no agent. `Hypervisors` finds them.
         self._is_unsure_of_attachments = any("attachments" in fact["unsure"] for fact in self.hosts.values())

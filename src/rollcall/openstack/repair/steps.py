@@ -13,7 +13,7 @@ from rollcall.backup.openstack.dump.aside import is_large, uncollected
 from rollcall.backup.openstack.dump.releases import release_of
 from rollcall.backup.verdict import VERDICT
 from rollcall.backup.withheld import LISTED, WITHHELD, file_stem, listing
-from rollcall.common import disk
+from rollcall.common import disk, heap
 from rollcall.common.forks import Fork
 from rollcall.model.errors import BadInput
 from rollcall.openstack.repair import safeguards, sql
@@ -109,6 +109,7 @@ def write_from(
         # The rules' objects end with the fork, which is far quicker than freeing each.
         with closing(Fork(partial(_compose, work, isolated, lock_all))) as fork:
             del work
+            heap.trim()
             files, counts = fork.result()
     else:
         files, counts = _compose(work, isolated, lock_all)
@@ -192,22 +193,27 @@ def _repair(work: Work, hypervisors: Hypervisors, locks: Locks) -> object:
         def begin(source: Work, *rules: Rule) -> list[Callable[[], Written]]:
             return [stack.enter_context(branch(source, rule)) for rule in rules]
 
-        (records,) = begin(work, lambda own: Servers(without_vms(own), hypervisors, locks).repair())
+        (records,) = begin(work, partial(_repair_records, hypervisors, locks))
         revision = safeguards.advance_revisions(work)
         servers = Servers(placed := without_vms(blank(work)), hypervisors, locks)
         servers.place()
         work.servers, work.deleted, work.restored = placed.servers, placed.deleted, placed.restored
-        safe_values, storage = begin(work, give_safe_values, _repair_volumes)
+        (storage,) = begin(work, _repair_volumes)
         own = blank(work)
         own.doubts, own.doubted_aside = placed.doubts, lambda: records()["doubts"]
         ports = _repair_ports(own, segments := Segments(own), revision)
         cards = begin(work, partial(order_cards, ports=ports), *cache_rules(work, ports))
         _withhold(own, segments, ports)
-        for part in (records, safe_values, lambda: written(own), *cards, storage):
+        for part in (records, lambda: written(own), *cards, storage):
             join(work, part())
     locks.repair(servers.rows)
     hypervisors.repair(servers.cell_ids)
     return ports, servers
+
+
+def _repair_records(hypervisors: Hypervisors, locks: Locks, own: Work) -> None:
+    Servers(without_vms(own), hypervisors, locks).repair()
+    give_safe_values(own)
 
 
 def _repair_volumes(work: Work) -> None:
