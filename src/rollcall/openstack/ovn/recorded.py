@@ -131,25 +131,28 @@ class Recorded(wiring.Wiring):
         options = grouped(rows(records.PortOption), lambda row: row.port_id)
         names = {row.port_id: row.dns_name for row in rows(records.PortName)}
         on_routers = set(self._neutron.column(records.RouterPort, "port_id"))
+        lengths = {subnet.id: f"/{subnet.cidr.partition('/')[2]}" for subnet in self.subnets.values()}
         for row in rows(schema.Port):
             port, mac, is_trusted = row.id, row.mac_address.lower(), row.device_owner.startswith("network:")
             held = {each.ip_address: self.subnets[each.subnet_id] for each in self._allocations.get(port, ())}
             binding = bindings.get(port)
-            profile = msgspec.json.decode((binding and binding.profile) or "{}", type=_Profile)
+            profile = msgspec.json.decode(binding.profile, type=_Profile) if binding and binding.profile else _Profile()
             allowed = {(each.mac_address.lower(), each.ip_address) for each in pairs.get(port, ())}
-            modes = (subnet.ipv6_address_mode for subnet in held.values() if port in on_routers)
+            modes = [subnet.ipv6_address_mode for subnet in held.values()] if port in on_routers else ()
+            has_pairs = allowed and port in secured and not is_trusted
+            has_no_options = is_trusted or (port not in options and all(each.id in self.dhcp for each in held.values()))
             self.ports[port] = wiring.Port(
                 network=row.network_id,
                 mac=mac,
-                addresses=frozenset(f"{ip}/{subnet.cidr.partition('/')[2]}" for ip, subnet in held.items()),
+                addresses=frozenset([ip + lengths[subnet.id] for ip, subnet in held.items()]),
                 enabled=row.admin_state_up != "0",
                 secured=port in secured,
-                pairs=frozenset(allowed - {(mac, ip) for ip in held} if port in secured and not is_trusted else ()),
+                pairs=frozenset(allowed - {(mac, ip) for ip in held} if has_pairs else ()),
                 groups=frozenset(() if is_trusted else (each.security_group_id for each in groups.get(port, ()))),
                 host=binding.host if binding else "",
                 vnic_type=binding.vnic_type if binding else "normal",
                 trunk=(profile.parent_name, profile.tag) if profile.parent_name else (),
-                dhcp_options=frozenset(() if is_trusted else self._own_options(held, options.get(port, []))),
+                dhcp_options=frozenset(() if has_no_options else self._own_options(held, options.get(port, []))),
                 dns_name=names.get(port, "").partition(".")[0] if row.device_id and held else "",
                 limits=frozenset() if is_trusted else self._limits(port, row.network_id, is_port=True),
                 advertises=next(filter(None, modes), ""),

@@ -161,7 +161,8 @@ def _compare(work: Work, rehearsal: Rehearsal, behind: list[str]) -> tuple[list[
         ovn_rows.unlike_what_runs,
     ]
     with ExitStack() as stack:
-        results = [stack.enter_context(aside(partial(_lines, check, work), work.databases.size)) for check in checks]
+        asides = [aside(partial(_lines, check, work), work.databases.size) for check in checks]
+        results = [stack.enter_context(each) for each in reversed(asides)][::-1]  # The last ones take longest.
         locks, locked = _lock_what_differs(work)
         scratch.execute((f"{line}\n" for line in (*sql.SESSION, *locks)), "locking the VMs that differ")
         unlike = [Difference(line) for result in results for line in result()]
