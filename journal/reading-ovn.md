@@ -93,3 +93,23 @@ This is sound only while no row but its switch leads to a port, so the agent che
 
 At a tenth, in turn on two busy cores, the reading took 5.45 and 5.65 s, against 7.57 and 7.28. The rows were the same.
 Describing in forks was not tried: the agent has threads, and the rows would have to be sent back.
+
+## Small queries
+
+The server spent 155 microseconds on each port, where a copy of the whole database costs it 66. So we varied the query, on 10,000 ports of a quarter of Larkspur:
+
+| Ports in one transaction | 500 | 100 | 20 |
+| --- | --- | --- | --- |
+| The server's microseconds for each | 155, 167 | 137 | 34 |
+
+We suppose that a small transaction reuses the memory that the last one freed. A monitor with a list of UUIDs took 176 microseconds for each of 5,000, and kept the server busy for 0.9 s at once.
+The agent and the relay now ask for 20 rows, and keep five such queries ahead. A scan that has used its time and got further is also followed by the next at once, where it used to rest for 0.5 to 1 s of every 3.
+
+| The first reading of 76,000 ports, once each, with the same rows | Seconds | The server's CPU | The agent's |
+| --- | --- | --- | --- |
+| Before | 19.9 | 13.2 | 11.0 |
+| After | 11.8 | 3.9 | 10.8 |
+
+Of those 8 s, about 4 were the rests. The agent's one thread is now the limit, and its profile is flat. The relay's gain was not timed.
+
+**A failed attempt.** Sending 25 small queries at once, twice over, hung. A server that cannot send reads no more requests, and our sender held the lock that the receiver needs. Five fit in any socket's buffer.

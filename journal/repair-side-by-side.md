@@ -64,6 +64,8 @@ A fork sees the inputs with no copying, and only its result is pickled. The work
 
 ## What is left in a row
 
+[Later work](repair-from-the-loss-on.md) has taken up most of this.
+
 The first export, the rules for VMs and then for neutron, applying the script, the longest check, and applying it again to the real server.
 
 - The rules are 10.7 s at a fifth. About 2 s of that builds neutron's objects, which could be done while the VMs are repaired, but not in the process that needs them.
