@@ -30,7 +30,7 @@ from tests.api.scripted import eventually
 from tests.cli.test_changing_members import Cluster
 from tests.cli.test_snapshots import roles, start
 
-SETTLE_S, VMS, SUBNETS, READERS = 5, 200, 8, 2
+SETTLE_S, LONG_OUTAGE_S, VMS, SUBNETS, READERS = 5, 20, 200, 8, 2
 SLICE_S, NORMAL = 0.25, 3  # Latency is normal again once no slice's median is above so many times the usual.
 SUCCESSES = {"provision": "created", "read": "live"}
 
@@ -86,7 +86,9 @@ class Story:
 
     @contextmanager
     def row(self, title, goal="", working=5):
-        eventually(lambda: sum(role.startswith("working") for role in roles(self.cluster)) >= working, 120)
+        eventually(
+            lambda: not working or sum(role.startswith("working") for role in roles(self.cluster)) >= working, 120
+        )
         began = time.monotonic()
         yield
         time.sleep(SETTLE_S)
@@ -100,11 +102,14 @@ class Story:
         self.cluster.stop(*numbers)
         start(self.cluster, *numbers)
 
+    def signal(self, numbers, which):
+        for replica in numbers:
+            killpg(self.cluster.servers[replica].pid, which)
+
     def pause(self, numbers, seconds):
-        for number, wait_s in ((signal.SIGSTOP, seconds), (signal.SIGCONT, 0)):
-            for replica in numbers:
-                killpg(self.cluster.servers[replica].pid, number)
-            time.sleep(wait_s)
+        self.signal(numbers, signal.SIGSTOP)
+        time.sleep(seconds)
+        self.signal(numbers, signal.SIGCONT)
 
     def move(self, number):
         self.cluster.change(f"replace {number} --host {self.cluster.host}")
@@ -132,7 +137,20 @@ class Story:
             self.pause(voters, 3)
             self.resumed_at = time.monotonic()
             time.sleep(SETTLE_S)
+        self.keep_a_bare_majority(voters)
         self.lose_a_site(voters)
+
+    def keep_a_bare_majority(self, voters):
+        self.signal(voters[:2], signal.SIGSTOP)
+        self.pause(voters[2:3], LONG_OUTAGE_S)
+        with self.row(f"Quorum back after {LONG_OUTAGE_S} s, beside two that hang", "3", working=0):
+            pass
+        self.signal(voters[:2], signal.SIGCONT)
+        self.cluster.stop(*voters[:2])
+        time.sleep(SETTLE_S)
+        with self.row("A site lost with no spares, then the leader restarts", "3", working=3):
+            self.restart(self.leader())
+        start(self.cluster, *voters[:2])
 
     def lose_a_site(self, voters):
         cluster = self.cluster

@@ -31,6 +31,25 @@ This helps only a site that declares a short gap. Under libvirt there is none, a
 The ceilings are now 25% and 22%, not the 20% and 16% of before. Rolled-back refusals and lapses alone are 16.4%, and both are promised.
 `unknown` reads did not change: what may be in the air must read so.
 
+## Why 15% is out of reach
+
+The count now takes in every plain request, and 66 of 144 are not granted. The goal was 15%. Each of those was traced, by the simulator's own knowledge of what was done to the hosts.
+
+| Cause | Requests | Could a safe store grant it? |
+| --- | --- | --- |
+| A script that does not print `queued` lost its agent's files around a cold start, and nobody has run `abandon HOST` | 45 | No. A forgotten create may take any address or VM id, and in the profile `late` it does |
+| Open at a cold start, and so lapsed | 11 | No. Its era may go on in another history |
+| The store is rolled back, and nobody has advanced the epoch | 7 | No. The newer store may still run |
+| Others, each within a `gap_s` | 3 | At most these |
+
+So 63 of 144 are refusals that the promises demand, in stories that wipe agents' disks at most restores and whose operator speaks only between episodes. Reaching 15% would take a gentler story or a weaker promise, and neither is a gain.
+
+Two ways to end the first row were weighed. Copies of each order on other hosts, as reservations have, would add a sync on a second host to every create, and these stories often wipe all hosts at once.
+Lifting the doubt once every other agent has vouched fails because only the forgetful host synced anything for that create.
+
+One real loss did turn up beside it, in `benchmarks.upgrade`. A client that met a starting store kept the id of the era that had just ended, and beside a dark rack that request stayed `uncertain`.
+A 503 `no-quorum` means that nothing was taken, so the client now makes a new id. FIGURE
+
 ## A wrong guess
 
 We expected each refusal to become a grant. But in these stories the next cold start comes within seconds, so some of the waiting requests lapse instead.

@@ -42,7 +42,17 @@ The claim is that a resumed replica cannot be told from one that paused, lost so
 A failed `fsync` ends the process with an error, which voids the marker. So does a full disk, for as long as it lasts.
 
 **One new assumption.** Step 4 holds within one kernel. If a replica runs on another machine and is then started again on the first, which never rebooted, the first one's marker still fits its old disk.
-Any peer that heard the other machine catches that, since it remembers how much each process had saved. A loss needs every survivor to have missed that whole stay. The manual says to reboot the former machine.
+Any peer that heard the other machine catches that, since it remembers how much each process had saved. A loss needs every survivor to have missed that whole stay. It is part of the second assumption in the manual.
+
+It was looked at again, in the hope of doing without it.
+
+| Option | Verdict |
+| --- | --- |
+| A marker that lapses after a minute | It only makes the move less likely, and a longer stop would need an override again |
+| Resume only if a majority's worth of others have heard the last process, and none since | A replica can rejoin through the leader alone, so those others need never have heard the later process |
+| Resume only if no log among a majority has a rejoin of this replica beyond its own end | Sound for a rejoin under a running quorum, which is on a majority of the *others*. But the disk, snapshots and each `Hello` must carry those positions. And a cold start's rejoin counts the replica itself, so it may be on one log fewer, and the assumption would stay for that |
+
+None was built.
 
 ## Evidence
 

@@ -29,6 +29,11 @@ A clock is known by when it says the machine booted. The first that says over 5 
 Going by the boot and not by the replica's own time of day covers a guest whose clock is set right as it wakes. A wild clock delays only its own callers, and hides no later freeze.
 Provisions wait likewise, so a store that is resumed from an old copy of its memory grants nothing to such a caller before its agents have had time to object.
 
-**What is left.** A caller that sends no `Date`, that was frozen with the replicas, or whose clock is behind by the length of the freeze. Then no clock on either side has run, and every byte is as without a freeze.
+**What is left.** A caller that sends no `Date`, that was frozen with the replicas, or whose clock is behind by the length of the freeze. 
+Nothing that the replica has can end that. Take two runs. In one the host is alive, and a read comes just after its last sign of life. In the other the replicas are frozen at that same instant, the host dies,
+and the same read comes a minute later. Their memories, their clocks and the read's bytes are the same, and so is whatever the replicas then say to each other. The first must read `live`, so the second does.
+
+Only a word from a machine that was not frozen, spoken after the read came, tells them apart. The caller's `Date` is such a word, and is free. The only other is to ask an agent for its clock before each undated read.
+That was not built. It would put an agent's round trip, and the stalls of a busy hypervisor, into every such read, to spare the caller one header. Rollcall's own clients and console all send it.
 
 **Tests.** tests/outsider/test_suspended_leader_reads_live.py, with an expected failure for the caller with no date, and tests/api/test_thaw.py.
