@@ -37,7 +37,7 @@ The count now takes in every plain request, and 66 of 144 are not granted. The g
 
 | Cause | Requests | Could a safe store grant it? |
 | --- | --- | --- |
-| A script that does not print `queued` lost its agent's files around a cold start, and nobody has run `abandon HOST` | 45 | No. A forgotten create may take any address or VM id, and in the profile `late` it does |
+| A script that does not print `queued` lost its agent's files around a cold start, and nobody has run `abandon HOST` | 45 | No. A forgotten create may take any address or VM id, and in the profile `late` such creates do land |
 | Open at a cold start, and so lapsed | 11 | No. Its era may go on in another history |
 | The store is rolled back, and nobody has advanced the epoch | 7 | No. The newer store may still run |
 | Others, each within a `gap_s` | 3 | At most these |

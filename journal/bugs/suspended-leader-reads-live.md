@@ -34,6 +34,6 @@ Nothing that the replica has can end that. Take two runs. In one the host is ali
 and the same read comes a minute later. Their memories, their clocks and the read's bytes are the same, and so is whatever the replicas then say to each other. The first must read `live`, so the second does.
 
 Only a word from a machine that was not frozen, spoken after the read came, tells them apart. The caller's `Date` is such a word, and is free. The only other is to ask an agent for its clock before each undated read.
-That was not built. It would put an agent's round trip, and the stalls of a busy hypervisor, into every such read, to spare the caller one header. Rollcall's own clients and console all send it.
+That was not built. It would put an agent's round trip, and the stalls of a busy hypervisor, into every such read, to spare the caller one header. Rollcall's own clients send it.
 
 **Tests.** tests/outsider/test_suspended_leader_reads_live.py, with an expected failure for the caller with no date, and tests/api/test_thaw.py.
