@@ -23,7 +23,7 @@ An attested or retired one counts until its wait ends, and the node must answer 
 | --- | --- |
 | Treat a node with no `changes` as one that may hide clients | Safe for the first case, but a fleet under libvirt would wait for nothing, an attestation would never help, and attachments would read `unknown` too |
 | Count the node's watch from its baseline | Every reconnection is a baseline, as is the rebuild itself. Beside a dark rack, all volumes would close for 300 s just when they are needed |
-| **Let the baseline say how far back it leaves nothing untold** (`Report.watched_s`) | Chosen. The agent knows its breaks, its script's `journal_s`, and whether it has dropped steps that this store never heard of |
+| **Let the baseline say how far back it leaves nothing untold** (`Report.watched_s`) | Chosen. The agent knows its breaks, its script's `journal_s`, and whether it has dropped steps that this store never heard of. A script's first `changes` is a break too, since adding that key is the obvious answer to a refusal |
 | End the second case by time as well | Not done. It holds only volumes that really were exported to the silent host |
 
 The host attribute `tells_changes` became its opposite, `polled`, which only a script sets. The simulated machines tell every change, and so now get the narrow doubts too, under the simulator's checks.

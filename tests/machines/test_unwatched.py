@@ -262,3 +262,11 @@ def test_a_storage_node_says_whether_all_its_sources_tell_changes(machine, scrip
     sources = ({"type": "exec", "command": ["echo", outputs[name]]} for name in scripts)
     (row,) = machine(*sources, kind="storage").scan().whole["hosts"]
     assert ("polled" not in row[-1]) == tells
+
+
+def test_a_node_that_begins_to_print_changes_has_not_told_the_earlier_ones(machine, tmp_path):
+    node, lost = machine({"type": "exec", "command": ["cat", str(tmp_path / "out")]}, kind="storage"), []
+    for more in ("", ', "changes": []', ', "changes": []'):
+        (tmp_path / "out").write_text(f'{{"volumes": [{{"volume": "a"}}]{more}}}')
+        lost.append(node.scan().lost_events)
+    assert lost == [False, True, False]

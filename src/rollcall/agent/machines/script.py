@@ -91,7 +91,7 @@ class Script(Source):
         self._known: dict[str, dict[bytes, Row]] = {}  # By table and by the text of the record.
         self._repeats = Repeats()
         self._filled = _Filled(state, described.command)
-        self._lists_exports = self._lists_changes = False
+        self._lists_exports = self._lists_changes = self._was_polled = False
 
     def read(self) -> Reading:
         began = time.monotonic()
@@ -104,6 +104,9 @@ class Script(Source):
         except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
             raise Blind(f"cannot use the output of {self._described.command[0]}: {error}") from error
         reading = replace(self._last[1])
+        # One that has only now begun to print `changes` has not told those before.
+        reading.lost_events |= self._was_polled and reading.may_tell_once
+        self._was_polled = POLLED in reading.about_host and not reading.may_tell_once
         self._repeats.sift(reading, began, time.monotonic())
         return reading
 
