@@ -24,8 +24,8 @@ A volume is exported before it is attached. The store now keeps the last call th
 no export of it since, no VM can have taken it away. A host that has never been sure has no such call, so a first rebuild waits as before. The VMs that had the volume earlier are still judged one by one, and stay `unknown` for the gap.
 
 **That argument was wrong in part.** An independent tester (a model) gave a node a `poll_s` of 30 and no `changes`. A whole export fitted between two scans, and the volume was attached twice. So the node must now
-also list its `changes`. A bound on `poll_s` would not do, since an action can delay a scan by 30 s. The same story still gives the volume out while the hypervisor is *silent*, as it did in 0.6.0: the rule
-that this one was derived from has that hole.
+also list its `changes`. A bound on `poll_s` would not do, since an action can delay a scan by 30 s. The same story also gave the volume out while the hypervisor was *silent*: the rule
+that this one was derived from [had that hole](bugs/export-between-two-scans.md).
 
 ## A reboot that loses a binding or an export
 

@@ -28,8 +28,19 @@ An attested or retired one counts until its wait ends, and the node must answer 
 
 The host attribute `tells_changes` became its opposite, `polled`, which only a script sets. The simulated machines tell every change, and so now get the narrow doubts too, under the simulator's checks.
 
-COST
+**What it costs.** Provisions that were not granted, in `python -m benchmarks.everyday --gap 40 --seconds 15 --rate 3 --seed 4711`, with and without `--polled`. Each is one run on shared cores.
+The faults add up in this order. In the last two rows about one request in six has a volume.
+
+| Fault | Nodes print `changes`: before | After | They do not: before | After |
+| --- | --- | --- | --- | --- |
+| None, a failed scan, and two reboots | 0 of 180 | 0 of 180 | 0 of 180 | 0 of 180 |
+| A failed scan that may have used up changes, and then a node off | 0 of 98 | 0 of 98 | 20 of 98 | 22 of 98 |
+| A hypervisor is off too | 0 of 60 | 0 of 60 | 11 of 60 | 13 of 60 |
+| The other node's agent restarts too | 0 of 50 | 7 of 50 | 0 of 50 | 7 of 50 |
+
+So with `changes` no single fault costs anything, and that pair of faults closes one node's volumes for a `gap_s`. Without, a silent hypervisor closes them until it is back or attested.
+The 11 before were the tail of the failed scan's doubt, which had ended by the last row.
 
 **What no rule can see.** A VM that is made and leaves between two scans of a *hypervisor* with no `changes`. The manual says to keep `poll_s` below that.
 
-**Tests.** tests/ledger/test_narrow_doubts.py has five shapes, each refused, granted a gap after a write-off, and granted at once with no gap. Without the rule the first three of those tests fail for every shape.
+**Tests.** tests/ledger/test_narrow_doubts.py has five shapes, each refused, granted a gap after a write-off, and granted at once with no gap. Without the rule, every test of a refusal or a wait fails.
