@@ -148,8 +148,8 @@ class Story:
         self.signal(voters[:2], signal.SIGCONT)
         self.cluster.stop(*voters[:2])
         time.sleep(SETTLE_S)
-        with self.row("A site lost with no spares, then the leader restarts", "3", working=3):
-            self.restart(self.leader())
+        with self.row("A site lost with no spares, then a clean restart", "3", working=3):
+            self.cluster.restart(self.leader())
         start(self.cluster, *voters[:2])
 
     def lose_a_site(self, voters):
