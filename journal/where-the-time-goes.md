@@ -83,3 +83,5 @@ The build is 5f525176. [The manual](../docs/performance.md#on-separate-machines)
 **The agents waited for the store, and no part of the store was full.** At ten times Larkspur an agent reports within 0.1 s of getting its session, and sessions are given out only as quickly as reports are saved.
 So the last ones were last by their turn, and not for a slow machine or a fault. The rules' thread used 14 to 20 CPU s until then, and was idle for the rest.
 That points at how the replicas pace each other, and then at the rules' work. We did not trace which replica held up the others, or why the last tenth took 9 s.
+
+**Which replica holds up the others,** and what takes the last tenth so long? Only separate machines show that pacing, so the same fleet ran again with a profiler on each store.

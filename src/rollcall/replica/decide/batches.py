@@ -39,9 +39,19 @@ class Watches:
     def __init__(self) -> None:
         self.batches, self.held = defaultdict[str, Watch](Watch), Watch(OF_GUESTS)
         self.none_ready_at: dict[str, float] = {}  # By lane.
+        self.calm_at = 0  # The log position at which nothing was last found due.
 
 
 def advance(world: World, watches: Watches) -> Ruling | None:
+    """Returns the release's next step, if one is due. Only an entry can make it so, and a look costs a whole batch."""
+    if watches.calm_at == world.state.index:
+        return None
+    if not (ruling := _next_step(world, watches)):
+        watches.calm_at = world.state.index
+    return ruling
+
+
+def _next_step(world: World, watches: Watches) -> Ruling | None:
     release = world.state.handback.release
     if not release or release.is_over:
         return None
