@@ -74,6 +74,7 @@ def recover(options, folder):
     clock.print_total("the whole recovery")
     print("".join(f"  {line}\n" for line in cloud.gates_words()), end="")
     print(f"By then neutron had set the status of {cloud.ports_swept():,} ports anew, of {len(ports):,}.")
+    cloud.stop_neutron()
     wrong = [*check.wrong_with_the_new_vm(cloud.database, now), *check.wrong_answers(cloud.database, then, now)]
     return _judge("The databases in use", wrong)
 

@@ -89,6 +89,11 @@ class LargeCloud(Cloud):
             f"{datetime.fromisoformat(at).timestamp() - self.gate.create_time():4.0f} s: {line}" for at, line in said
         ]
 
+    def stop_neutron(self):
+        """Makes room for the check. At Larkspur's size, neutron's copies of OVN take 23 GiB."""
+        for name in [name for name in self.controller.services if name.startswith("neutron")]:
+            self.controller.stop(name)
+
     def ports_swept(self):
         """Unless it is parked, a starting neutron sets every port's status anew, one after another."""
         return self.controller.log("neutron-api").read_text().count("OVN reports status")

@@ -3,8 +3,10 @@
 import pytest
 
 from rollcall.model import requests
+from rollcall.replica.decide import batches
 from rollcall.replica.queries.recovery import recovery
 from tests.handback.incident import Incident
+from tests.work.meter import measure
 
 
 def note(desk, step, state="working", **more):
@@ -80,3 +82,12 @@ def test_the_time_left_is_what_the_release_then_takes(hypervisors):
         foretold.append((desk.now, recovery(desk.world).left_s))
         desk.work(5)
     assert max(abs(at + left_s - desk.now) for at, left_s in foretold) < 20
+
+
+def test_a_watch_costs_nothing_between_two_entries():
+    desk, watches = Incident(6), batches.Watches()
+    desk.hand_back(watch_s=30)
+    desk.work(5)
+    assert desk.progress().watch_left_s
+    first, second = (measure(lambda: batches.advance(desk.world, watches)).lines for _ in range(2))
+    assert second < 5 < 50 < first
