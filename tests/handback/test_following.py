@@ -88,6 +88,6 @@ def test_a_watch_costs_nothing_between_two_entries():
     desk, watches = Incident(6), batches.Watches()
     desk.hand_back(watch_s=30)
     desk.work(5)
-    assert desk.progress().watch_left_s
+    assert desk.progress.watch_left_s
     first, second = (measure(lambda: batches.advance(desk.world, watches)).lines for _ in range(2))
     assert second < 5 < 50 < first

@@ -9,7 +9,7 @@ from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.ledger.order import give_up_the_generation
+from rollcall.replica.ledger.handback import give_up_the_generation
 from rollcall.replica.queries import reservations
 from tests.ledger import test_reserved_on_plain_libvirt as plain
 from tests.ledger.desk import Desk, host_row, rows

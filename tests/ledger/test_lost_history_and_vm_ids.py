@@ -11,7 +11,7 @@ from rollcall.model.errors import BadInput
 from rollcall.model.request_ids import vm_for
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.ledger.order import give_up_the_generation
+from rollcall.replica.ledger.handback import give_up_the_generation
 from rollcall.replica.queries import provisions
 from rollcall.replica.rules.cover import proving
 from tests.ledger.desk import new_id, wanted

@@ -9,7 +9,7 @@ from rollcall.model.protocol import agent, gateway
 from rollcall.model.signed import Generation, sign
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet.sessions import position
-from rollcall.replica.ledger.order import give_up_the_generation
+from rollcall.replica.ledger.handback import give_up_the_generation
 from rollcall.replica.queries import provisions
 from tests.ledger.desk import ERA, KEY, Desk, host_row, rows
 from tests.ledger.test_grants import new_term

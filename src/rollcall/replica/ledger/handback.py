@@ -33,7 +33,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             if not back.is_late:
                 state.deeds.end_incident()
                 state.operator.handed_back_at = state.at
-            _give_up_the_generation(facts)
+            give_up_the_generation(facts)
         case effects.JobsEnded():
             eras.end_jobs(facts, "the cloud was handed back while the request was under way")
         case effects.IncidentEnded():
@@ -42,7 +42,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             _of_the_release(facts, back.release, effect)
 
 
-def _give_up_the_generation(facts: Facts) -> None:
+def give_up_the_generation(facts: Facts) -> None:
     """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
     state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
     losses.end_incident(facts)
