@@ -159,7 +159,9 @@ def with_revocations(lost, first, used):
     return left
 
 
-@pytest.mark.parametrize(("seed", "is_only_held"), [*product(SEEDS[::3], [False]), *product(SEEDS[1::6], [True])])
+@pytest.mark.parametrize(
+    ("seed", "is_only_held"), [*product([*SEEDS[::3], 1260, 4530], [False]), *product(SEEDS[1::6], [True])]
+)
 def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, is_only_held, tmp_path):
     """Unless a rule that only the lost database had passes it too."""
     incident = Incident(seed, tmp_path, calls=12)

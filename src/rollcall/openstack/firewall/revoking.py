@@ -72,9 +72,8 @@ class _Making:
         members = self._members(rule.group, rule.version)
         if self._view.own:  # Without ipsets, each member has a flow of its own.
             return flow.peers.listed <= members
-        rivals = (each for each in self._lists if each.traffic.version == rule.version)  # A group has one list.
-        is_shared = flow.is_list and not members.isdisjoint(flow.peers.listed)
-        return is_shared and _fit(flow, members) == max(_fit(each, members) for each in rivals)
+        rivals = [each for each in self._lists if not members.isdisjoint(each.peers.listed)]  # A group has one list.
+        return flow in rivals and _fit(flow, members) == max(_fit(each, members) for each in rivals)
 
     def _group_of(self, flow: Flow) -> str:
         """Return whose list it is, for a rule that no repair has known."""
