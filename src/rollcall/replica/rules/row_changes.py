@@ -22,6 +22,11 @@ from rollcall.replica.rules.world import World
 
 FIREWALL = "firewall"
 _OVERHEARD = "neighbours"
+# A host shows these only of a port that is on its switch. A starting nova-compute puts a stopped VM's there.
+_OF_A_PLUG = {
+    *("bridge", "network_type", "segment", "physical_network", "cut_off", "qos"),
+    *("exact_pairs", "unpaired", "allowed_ranges", "unclaimed", "security_groups"),
+}
 _LOST, _GAINED = "no longer has ", "now has "
 
 
@@ -46,13 +51,16 @@ class Comparer:
     def differing(self, world: World, table: str, old: Row, new: Row) -> Differing:
         """Returns the fields and the firewall's rules that count."""
         before, after = row_fields(table, old), row_fields(table, new)
-        rules = _rules_changed(before.pop(FIREWALL, ""), firewall := after.pop(FIREWALL, ""))
+        rules = _rules_changed(had := before.pop(FIREWALL, ""), firewall := after.pop(FIREWALL, ""))
         self._look_up(world, {address for _, address in rules if address} - self._in_use.keys())
         ignored = {"memberless", STOPPED_BY, UP}  # Those rules pass nothing, and `up` follows the guest.
         if any([_drop_overheard(before), _drop_overheard(after)]):
             ignored.add("addresses")  # It says whether anything names one.
         sides = ((name, (before.get(name, ""), after.get(name, ""))) for name in before | after if name not in ignored)
         fields = {name: values for name, values in sides if values[0] != values[1]}
+        if table == "ports" and (fields or rules) and _is_stopped(world, after["vm"]):
+            unshown = {"owned_by", "addresses", *(name for name in _OF_A_PLUG if not before.get(name))}
+            fields, rules = {name: each for name, each in fields.items() if name not in unshown}, rules * bool(had)
         # A member that no guest has may be a machine that no agent sees, and only neutron can tell.
         counted = (_LOST,) if world.state.handback.control_plane == "openstack" else ()
         rules = [(rule, ip) for rule, ip in rules if not ip or self._in_use[ip] or rule.startswith(counted)]
@@ -118,9 +126,11 @@ def is_overheard(address: Row) -> bool:
 
 
 def only_reserves(world: World, address: Row) -> bool:
-    """Returns whether no guest has the address, or its port."""
-    in_use = any(claim.role == "claim" for claim in world.claims.current("ips", address[:2]))
-    return not (in_use or (address[2] and world.claims.current("ports", address[2:3])))
+    """Returns whether no guest has the address, or its port. Or only a switch shows it, for one that is stopped."""
+    ports = world.claims.current("ports", address[2:3]) if address[2] else ()
+    if attribute(address, "seen") == "flows" and ports and all(_is_stopped(world, each.row.vm) for each in ports):
+        return True
+    return not (ports or any(claim.role == "claim" for claim in world.claims.current("ips", address[:2])))
 
 
 def _drop_overheard(port: dict[str, str]) -> bool:
