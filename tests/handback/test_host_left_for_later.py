@@ -1,8 +1,10 @@
 """A host that was silent during the hand-back answers again."""
 
+import pytest
+
 from rollcall.model import requests
 from rollcall.replica.queries.queue import queue
-from tests.handback.incident import SUBNET, Incident
+from tests.handback.incident import DAEMON, SUBNET, Incident
 from tests.handback.test_compare import findings
 from tests.ledger.desk import host_row, rows, vm
 from tests.ledger.plain import PLACES, guest, listed
@@ -58,3 +60,36 @@ def test_a_later_hand_back_takes_a_reserved_address_only_as_the_store_has_it():
     assert findings(desk, database, deleted) == {"vm deleted": "unknown", "port deleted-port": "unknown"}
     for ip in ("10.0.0.9", "10.0.0.10"):
         assert findings(desk, database, rows(ips=[{"subnet": "s", "ip": ip, "port": "other"}])).keys() >= {f"ip {ip}"}
+
+
+@pytest.mark.parametrize("when", ["before the comparison", "before the release", "during it"])
+def test_a_host_that_answers_after_the_comparison_is_named_and_not_released(when):
+    desk = Incident(2, dark=["late"])
+    desk.daemons["late"] = DAEMON
+
+    def returns_if(now):
+        if now == when:
+            desk.held.add("late")
+            desk.connect("late")
+            desk.tell("late")
+            desk.work(2)
+
+    desk.decide(requests.Close())
+    returns_if("before the comparison")
+    compared = desk.state.index
+    returns_if("before the release")
+    desk.release(compared=compared)
+    returns_if("during it")
+    left, is_late = desk.finish().left, when != "before the comparison"
+    assert ("answered only after" in left.get("late", "")) == ("late" in desk.held) == is_late
+
+
+def test_so_is_one_whose_daemon_runs_free_and_the_scheduler_leaves_it_out():
+    desk = Incident(2, dark=["late"])
+    desk.daemons["late"] = DAEMON
+    desk.decide(requests.Close())
+    compared = desk.state.index
+    desk.connect("late")
+    desk.tell("late")
+    desk.release(compared=compared, control_plane="script")
+    assert "late" in desk.progress.duties.to_close

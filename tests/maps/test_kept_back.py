@@ -2,12 +2,18 @@
 
 import csv
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
+from pathlib import Path
 
 import pytest
 
-from rollcall.maps.mapfile import read_map
+from rollcall.maps import ranges
+from rollcall.maps.checks import read_back
+from rollcall.maps.cloud import Reading, Row
+from rollcall.maps.mapfile import Map, read_map
+from rollcall.maps.plan import Plan
 from rollcall.maps.reading import convert
+from rollcall.model.errors import Refused
 from tests.ledger.desk import Desk, host_row, rows
 
 READS = """-- rollcall: map 1 sqlite
@@ -46,3 +52,26 @@ def test_the_store_gives_out_only_what_the_application_would(tmp_path, pooled, r
     desk.join("a", {})
     desk.settle()
     assert {desk.provision(f"vm-{n}", subnet="s", vcpus=1).ip for n in range(6)} - {""} == given
+
+
+@pytest.mark.parametrize(
+    ("free", "said"),
+    [
+        (("old", "10.0.0.3"), None),
+        (("old", "10.0.0.2"), "was not released"),
+        (("new", "10.8.0.1"), None),
+        (("new", "10.8.0.0"), "no port can have it"),
+    ],
+)
+def test_a_repair_may_free_only_what_it_releases_or_adds(free, said):
+    def reading(**cidrs):
+        found = Reading(columns={"subnets": ["subnet", "cidr"]})
+        found.rows["subnets"] = {id: Row(subnet=id, cidr=cidr, pooled="true") for id, cidr in cidrs.items()}
+        return found
+
+    plan, repaired = Plan(), reading(old="10.0.0.0/29", new="10.8.0.0/29")
+    plan.released["old"] = [ranges.span(("10.0.0.3", "10.0.0.3"))]
+    repaired.pool = {("old", "10.0.0.3"): "", free: ""}
+    with pytest.raises(Refused) if said else nullcontext() as caught:
+        read_back.check(Map(Path("map.sql"), ""), plan, {}, reading(old="10.0.0.0/29"), repaired)
+    assert not said or said in caught.value.evidence[0]

@@ -68,3 +68,9 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         assert held["vms"] and held["withheld"] and len(list(tmp_path.glob("repair-generation-*/holds.json"))) == 1
         carried = json.loads((tmp_path / "repair/holds.json").read_text())
         assert set(carried["vms"]) >= set(held["vms"]) and carried["withheld"] == held["withheld"]
+
+        cloud.start_agent("hv3")
+        until(lambda: cloud.hosts_are("covered"))
+        before = (tmp_path / "repair/report.txt").read_text()
+        assert question(cloud, *given) == "repair=yes"
+        assert (tmp_path / "repair/report.txt").read_text() != before, "hv3 has returned"

@@ -304,7 +304,8 @@ def how_to_apply(map: Path, verdict: "Verdict", repair: Path) -> str:
 
     database = shlex.quote((verdict.stamp and verdict.stamp.database) or "DATABASE")
     applying = read_map(map).engine.applying.format(script=shlex.quote(str(repair / VERIFIED)), database=database)
-    return f"Read {repair / REPORT}. Keep your application stopped, restore the dump, and run: {applying}"
+    restoring = "Restore the dump, unless the database is still as that has it"
+    return f"Read {repair / REPORT}. Keep your application stopped. {restoring}, and run: {applying}"
 
 
 def _convert(source: "Archive", form: Format, out: Path | None, url: str, schema: str) -> None:

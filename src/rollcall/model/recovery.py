@@ -27,6 +27,8 @@ class Recovery(View, kw_only=True):
     machine: str = ""  # Where it last ran,
     noted_at: float = 0  # and when it last said what it does, in Unix time.
     beside: str = ""  # What else it is doing.
+    # Hosts that were silent when provisioning was closed, and answer: by each, the log position of its return.
+    returned: dict[str, int] = msgspec.field(default_factory=dict)
     repair: dict[str, bytes] = msgspec.field(default_factory=dict)  # As in `KeepRepair`, and only on request.
 
     @property

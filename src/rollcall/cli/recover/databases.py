@@ -213,12 +213,24 @@ class Mapped(_Repaired):
     """The operator restores the dump, and applies the verified script."""
 
     map: Path
+    _is_fresh: bool = False  # The operator may be applying it by now.
 
     name = "a repair of your dump, through the map"
     kind: DatabaseKind = "map"
 
     def preparing(self, board: Board) -> AbstractContextManager[None]:
         return board.beside("You can restore the dump on your database server. Keep your application stopped.")
+
+    def is_written(self) -> bool:
+        """One that lacks a host which has returned is written again, unless it is applied or was just written."""
+        if not super().is_written():
+            return False
+        returns = self.client.recovery().returned.values()
+        return self._is_fresh or max(returns, default=0) <= self._verdict().matched_at or self.is_in_place()
+
+    def write(self) -> None:
+        super().write()
+        self._is_fresh = True
 
     def put_in_place(self) -> None:
         advice = how_to_apply(self.map, self._verdict(), self.repair)

@@ -50,8 +50,8 @@ class Night:
     def steps(self) -> list[Step]:
         database, early = self.database, self._unless_written
         return [
-            Step("fence", early(self._unfenced), self._fence),
-            Step("hold", early(self._unheld), self._hold),
+            Step("fence", self._unfenced, self._fence),
+            Step("hold", self._unheld, self._hold),  # A dark host may return at any time before the release.
             Step("hosts", early(self._unlisted), self._confirm_hosts),
             Step("seal", early(self._unsealed), self._seal),
             Step("queue", early(self._undecided), self._work_the_queue),
@@ -111,10 +111,12 @@ class Night:
             raise Refused("Nothing was changed.", code="not-confirmed")
 
     def _unfenced(self) -> str:
+        if self._is_released():
+            return ""
         status = self.client.status(allow_stale=False)
         if status.phase in ("empty", "observing", "standby"):
             return "No rebuild has been ordered."
-        if "fence" not in self._answered and (not status.settled or status.backup_foreign):
+        if "fence" not in self._answered and (not status.settled or status.backup_foreign) and not self._is_written():
             return "The rebuild has not settled."
         return "Some hosts obey only a freshly signed generation." * self._needs_renewal(status)
 
@@ -166,6 +168,8 @@ class Night:
         self._answered.add(name)
 
     def _unheld(self) -> str:
+        if self._is_released():
+            return ""
         try:
             hosts = {step.host for step in self.client.draft(Goal(goal="hold")).steps}
         except Refused as error:
@@ -182,7 +186,7 @@ class Night:
             self.commands.run("approve", HOLD_PLAN, *option("--count", count))
         self._held |= {step.host for step in steps}
         with self.commands.run_beside("apply", HOLD_PLAN, "--why=the database is being recovered"):
-            if not (self.roster or self._vouched_for) and (why := self._unlisted()):
+            if not (self.roster or self._vouched_for or self._is_written()) and (why := self._unlisted()):
                 with self.board.beside("The old daemons are being held."):
                     self.board.begin("hosts", why)
                     self._ask_for_the_hosts()

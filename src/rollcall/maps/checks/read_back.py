@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 
 from rollcall.database.session import Session
 from rollcall.maps import ranges
@@ -36,6 +36,7 @@ def check(map: Map, plan: Plan, ids: Ids, dump: Reading, repaired: Reading) -> N
     findings = {"deleted": remaining, **{table: comparison.of_rows(table) for table in NAMED}} | {
         "ips": comparison.of_addresses(),
         "attachments": comparison.of_attachments(),
+        "subnets": chain(comparison.of_rows("subnets"), comparison.of_new_pools()),
         "withheld": comparison.of_withholding(),
         "released": comparison.of_releases(),
     }
@@ -170,6 +171,12 @@ class _Comparison:
             state = "is not attached to VM {}, but must be" if (volume, vm) in expected else "must not be on VM {}"
             yield f"volume {volume} {state.format(vm)}"
 
+    def of_new_pools(self) -> Iterator[str]:
+        new = {id: row for id, row in self._repaired.rows["subnets"].items() if id not in self._dump.rows["subnets"]}
+        for subnet, ip in self._repaired.pool if new else ():
+            if subnet in new and not ranges.holds([ranges.usable(new[subnet]["cidr"])], ranges.number(ip)):
+                yield f"address {ip} is free in the new subnet {subnet}, but no port can have it"
+
     def of_withholding(self) -> Iterator[str]:
         spans = {self._id("subnet", id): each for id, each in self._plan.not_free.items()}
         for subnet, (span, *_) in ranges.unguarded(self._repaired, spans).items():
@@ -193,6 +200,10 @@ class _Comparison:
         return kept
 
     def of_releases(self) -> Iterator[str]:
+        for subnet, ip in sorted(self._repaired.pool.keys() - self._dump.pool.keys()):
+            old, at = self._dump.rows["subnets"].get(subnet), ranges.number(ip)
+            if old and not ranges.holds(self._plan.released.get(subnet, []), at) and (subnet, ip) not in self._dump.ips:
+                yield f"address {ip} of subnet {subnet} was not free and was not released, but is free"
         free = ranges.unguarded(self._repaired, self._plan.released)
         for subnet, spans in self._plan.released.items():
             for first, _ in ranges.without(spans, free.get(subnet, ()))[:1]:

@@ -106,3 +106,4 @@ class HandBack(msgspec.Struct):
     acted: int = 0  # When the store last granted something, or sent or heard the end of an order on a guest's things.
     closed_at: float = 0.0
     control_plane: str = ""  # The kind that keeps its scheduler from hosts until a hand-back says otherwise.
+    heard: set[str] | None = None  # The hosts that answered when provisioning was closed for an incident's end.

@@ -20,6 +20,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
     match effect:
         case effects.ProvisioningClosed(is_late):
             back.closed, back.closed_at, back.is_late = state.index, clock.now(state), is_late
+            back.heard = None if is_late else {each.host for each in state.fleet.sources.values() if each.reachable}
         case effects.ProvisioningReopened():
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted)
         case effects.ReleaseBegan(permit, watch_s, hosts, stays, compared):

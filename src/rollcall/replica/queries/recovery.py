@@ -7,6 +7,7 @@ from rollcall.model.requests import NoteRecovery, StepName
 from rollcall.replica.facts.operator import Noted
 from rollcall.replica.queries import handback, time_left
 from rollcall.replica.queries.status import needs_roster
+from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.world import World
 
 ORDER: tuple[StepName, ...] = get_args(StepName)
@@ -57,6 +58,7 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
         machine=noted.note.machine if noted else "",
         noted_at=noted.at if noted else 0,
         beside=noted.note.beside if noted and due and due[0] == noted.note.step else "",
+        returned=handing_back.returned(world),
         repair=noted.repair if noted and with_repair else {},
     )
 
@@ -66,7 +68,7 @@ def _due(world: World, noted: Noted | None) -> _Due:
     back, note = world.state.handback, noted.note if noted else None
     if back.release:
         return _releasing(world, note)
-    if note and noted and (ORDER.index(note.step) >= ORDER.index("write") or not back.closed):
+    if note and noted and (ORDER.index(note.step) >= ORDER.index("write") or noted.index > back.closed):
         is_there = note.state != "stopped" and not note.has_left and world.state.at < noted.at + _TRUSTED_S
         was_reopened = note.step in ("place", "release") and not back.closed
         if not was_reopened and (is_there or note.step not in ORDER[:3] or _unfinished(world, note.step)):

@@ -13,6 +13,7 @@ from rollcall.replica.rules.machines import Machines, words
 from rollcall.replica.rules.world import World
 
 _HELD = "its daemons are held"
+_LATE = "it answered only after the database was written, which may lack what it runs"
 _CHANGED = "it has changed since the database was compared"
 
 
@@ -86,8 +87,24 @@ def left_behind(world: World) -> dict[str, str]:
     return {host: why for host, why in sorted(found.items()) if host in world.topology.hosts}
 
 
-def left(world: World) -> dict[str, str]:
-    """Whom a return to standby now would leave, and why. One that never heard of this generation obeys an older one."""
+def returned(world: World) -> dict[str, int]:
+    """Returns the hosts that were silent when provisioning was closed, each with the log position of its return."""
+    back, sources = world.state.handback, world.topology.sources
+    if back.heard is None:
+        return {}
+    agents = filter(None, map(world.topology.agent, sources.keys() - back.heard - back.released))
+    return {each.host: max(each.baseline, each.resumed) for each in agents if each.reachable}
+
+
+def latecomers(world: World, compared: int) -> list[str]:
+    """Returns the hosts that a database which matched at this log position knows only as silent."""
+    return sorted(host for host, index in returned(world).items() if index > compared > 0)
+
+
+def left(world: World, compared: int = 0) -> dict[str, str]:
+    """Whom a return to standby now would leave, and why. One that never heard of this generation obeys an older one.
+
+    `compared` is that of a release that is about to begin."""
     state, back, found = world.state, world.state.handback, dict[str, str]()
     for host in world.topology.hosts:
         source = world.topology.agent(host)
@@ -96,6 +113,7 @@ def left(world: World) -> dict[str, str]:
             found[host] = back.left[host] if back.is_late else "it was never fenced"
     changed = back.release.changed if back.release else {}
     found |= {host: f"{_CHANGED} ({changed[host]})" if host in changed else _HELD for host in owed(world)}
+    found |= dict.fromkeys(latecomers(world, compared or (back.release.compared if back.release else 0)), _LATE)
     threats = back.release.threats if back.release else {}
     return dict(sorted((found | {host: threats[host] for host in threats.keys() & found}).items()))
 

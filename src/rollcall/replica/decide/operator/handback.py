@@ -45,13 +45,14 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
         raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
     machines = Machines(world)
     due = {*handing_back.owed(world), *handing_back.unwatched_servers(world)}
-    hosts = lanes.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, permit.kept)))
+    compared = what.compared if isinstance(what.compared, int) else 0
+    apart = {*permit.kept, *handing_back.latecomers(world, compared)}
+    hosts = lanes.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, apart)))
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
-    compared = what.compared if isinstance(what.compared, int) else 0
     ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, compared))
     if isinstance(what.control_plane, str) and what.control_plane:
-        closed, known = {*hosts, *handing_back.left(world)}, sorted(world.topology.hosts)
+        closed, known = {*hosts, *handing_back.left(world, compared)}, sorted(world.topology.hosts)
         aliases = {host: names for host in known if (names := handing_back.aliases(world, machines, host))}
         opened = [host for host in known if host not in closed]  # An earlier release may have been cut short.
         ruling.effects.append(effects.ControlPlaneJoined(what.control_plane, sorted(closed), opened, aliases))

@@ -10,6 +10,11 @@ from rollcall.replica.rules.world import World
 
 _FIRST = 10**9  # As a weight. Nothing else matters until the hand-back goes on.
 
+_HOW = (
+    "If you repaired a dump, they need a second repair: see docs/recover.md. "
+    "Otherwise, for BACKUP, give a fresh backup of your database."
+)
+
 
 def handback_items(world: World) -> Iterator[QueueItem]:
     if (release := world.state.handback.release) and (stop := release.stop or next(iter(release.stops), None)):
@@ -23,6 +28,6 @@ def handback_items(world: World) -> Iterator[QueueItem]:
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]
         evidence += [f"{host}: {why}." for host, why in list(left.items())[:10]]
         title = f"Hosts that the hand-back left: {len(left):,}"
-        evidence += ["For BACKUP, give a fresh backup of your database."] * bool(back)
+        evidence += [_HOW] * bool(back)
         commands = [command("handback", "--backup", "BACKUP")] * bool(back)
         yield make_item("not-handed-back", "", title, evidence, commands)
