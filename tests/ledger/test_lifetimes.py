@@ -45,7 +45,7 @@ OTHERS = {
         "epoch": "signed generation has_settled",
         "standby": "since cut arrivals trial interrupted released",
         "evidence": "proved",
-        "handback": "closed closed_at is_late release",
+        "handback": "closed closed_at is_late heard release",
     },
     "until its work is done, which no later incident carries on": {
         "operator": "chores pending",
@@ -61,10 +61,12 @@ OTHERS = {
         "outdated_subnets",
     },
     "for good, since it only records or forbids": {
-        "epoch": "ordered last_generation highest_generation secret revoked revocations",
+        "epoch": "ordered last_generation highest_generation secret revoked revocations first_generation "
+        "strangers_generation",
         "standby": "samples",
         "evidence": "lost given_up",
-        "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor leaps",
+        "operator": "once_attested barred written_off decided decided_terms spoken spoken_floor leaps "
+        "noted handed_back_at",
         "requests": "created refused created_terms refused_terms spent_ids broken",
         "plans": "runs trimmed",
         "map": "excused",
