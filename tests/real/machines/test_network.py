@@ -220,7 +220,8 @@ def test_a_followed_northbound_database_reads_like_a_fresh_one_after_each_change
             ("lsp-del", A.port),
             ("ls-del", "neutron-public"),
         ):
-            ovn.run("ovn-nbctl", *change)
+            ovn.run("ovn-nbctl", "--wait=sb", *change)
+            ovn.run("ovn-nbctl", "--wait=sb", "sync")  # ovn-northd sets a port's `up` once it sees its own binding.
             followed = follower.whole()
             with RemoteMachine(ovn, "switch", {"type": "ovn"}) as fresh:
                 assert before != followed == fresh.whole()

@@ -80,9 +80,7 @@ class Mirror:
             portion = [self._wanted.popitem()[0] for _ in range(min(ovsdb.ROWS_PER_QUERY, len(self._wanted)))]
             queries = [select(_PORTS, *self._columns[_PORTS], _uuid=["uuid", port]) for port in portion]
             self.session.select(queries, self._fetched)
-            self.session.wait(
-                deadline + 1, but=ovsdb.QUERIES_AHEAD
-            )  # The server writes those while we take in the last.
+            self.session.wait(deadline + 1, but=ovsdb.QUERIES_AHEAD)  # The server writes those meanwhile.
             if self._are_ports_private:
                 on_whole(list(self._newly_whole()))
             if not self._wanted:
