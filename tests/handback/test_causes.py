@@ -208,7 +208,7 @@ def test_a_members_own_rule_may_become_a_place_in_a_list_but_not_end(old, new, s
     [("stopped", {}, "open"), ("running", {}, "stopped"), ("stopped", {"segment": "8"}, "stopped")],
 )
 def test_a_stopped_guests_port_may_be_plugged_in(power, old, stage):
-    """A starting nova-compute does that for a suspended VM, whose port libvirt has taken from the switch."""
+    """A starting nova-compute does that for all its VMs."""
     desk = watched(guest(power), before := port(owned_by="metadata", **old))
     pair = rows(ips=[{"subnet": "s", "ip": "10.0.0.9", "port": "p", "host": "hv00", "seen": "flows"}])
     desk.tell("hv00", port(bridge="br-int", segment="7", firewall="egress,4,,,,", owned_by="flows") | pair, before)

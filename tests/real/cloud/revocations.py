@@ -1,7 +1,7 @@
 """Tenants edit their groups while hv1 is cut off. A second repair and its hand-back then bring hv1 into line.
 And what was revoked in keystone and glance is merged.
 
-`make test-harms` runs this. It takes 8 minutes.
+`make test-harms` runs this. It takes about 10 minutes.
 """
 
 # Clouds: 2026.2-ovs

@@ -1,11 +1,10 @@
-# The hand-back stopped when nova plugged in a suspended VM's port
+# The hand-back stopped when nova plugged in a stopped VM's port
 
 **Found by** [the oracle](../openstack-oracle.md), seed 5011, on 2026.2 under OVN. Fixed. It cost time, and gave no wrong answer.
 
 **How it showed.** The watch held a hypervisor again, with `port …: bridge (none) -> br-int`.
 
-**Cause.** The VM was not running, and its port had left the switch. A starting nova-compute plugs in the ports of all its VMs, whether they run or not. The watch took any lasting change of an attribute for harm.
-The oracle watches for one second, so earlier seeds may have passed before the agent had read the switch.
+**Cause.** The VM was not running, and its port had left the switch just before the loss, which this seed has in mid-call. We first took it for suspended, and it was not. A starting nova-compute plugs in the ports of all its VMs, whether they run or not. The watch took any lasting change of an attribute for harm.
 
 **Fix.** A stopped VM's port may gain what only a switch shows: its bridge, segment, pairs and firewall. It passes no traffic, and `verify` has compared its record. A value that the host had shown before must still stay.
 
