@@ -19,7 +19,7 @@ and waited for it. Turns were added at 100 a second in each pool. A saturated st
 turns of its loop, which were up to 30 ms long. So requests sat in the accept queue while open connections came free
 beside them.
 
-Now a request takes the first connection that is free, and a pool has two handshakes under way at most.
+Now a request takes the first connection that is free, and a pool has two handshakes under way at most, or [more while many connections are busy](the-stores-socket.md#smaller-changes).
 
 | Slowest provision, `load:kill=1` | Before | After, with the planner's change below |
 | --- | --- | --- |

@@ -41,7 +41,7 @@ Two more are kept on a profile's word, **with no measured gain.**
   thread's samples at 1x, and 11% from a standby, and settling throws that count away. The replay has no such counter.
 - **An empty store touches 150 KiB for each agent that connects,** on two other threads, and frees it (`first_touch.py`). On a fresh
   machine 0.4.0's first drill took 3.8 s and 7.2 CPU s in the store, and the next ones 2.2 to 2.5 s and 2.0 to 2.3. Our machine had long
-  since touched all its memory. `benchmarks/first_touch.py` shows on a fresh one whether freed pages stay cheap. If they do not, remove this.
+  since touched all its memory. `benchmarks/first_touch.py` shows on a fresh one whether freed pages stay cheap. They do not, so [a reserve](a-reserve-of-memory.md) has replaced this.
 
 ## Against 0.4.0 on a quiet machine
 
