@@ -4,7 +4,8 @@
 
 **How it showed.** The watch held a hypervisor again, with `port …: bridge (none) -> br-int`.
 
-**Cause.** The VM was not running, and its port had left the switch just before the loss, which this seed has in mid-call. We first took it for suspended, and it was not. A starting nova-compute plugs in the ports of all its VMs, whether they run or not. The watch took any lasting change of an attribute for harm.
+**Cause.** nova had begun to delete the VM just before the loss, and had left a stopped domain whose port was off the switch. We first took it for suspended.
+A starting nova-compute plugs in the ports of all its VMs, whether they run or not. The watch took any lasting change of an attribute for harm.
 
 **Fix.** A stopped VM's port may gain what only a switch shows: its bridge, segment, pairs and firewall. It passes no traffic, and `verify` has compared its record. A value that the host had shown before must still stay.
 
