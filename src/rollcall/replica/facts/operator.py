@@ -100,7 +100,7 @@ class Operator(msgspec.Struct):
     pending: dict[str, Pending] = {}  # By id, oldest first.
     leaps: dict[str, int] = {}  # How far repairs have made each counter of the database leap. It outlasts incidents.
     noted: Noted | None = None
-    handed_back_at: float = 0  # When the last incident ended, in Unix time.
+    handed_back_at: float = 0.0  # When the last incident ended, in Unix time.
 
     def has_in_hand(self, id: str) -> bool:
         return id in self.pending or any(chore.id == id for chore in self.chores)
