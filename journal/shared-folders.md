@@ -24,6 +24,10 @@ If the row names another node or none, that is a mere likeness. Nothing is joine
 A file that cannot be read may rest on any other. Doubting them all would close a whole share for one file's mode, so only that file is in doubt.
 Subfolders are read, since leaving them out would make their volumes absent. For the same reason an empty local folder is taken for a share that is not mounted.
 
+**Two holes** were found by an independent tester (a model). Hypervisors left nova's own disks out of `files`, but a node listed them, so a stopped VM's root disk could be reserved. One test now decides both sides, and the node doubts such a file.
+And only `path` was checked for its mount, so the volumes of a missing disk below it read absent. The agent now heeds fstab, the NFS server's exports and the mounts that it has seen.
+A disk that none of those shows, and that went missing before the agent started, leaves an empty folder like any other.
+
 **Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
 With 90,000 files in memory, the first scan took 4.5 s of processor time, and later ones 2.8 s. A server adds its own time.
 

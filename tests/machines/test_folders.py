@@ -6,6 +6,7 @@ import struct
 
 import pytest
 
+from rollcall.agent.machines.storage import mounts
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.tables import make_row
 from tests.machines.samples import find, one, some_uuid
@@ -56,7 +57,7 @@ def test_a_pattern_gives_the_ids(node):
     assert [(each["volume"], each["size_gb"]) for each in find(tables, "volumes")] == [("7", "2")]
 
 
-@pytest.mark.parametrize("how", ["base", "link", "hard link", "pipe", "snapshot", "undecodable"])
+@pytest.mark.parametrize("how", ["base", "link", "hard link", "pipe", "snapshot", "undecodable", "nova"])
 def test_what_it_does_not_understand_is_in_doubt_alone(node, tmp_path, how):
     name = f"volume-{CINDERS}"
     agent, odd = node({name: b"x"}), {CINDERS}
@@ -71,6 +72,11 @@ def test_what_it_does_not_understand_is_in_doubt_alone(node, tmp_path, how):
             odd = {"pipe"}
         case "snapshot":
             (tmp_path / f"{name}.{some_uuid('snapshot')}").write_bytes(b"x")
+        case "nova":
+            odd = {f"{some_uuid('vm')}/disk", "_base/image"}
+            for each in odd:
+                (tmp_path / each).parent.mkdir()
+                (tmp_path / each).write_bytes(b"x")
         case "undecodable":
             (tmp_path / os.fsdecode(b"caf\xe9")).write_bytes(b"x")
             odd = {"caf\\xe9"}
@@ -111,3 +117,17 @@ def test_a_folder_that_may_hide_volumes_says_so(node, tmp_path, tmp_path_factory
 def test_a_folder_that_is_not_mounted_does_not_read_as_empty(machine, tmp_path, name):
     with pytest.raises(Blind, match=r"not mounted|No such file"):
         machine({"type": "folder", "path": str(tmp_path / name), "timeout_s": 300}, kind="storage").scan()
+
+
+@pytest.mark.parametrize("sign", ["seen", "FSTAB", "EXPORTS"])
+def test_nor_does_a_disk_that_is_not_mounted_below_it(node, tmp_path, monkeypatch, sign):
+    agent, table, real = node({}), tmp_path / ".table", mounts.disks.mounts_of
+    (pool := tmp_path / "pool").mkdir()
+    if sign != "seen":
+        table.write_text(f"/dev/sdb {pool} xfs defaults 0 2\n" if sign == "FSTAB" else f"{pool}\t*(rw)\n")
+        monkeypatch.setattr(mounts, sign, table)
+        assert "pool" in one(whole(agent), "hosts", unsure="volumes")["unsure_why"]
+    with monkeypatch.context() as patch:
+        patch.setattr(mounts.disks, "mounts_of", lambda pid: [*real(pid), (str(pool), "xfs")])
+        assert "unsure" not in one(whole(agent), "hosts")
+    assert one(whole(agent), "hosts", unsure="volumes")

@@ -20,6 +20,7 @@ from rollcall.agent.machines.hypervisor import callers, disks, qemu
 from rollcall.agent.machines.legacy import DAEMONS
 from rollcall.agent.machines.network.ovsdb import Ovsdb, select
 from rollcall.agent.machines.programs import run
+from rollcall.agent.machines.storage import mounts
 from rollcall.model.errors import Refused
 from rollcall.model.machine import NEUTRON_SERVERS, Blind
 
@@ -181,8 +182,7 @@ def _groups(host: str) -> list[str]:
 
 def _exported() -> list[str]:
     """Returns the outermost folders that this machine's NFS server exports."""
-    table = processes.text_of(Path("/var/lib/nfs/etab"))
-    paths = {disks.unescaped(line.split()[0]) for line in table.splitlines() if line.startswith("/")}
+    paths = mounts.exported()
     return sorted(path for path in paths if not disks.mount_above(path, paths - {path}))
 
 

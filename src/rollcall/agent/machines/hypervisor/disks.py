@@ -145,8 +145,14 @@ def file_names(disks: Iterable[Disk], is_novas: bool) -> Iterator[str]:
     """Yields those that a `folder` source may list under any id, quoted. cinder's have one id everywhere."""
     for disk in disks:
         is_cinders = disk.name == f"volume-{disk.volume}" and re.fullmatch(UUID, disk.volume)
-        if (disk.path or disk.pool) and not (is_cinders or (is_novas and is_novas_own(disk))):
+        if (disk.path or disk.pool) and not (is_cinders or (is_novas and is_in_novas_folder(disk.path))):
             yield quote(disk.name)
+
+
+def is_in_novas_folder(path: str) -> bool:
+    """Returns whether it is placed as nova's disks and cached images are. A `folder` source gives out no such file."""
+    *_, folder, name = "", *path.split("/")
+    return folder == "_base" or bool(re.match(UUID, folder) and _NOVAS_OWN.fullmatch(name))
 
 
 def is_held_by_name(disk: Disk) -> bool:

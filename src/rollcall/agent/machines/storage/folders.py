@@ -17,6 +17,7 @@ from rollcall.agent.machines.source import Reading, Source
 from rollcall.agent.machines.storage import folder_probe
 from rollcall.agent.machines.storage.clients import add_volume
 from rollcall.agent.machines.storage.folder_probe import Answer, Entry, Header, Request
+from rollcall.agent.machines.storage.mounts import Mounts
 from rollcall.model.ids import UUID
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.made_up import FILE
@@ -25,6 +26,7 @@ from rollcall.model.tables import Tables
 
 GRANT_S = 60  # There is no export to make. A granted one is only remembered, until its VM has had time to appear.
 _PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {folder_probe.__name__} import main; main()"
+_UNMOUNTED = "it seems not to be mounted. If it is gone, remove it from fstab and exports, and restart the agent"
 _NO_IMAGE = re.compile(r".*\.(iso|xml|json|ya?ml|txt|md|conf|cfg|log|sh|info|lock|sha\d*|md5)")
 
 
@@ -40,6 +42,7 @@ class Folder(Source):
         self._files: dict[str, str] = {}  # By volume, at the last reading.
         self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
         self._must_reread = self._was_mounted = False
+        self._mounts = Mounts()
 
     def reread(self) -> None:
         self._must_reread = True
@@ -88,12 +91,12 @@ class Folder(Source):
         answer = msgspec.json.decode(output, type=Answer)
         if why := answer.unread.get(""):
             raise Blind(f"cannot read {path}: {why}")
-        is_mounted = not disks.is_local_file(
-            paths.resolved("", path, disks.shared_mounts_of("self").__contains__), "self"
-        )
+        top = paths.resolved("", path, disks.shared_mounts_of("self").__contains__)
+        is_mounted = not disks.is_local_file(top, "self")
         if not is_mounted and (self._was_mounted or not answer.files):
             raise Blind(f"{path} is no longer mounted" if self._was_mounted else f"{path} is empty, as if not mounted")
         self._was_mounted = is_mounted
+        answer.unread |= {os.path.relpath(each, top): _UNMOUNTED for each in self._mounts.missing(top, answer.files)}
         headers = ((name, each.header or self._headers.get(name)) for name, each in answer.files.items())
         self._headers = {name: header for name, header in headers if header}
         return answer
@@ -102,6 +105,8 @@ class Folder(Source):
         """Returns each volume's file, and why any file may not be given out."""
         doubts = {name: each.trouble for name, each in files.items() if each.trouble}
         doubts |= {each.target: f"{name} is a link to it" for name, each in files.items() if each.target}
+        novas = (name for name in files if disks.is_in_novas_folder(os.path.join(self._described.path, name)))
+        doubts |= dict.fromkeys(novas, "it may be one of nova's own disks")
         by_last_part: dict[str, list[str]] = {}
         for name in files:
             by_last_part.setdefault(os.path.basename(name), []).append(name)
