@@ -19,7 +19,7 @@ from rollcall.openstack.early.settings import NORTH, Remote
 
 MAX_BYTES = 16 << 20  # Of one message from a client, while it is shut.
 _PORTION, _MOST_PORTIONS = 1 << 20, 1 << 16
-_PULSE_S, _CONNECT_S = 1.0, 10.0
+_PULSE_S, _CONNECT_S, _HANDSHAKE_S = 1.0, 10.0, 600.0
 _MONITORS = {"monitor", "monitor_cond", "monitor_cond_since"}
 _READS = {"echo", "get_schema", "get_server_id", "list_dbs", "set_db_change_aware"}
 _READS |= {*_MONITORS, "monitor_cancel", "monitor_cond_change"}
@@ -46,7 +46,7 @@ class Relays:
     async def listen(self, path: str, remote: Remote) -> asyncio.Server:
         async def serve(requests: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
             with contextlib.closing(to_client), contextlib.suppress(OSError, asyncio.CancelledError):
-                answers, to_server = await asyncio.wait_for(_connect(remote), _CONNECT_S)
+                answers, to_server = await _connect(remote)
                 self.links.add(link := Link(self, remote, to_client, to_server))
                 try:
                     await link.run(requests, answers)
@@ -60,9 +60,13 @@ class Relays:
 
 
 async def _connect(remote: Remote) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    """A server's kernel answers at once, but the server shakes hands only when it has no other client to fill."""
     if isinstance(remote.address, str):
         return await asyncio.open_unix_connection(remote.address, limit=_PORTION)
-    return await asyncio.open_connection(*remote.address, ssl=remote.tls, limit=_PORTION)
+    reader, writer = await asyncio.wait_for(asyncio.open_connection(*remote.address, limit=_PORTION), _CONNECT_S)
+    if remote.tls:
+        await writer.start_tls(remote.tls, ssl_handshake_timeout=_HANDSHAKE_S)
+    return reader, writer
 
 
 class Link:
@@ -71,7 +75,7 @@ class Link:
     def __init__(
         self, relays: Relays, remote: Remote, to_client: asyncio.StreamWriter, to_server: asyncio.StreamWriter
     ) -> None:
-        self.side, self._patience_s = remote.side, remote.patience_s
+        self.side, self.remote = remote.side, remote
         self._relays, self._to_client, self._to_server = relays, to_client, to_server
         self.begun = self._received = self._ended = 0  # Reads.
         self._mark, self._heard_at = secrets.token_hex(), time.monotonic()
@@ -79,6 +83,9 @@ class Link:
 
     def is_reading(self) -> bool:
         return self._ended < self.begun
+
+    def awaits_its_read(self) -> bool:
+        return self._received < self.begun
 
     async def run(self, requests: asyncio.StreamReader, answers: asyncio.StreamReader) -> None:
         """Returns when either end has gone, or the client has sent what is no read."""
@@ -130,7 +137,7 @@ class Link:
         with contextlib.suppress(OSError):
             while data := await answers.read(_PORTION):
                 self._heard_at = time.monotonic()
-                while self._received < self.begun and data:
+                while self.awaits_its_read() and data:
                     at = (text := tail + data).find(mark)
                     if at < 0 or (end := text.find(b"}", at) + 1 - len(tail)) <= 0:
                         tail = text[at if at >= 0 else -len(mark) :]
@@ -160,9 +167,9 @@ class Link:
         A client sends no probes over a unix socket, and passes over the answers to these."""
         while True:
             await asyncio.sleep(_PULSE_S)
-            if self._received < self.begun:  # A server answers nothing while it writes out its database.
-                self._heard_at = time.monotonic()
-            if 0 < self._patience_s < time.monotonic() - self._heard_at:
+            if any(link.remote == self.remote and link.awaits_its_read() for link in self._relays.links):
+                self._heard_at = time.monotonic()  # A server answers nobody while it writes out its database.
+            if 0 < self.remote.patience_s < time.monotonic() - self._heard_at:
                 return
             self._to_server.write(_request("echo", "echo", []))
 
