@@ -4,6 +4,8 @@ Each API worker takes its first read of OVN for a stream of new ports, and sets 
 about 110 minutes at Larkspur's size with eight workers. The repair has already given the ports their statuses, so the sweep does nothing for us.
 An independent tester (a model) showed that a worker skips whatever the hash ring gives to another member, and that this can be arranged in the table `ovn_hash_ring` alone.
 
+This is now the way for a neutron that cannot [start early](starting-neutron-early.md).
+
 ## The ways to park
 
 | Way | Ports swept | If the command is killed | Needs |

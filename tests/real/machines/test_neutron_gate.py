@@ -27,7 +27,8 @@ MIGRATOR = f'#!/bin/sh\nexec mariadb --no-defaults --socket="${{4##*=}}" neutron
 CLOUD = f"""CREATE OR REPLACE DATABASE neutron; USE neutron; {TABLES} INSERT INTO ports VALUES ('repaired');
 CREATE TABLE ipallocations (n INT); CREATE TABLE ml2_port_binding_levels (driver CHAR(8));"""
 # The command, with no wait for a copy of the ring that this neutron does not keep.
-ROLLCALL = "from rollcall.openstack.early import gate; gate.CACHE_S = 0; from rollcall.cli.main import main; main()"
+MAIN = "from rollcall.openstack.early import gate; gate.CACHE_S = 0; from rollcall.cli.main import main; main()"
+ROLLCALL = "env", "--default-signal=INT", sys.executable, "-c", MAIN  # A shell has background jobs ignore that.
 REFUSED = "serving", "northbound", "southbound", "editing", "straight by TCP", "straight by file"
 NOTHING = [[], []]
 
@@ -54,7 +55,7 @@ class Gate:
         env = os.environ | {"TRUE_SOCKET": str(self.ovn.socket("sb0")), "TMPDIR": str(scratch)}
         command = "neutron-gate", f"--config-file={folder}/neutron.conf", "--", folder / "uwsgi", "--module=neutron"
         with self.log.open("w") as log:
-            self.process = psutil.Popen([sys.executable, "-c", ROLLCALL, *command], env=env, stdout=log, stderr=log)
+            self.process = psutil.Popen([*ROLLCALL, *command], env=env, stdout=log, stderr=log)
         self.scratch = scratch
 
     def await_words(self, *lines):
