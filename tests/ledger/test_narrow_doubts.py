@@ -5,6 +5,7 @@ import pytest
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import census, queue
+from rollcall.replica.queries.scopes import Scopes
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 
@@ -143,6 +144,17 @@ def test_an_earlier_vms_deletion_explains_no_export_that_was_made_for_another(cl
     reboot(desk, "st1", awaiting)
     desk.roll_call()
     assert (outcome(desk, volume="free"), outcome(desk, volume="used")) == ("created", "volume-unknown")
+
+
+def test_a_subnet_with_a_lost_binding_is_not_complete():
+    desk = cloud()
+    desk.report("sw1", awaiting := rows(ips=[{"subnet": "s", "ip": "10.0.0.6", "port": "to-come", "host": "sw1"}]))
+    desk.roll_call()
+    assert Scopes(desk.world).get("subnet:s").state == "complete"
+    reboot(desk, "sw1", awaiting)
+    desk.roll_call()
+    assert desk.read("ip", "10.0.0.6", "s") == "unknown unconfirmed"
+    assert [Scopes(desk.world).get(f"subnet:{name}").state for name in ("s", "plain")] == ["open", "complete"]
 
 
 def test_a_missing_volume_blocks_only_itself():

@@ -1,6 +1,7 @@
 """Scopes: where provisioning works (open), and where everyone has answered and nothing is unknown (complete)."""
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from itertools import chain
 
 from rollcall.model.tables import KINDS
@@ -22,6 +23,7 @@ UNPROVEN_SERIAL = "a disk's serial is no known volume's id, so it could be any v
 LOOKALIKE = "a VM or a port of the backup may be reported under another id"
 UNFOLLOWED = "the store is still looking for what vanished VMs have left behind: ask again"
 UNSEALED = "a guest may use an address that nothing names, and no operator has sealed its subnet"
+LOST_BINDING = "its registrar has rebooted without a binding that a VM may still await"
 BRIEF_STEPS = 100  # Of the tracker, at a few milliseconds each.
 
 
@@ -180,6 +182,10 @@ class Scopes:
         found = self._unsure_racks[table]
         return UNSURE_GUEST if found and (not racks or not found.isdisjoint(racks)) else ""
 
+    @cached_property
+    def _with_lost_bindings(self) -> set[str]:
+        return {key[0] for lost in self._world.topology.lost_rows.values() for table, key in lost if table == "ips"}
+
     def _hides_addresses(self, subnet: Subnet) -> bool:
         """An unreported port may have any address that reaches its host, and those that are on record for it."""
         world = self._world
@@ -227,6 +233,8 @@ class Scopes:
 
     def _subnet(self, scope: str, subnet: Subnet) -> ScopeView:
         doubt = "agents describe it differently" if subnet.contradicted else ""
+        if not doubt and subnet.name in self._with_lost_bindings:
+            doubt = LOST_BINDING
         may_hide = self._world.state.map.unsure_vms or self._world.topology.folders.by_owner
         if not doubt and may_hide and self._hides_addresses(subnet):
             doubt = UNSURE_GUEST
