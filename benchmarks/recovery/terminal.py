@@ -42,7 +42,7 @@ class Terminal:
     def _read(self):
         with self._log.open("a", buffering=1) as log:
             while text := os.read(self._process.stdout.fileno(), 1 << 16).decode(errors="replace"):
-                log.write(text.replace("\n", f"\n{time.strftime('%T')} "))
+                log.writelines(f"{time.strftime('%T')} {line}\n" for line in text.splitlines())
                 self._said += text
                 if question := _QUESTION.search(self._said[-200:]):
                     os.write(self._keys, f"{question[1] or 'y'}\n".encode())
