@@ -8,7 +8,7 @@ from rollcall.backup.openstack.schema import DECOYS_HOST
 from rollcall.database.mysql.scratch import scratch_server
 from rollcall.model.errors import Unavailable
 from rollcall.model.views import PortStates
-from rollcall.openstack.live import parking
+from rollcall.openstack.live import invitation, parking
 from rollcall.openstack.live.databases import LiveDatabases
 from rollcall.openstack.live.statuses import Statuses
 from tests.openstack.tenants import DUMP, IDS
@@ -59,6 +59,26 @@ def test_the_decoys_are_renewed_until_neutron_answers_and_no_host_opens_before(s
         answers.set()
         finish()
         assert not parked.why() and not count(server) and status(server) == "DOWN"
+
+
+@pytest.mark.parametrize("has_a_late_one", [False, True])
+def test_no_host_waits_for_workers_that_came_through_a_gate(server, large, monkeypatch, has_a_late_one):
+    monkeypatch.setattr(parking, "CACHE_S", 3600)
+    monkeypatch.setattr(parking, "_IS_ALIVE", RENEWED)
+    late = invitation.ENTER + " ('late', 'mechanism_driver', 'another', NOW(), UTC_TIMESTAMP());"
+    joining = invitation.joining([invitation.Member("early", "mechanism_driver", "spare", "2030-01-01")])
+    parked = parking.Parking(LiveDatabases(server), bool)
+    with parked.attending(steady(True), print):
+        assert count(server, invitation.DECOYS)
+        parked.invite()
+        wait_for("the invitation", lambda: server.select(["hostname"], invitation.INVITATIONS, "neutron"))
+        server.execute(["USE neutron;", *[late] * has_a_late_one, *joining], "a gate's opening")
+        assert not count(server, invitation.DECOYS) and bool(parked.why()) == has_a_late_one
+    monkeypatch.setattr(parking, "CACHE_S", 0)
+    with (again := parking.Parking(LiveDatabases(server), bool)).attending(steady(True), print) as finish:
+        assert not count(server, invitation.DECOYS)
+        finish()
+    assert not count(server) and not again.why()
 
 
 def test_an_interruption_leaves_none_and_says_what_is_undone(server, large):
