@@ -26,6 +26,9 @@ An attested or retired one counts until its wait ends, and the node must answer 
 | **Let the baseline say how far back it leaves nothing untold** (`Report.watched_s`) | Chosen. The agent knows its breaks, its script's `journal_s`, and whether it has dropped steps that this store never heard of. A script's first `changes` is a break too, since adding that key is the obvious answer to a refusal |
 | End the second case by time as well | Not done. It holds only volumes that really were exported to the silent host |
 
+**The first fix missed a shape,** which another independent tester (a model) found within the hour. A script prints only the last `journal_s` of its changes, and its agent is paused, or busy with one export, for longer.
+A node's own `gap_s` is 0, so no stretch ever counted as unwatched. That is now a break, and the next report says so. A new session for it would have kept a node with a very short journal from ever being covered.
+
 The host attribute `tells_changes` became its opposite, `polled`, which only a script sets. The simulated machines tell every change, and so now get the narrow doubts too, under the simulator's checks.
 
 **What it costs.** Provisions that were not granted, in `python -m benchmarks.everyday --gap 40 --seconds 15 --rate 3 --seed 4711`, with and without `--polled`. Each is one run on shared cores.
@@ -43,4 +46,4 @@ The 11 before were the tail of the failed scan's doubt, which had ended by the l
 
 **What no rule can see.** A VM that is made and leaves between two scans of a *hypervisor* with no `changes`. The manual says to keep `poll_s` below that.
 
-**Tests.** tests/ledger/test_narrow_doubts.py has five shapes, each refused, granted a gap after a write-off, and granted at once with no gap. Without the rule, every test of a refusal or a wait fails.
+**Tests.** tests/ledger/test_narrow_doubts.py has six shapes, each refused, granted a gap after a write-off, and granted at once with no gap. Without the rule, every test of a refusal or a wait fails.

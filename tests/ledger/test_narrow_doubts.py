@@ -194,13 +194,18 @@ def unwatched_too(desk):
     desk.report("st1")
 
 
+def outran_its_journal(desk):
+    desk.report("st1", watched_s=10)
+
+
 def paused(desk):
     for is_quiet in (True, False):
         desk.send(gateway.Quiet(desk.connections["st1"], is_quiet))
 
 
 @pytest.mark.parametrize(
-    "story", [exported_meanwhile, unwatched_too, paused, {"exports": "open-only"}, {"polled": "true"}]
+    "story",
+    [exported_meanwhile, unwatched_too, paused, outran_its_journal, {"exports": "open-only"}, {"polled": "true"}],
 )
 def test_a_host_that_went_unwatched_holds_up_a_volume_that_a_vm_could_have_taken(story):
     desk = cloud() if callable(story) else cloud(**story)
@@ -233,6 +238,7 @@ UNREPORTED = {
     "fell between two scans": ({"polled": "true"}, lambda desk: None),
     "came while the node's agent was down": ({}, node_restarts),
     "came before the node's journal begins": ({}, lambda desk: node_restarts(desk, GAP_S - 15)),
+    "came in a pause that outlasted that journal": ({}, outran_its_journal),
 }
 
 

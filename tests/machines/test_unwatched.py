@@ -270,3 +270,10 @@ def test_a_node_that_begins_to_print_changes_has_not_told_the_earlier_ones(machi
         (tmp_path / "out").write_text(f'{{"volumes": [{{"volume": "a"}}]{more}}}')
         lost.append(node.scan().lost_events)
     assert lost == [False, True, False]
+
+
+@pytest.mark.parametrize(("journal_s", "told"), [(0, None), (1e-6, 1e-6), (3600, None)])
+def test_a_node_says_if_its_journal_is_short_of_the_previous_scan(machine, journal_s, told):
+    output = f'{{"volumes": [{{"volume": "a"}}], "changes": [], "journal_s": {journal_s}}}'
+    node = machine({"type": "exec", "command": ["echo", output]}, kind="storage")
+    assert [node.scan().journal_s for _ in range(2)] == [None, told]

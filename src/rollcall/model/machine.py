@@ -86,6 +86,7 @@ class Scan(msgspec.Struct, frozen=True):
     queued: list[Queued] | None = None  # All of them, whichever agent gave them. None: the machine cannot tell.
     sources: str = "its own"  # Names the sources that were asked for those. Other sources may have other queues.
     gap_is_assumed: bool = False  # `gap_s` is only a default, and so nobody's word.
+    journal_s: float | None = None  # A journal of exports goes back only so far, which is short of the previous scan.
 
 
 class Blind(Exception):

@@ -59,7 +59,7 @@ class Inventory:
         self.made_up = False  # Whether any row so far has had an id that is made up.
         self.holds = Holds()
         self.is_watching = False  # The last scan showed the machine.
-        self._whole_since = -inf  # Every store has been told, or will be, of each row that has left since then.
+        self.whole_since = -inf  # Every store has been told, or will be, of each row that has left since then.
         self._dropped_at = -inf  # The time of the last step that the journal has dropped.
         self._loaded = False
         self._steps: deque[_Step] = deque()
@@ -80,7 +80,9 @@ class Inventory:
         self.legacy = sorted(scan.legacy)
         self.holds.begin(scan, at, self.is_watching)
         if scan.lost_events or scan.unwatched or not self.is_watching:
-            self._whole_since = max(self._whole_since, at - (0 if scan.lost_events else scan.recalls_s))
+            self.whole_since = max(self.whole_since, at - (0 if scan.lost_events else scan.recalls_s))
+        if scan.journal_s is not None:
+            self.whole_since = max(self.whole_since, at - scan.journal_s)
         self.is_watching = self.is_watching if scan.whole is None else any(scan.whole.values())
         if scan.whole is not None or scan.changes:
             self._take(scan, at)
@@ -121,10 +123,10 @@ class Inventory:
             self.drop_prepared()
 
     def watched_s(self, heard: int, now: float) -> float:
-        """Returns how far back a baseline leaves no row untold, for a store that has heard of the steps before this."""
+        """Returns how far back a report leaves no row untold, for a store that has heard of the steps before this."""
         if heard < self.oldest:
-            self._whole_since = max(self._whole_since, self._dropped_at)
-        return min(now - self._whole_since, MAX_GAP_S)
+            self.whole_since = max(self.whole_since, self._dropped_at)
+        return min(now - self.whole_since, MAX_GAP_S)
 
     def locate(self, wanted: bytes, not_before: int) -> int | None:
         """The earliest version with this digest: a later one would hide what came and went in between."""

@@ -69,6 +69,7 @@ class Session:
         self._awaits_slot = False
         self._legacy: list[str] = []
         self._holding = Holding()
+        self._whole_since: float | None = None  # The inventory's, at the last report.
         self._called_before_scan: int | None = None  # None until a scan begins within this session.
         self._scanned_round: int | None = None
         self._answered = 0
@@ -149,7 +150,7 @@ class Session:
             return None
         changed = inventory.legacy != self._legacy or inventory.holds.told != self._holding or self.owes_fitness
         changed |= self.notes != self._told_notes or self.pending != self._told_pending
-        changed |= self.queue_listed_by != self._told_listing
+        changed |= self.queue_listed_by != self._told_listing or inventory.whole_since != self._whole_since
         news = self.outcomes or self.intent or changed or (audit.due_at <= now and self.obeys)
         if self.sequence and self.version == inventory.version and not news:
             return self._answer(self._scanned_round)
@@ -182,7 +183,9 @@ class Session:
     def _report(
         self, difference: Difference, round: int, inventory: Inventory, audit: Audit, now: float
     ) -> Report | Offer:
-        self.sequence += 1
+        heard = inventory.version if self.sequence else self._heard
+        watched_s = None if inventory.whole_since == self._whole_since else inventory.watched_s(heard, now)
+        self.sequence, self._whole_since = self.sequence + 1, inventory.whole_since
         self._answered, self._legacy, self._told_unfit = round, inventory.legacy, self.unfit
         self._holding = inventory.holds.told
         report = Report(
@@ -207,7 +210,7 @@ class Session:
             notes=changes_of_notes(self._told_notes, self.notes),
             pending=for_report(self.pending - self._told_pending),
             queue_listed_by=self.queue_listed_by,
-            watched_s=inventory.watched_s(self._heard, now) if self.sequence == 1 else 0,
+            watched_s=watched_s,
         )
         self._told_notes, self._told_pending, self._told_listing = self.notes, self.pending, self.queue_listed_by
         self.unsaved, self.intent = Unsaved(report, inventory.version), ""

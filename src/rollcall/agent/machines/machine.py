@@ -133,6 +133,7 @@ class Machine:
             queued=(queued := self._queued()),
             sources="" if queued is None else self._sources_digest,
             gap_is_assumed=self._described.gap_is_assumed,
+            journal_s=_short_journal_s(readings, blind_s or stretch.length_s),
         )
         self._changes, self._maybe_left, self._lost_events, self._acted_s = [], [], False, 0.0
         self._seen_from, self._has_failed, self._failed_sources = began, False, set()
@@ -316,6 +317,12 @@ class Machine:
         asked = ("bind",) * (self._host in registrars) + _PLANNED[described.kind]
         fields["cannot"] = " ".join(action for action in asked if action not in able)
         return make_row("hosts", fields | {"host": self._host, "kind": described.kind})
+
+
+def _short_journal_s(readings: list[Reading], since_s: float) -> float | None:
+    """Returns the shortest journal of exports, if that may have dropped one since the last whole scan began."""
+    journals_s = (each.recalls_s for each in readings if each.tables.get("volumes") or each.tables.get("exports"))
+    return min((each for each in journals_s if 0 < each < since_s), default=None)
 
 
 def _for_sources(action: Action) -> Action:

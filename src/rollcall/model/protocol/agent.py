@@ -139,7 +139,8 @@ class Report(Message, frozen=True):
     # By action: the rows of steps that may yet take effect, if this session has not told of them.
     pending: dict[str, list[bytes]] = {}
     queue_listed_by: str = ""  # A digest of its sources, if they have said which steps those are.
-    watched_s: float = 0  # Of a baseline: with it, the store has been told of every row that left in so long a time.
+    # In a baseline, and after a break: with this, the store has been told of every row that left in so long a time.
+    watched_s: float | None = None
 
 
 class Answer(Message, frozen=True):

@@ -72,7 +72,8 @@ def _by_an_untold_export(world: World, node: Source, asked: int) -> Doubt | None
     if attribute(world.topology.hosts[node.host].row, POLLED):
         because, since, watched_s = f"the script of {node.host} prints no `changes`", asked, 0.0
     else:
-        because, since = f"{node.host} has not watched its exports for a whole `gap_s`", node.baseline
+        because = f"{node.host} has not watched its exports for a whole `gap_s`"
+        since = max(node.baseline, node.watched_by)
         watched_s = node.watched_s + max(clock.age_s(state, since) - clock.age_s(state, asked) - _TICK_S, 0)
     if watched_s >= longest_s:
         return None

@@ -135,7 +135,7 @@ def _unexported_since(world: World, volume: VolumeRow, own_client: str) -> float
     if any(not each.ending and each.row.client != own_client for each in exports):
         return inf
     ends = (each.ending.log_index for each in exports if each.ending)
-    return max(node.baseline, node.resumed, world.claims.notes.horizon, *ends)
+    return max(node.baseline, node.watched_by, node.resumed, world.claims.notes.horizon, *ends)
 
 
 def _unwatched_since(world: World, host: str) -> int:
