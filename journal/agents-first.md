@@ -31,7 +31,22 @@ The version is an attribute of the host's row, since that is the one thing which
 `python -m benchmarks.upgrade`: 4,200 agents with a dark rack, three replicas, 20 provisions and 500 reads a second, on 32 quiet cores. Each run had a fresh seed, and none gave an address twice or read a live VM as absent.
 The gaps include stopping the old replicas.
 
-MEASURED
+| Outage | Goal | Provisions, six runs | Reads |
+| --- | --- | --- | --- |
+| The upgrade from 0.6.0 | 10 s | 5.1, 5.3, 6.2, 6.4, 7.0 and 9.6 s | 5.7 to 7.8 s |
+| A power cut soon after it | 3 s: **missed** | 4.6, 4.6, 4.6, 5.1, 5.4 and 5.7 s | 3.8 to 4.2 s |
+
+The worst of each is from a run whose machine waited 49 s in all for its host's processors. Before, an upgrade lasted until the last agent was reinstalled.
+In the power cut the log had a leader after 1.3 s, and the store spent until 3.5 s loading its snapshot and applying the entries since. The agents' return takes the rest. None of that was tuned.
+
+`python -m benchmarks.gaps 10 100` has two more rows, here from one run on four shared cores.
+
+| Fault | 0.6.0, by an independent tester (a model) | Provisions | Reads | Goal |
+| --- | --- | --- | --- | --- |
+| A site is lost, and a third replica restarts cleanly | Until a person acts | 1.6 s | 1.4 s | 3 s |
+| Quorum returns after 20 s beside two hung replicas | Up to 39 s, after 45 s | 3.3 s: **missed** | 0.5 s | 3 s |
+
+A first version of the upper row killed the third replica under load, and the store stayed down. That is what [resuming](resuming.md) does when a write was still in hand.
 
 ## What is left
 

@@ -1,0 +1,17 @@
+# A request whose VM is deleted is told `lapsed`, and later `created`
+
+**Found by** the simulator, in 1 of 1,181 fresh seeds (`restores` 760599628175). Open. It makes no VM and frees nothing.
+
+**How it shows.** A request makes a VM, which is deleted. The store is restored from before the request, hears of the deleted VM from its agent, and trims that history before the caller asks again. The caller is told `lapsed`.
+The store is restored once more. This time the caller asks while the deleted VM is on record, and is told `created`.
+
+**Cause.** A request of an ended era is answered from what the reports show. Each answer is true by itself: it has no VM and will make none, and it once made one. But a caller may take `lapsed` to be final.
+
+**Why it is rare.** It takes two restores, and the agent must still have the deletion in its journal after the store has trimmed it. The simulator trims within a second. A real store keeps the newest 100,000 ended rows.
+
+**What might end it.** To answer `lapsed` for a deleted VM in every case. That would take back the `created` which its caller has most likely been told.
+
+## Other failures in those seeds
+
+Six more failed the check of progress, and none gave a wrong answer. In two `restores` seeds (760599628286 and 760599628332) the queue asks for `abandon HOST`, which the simulator's operator never ran.
+In `losses` 2648060073, 2648060125 and 473692534131, and `aborts` 760599628342, a VM stays `moving`. Those were not traced.
