@@ -14,4 +14,5 @@ The store is restored once more. This time the caller asks while the deleted VM 
 ## Other failures in those seeds
 
 Six more failed the check of progress, and none gave a wrong answer. In two `restores` seeds (760599628286 and 760599628332) the queue asks for `abandon HOST`, which the simulator's operator never ran.
-In `losses` 2648060073, 2648060125 and 473692534131, and `aborts` 760599628342, a VM stays `moving`. Those were not traced.
+In `losses` 2648060073, 2648060125 and 473692534131, and `aborts` 760599628342, a VM that was deleted after several migrations stays `moving` until it is abandoned.
+Those look like [the known](deleted-vm-stays-moving.md) [kinds](evidence-lost.md), which the simulator's narrow conditions do not name. Three of the seven were run on the code from before the volumes' new doubt, and fail there alike.
