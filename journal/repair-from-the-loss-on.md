@@ -3,7 +3,20 @@
 At Larkspur's size the databases were repaired 448 s after the loss on one machine, and 350 s on a faster one. Writing and verifying took 252 and 196 s of that, and applying 30 and 23, with 70% of 32 cores idle.
 [The earlier work](repair-side-by-side.md) had forked what was easy to fork. This moves work out of the time after the hold, and takes nova's rules off the thread that has neutron's.
 
-Unless a figure says otherwise, it is from one run at a quarter of Larkspur (seed 9101), on 4 cores of a machine with a load of 30 to 90. There the same code varies by a fifth, so CPU seconds are given where they can be.
+**At half of Larkspur the work after the hold fell from 89 to 42 s,** with the exports left out, and applying no longer follows it.
+
+| 2,000 hypervisors, seed 9201, in turns, on 32 virtual AMD EPYC cores | Before (ce45e5ba) | After (7e7849e0) |
+| --- | --- | --- |
+| Before the hold: the files are read; the scratch server is loaded, s | | 13, 15, 15; 22, 23, 24 |
+| After it: the script is written, s | 56, 53, 66 | 21, 22, 22 |
+| It is verified, s | 89, 83, 103 | 42, 42, 49 |
+| Of that: applying it; reading the result; comparing, s | | 9, 9, 10; 5, 5, 7; 6, 5, 8 |
+| CPU in all, s | 466, 462, 504 | 425, 437, 474 |
+| Memory of all processes and the scratch server, GiB | 7.4, 7.6, 7.5 | 9.2, 9.1, 8.9 |
+
+That is `benchmarks.repair --verify --ahead`, from a saved export. The old figures also have about 2 s in which the process ends. The third turn shared its host with other work.
+
+Unless another figure says otherwise, it is from one run at a quarter of Larkspur (seed 9101), on 4 cores of a machine with a load of 30 to 90. There the same code varies by a fifth, so CPU seconds are given where they can be.
 
 ## What grew faster than the cloud
 
@@ -61,7 +74,7 @@ Giving those back, and making one fork of two, left 2.0 GiB. The scratch server 
 | Apply each of neutron's tables on a connection of its own | Only tables that nothing refers to can be put off, and only up to the next deletion that cascades. One deleted router would undo the gain, which was a third of the applying at best |
 | Reorder many VMs' cards in one statement | That is 2.6 of nova's 6.5 s, but neutron's connection takes 6.0 s beside it |
 | Verify on the real server's copy, and have no scratch server | An operator's mending would run there untried, and the second repair under Open vSwitch changes the rows |
-| Keep a standby's scratch server loaded | It needs a daemon that holds the dump's passwords for good. By our estimate its load ends about when the script is written |
+| Keep a standby's scratch server loaded | It needs a daemon that holds the dump's passwords for good. Its load takes about as long as writing the script |
 | Inflate the dump on another thread | Python's gzip takes the interpreter's lock for each 8 KiB. Inflating is half of the reading process's work |
 
 ## What is left in a row
