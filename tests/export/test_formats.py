@@ -6,7 +6,7 @@ import sqlite3
 import subprocess
 import threading
 import uuid
-from contextlib import closing
+from contextlib import closing, nullcontext
 from itertools import chain
 from types import SimpleNamespace
 
@@ -192,11 +192,13 @@ def test_the_command_writes_each_format(tmp_path, monkeypatch, form, written):
 
 
 def test_the_command_hands_the_export_and_the_dumps_to_the_repair(tmp_path, monkeypatch):
-    def write_repair(export, dumps, out, delete, isolated, lock_all, northbound):
+    def write_from(inputs, export, out, delete, isolated, lock_all):
+        dumps, northbound = inputs
         assert (str(delete), isolated, lock_all, northbound) == (__file__, ["hv2", "hv3"], True, None)
         return {"given": len(dumps), "bytes": len((export() / "vms.csv").read_bytes())}
 
-    monkeypatch.setattr("rollcall.openstack.repair.steps.write_repair", write_repair)
+    monkeypatch.setattr("rollcall.openstack.repair.steps.write_from", write_from)
+    monkeypatch.setattr("rollcall.openstack.repair.inputs.reading", lambda *files: nullcontext(files))
     monkeypatch.setattr("rollcall.client.rereading.Rereading", lambda *_: SimpleNamespace(wait=bool, covers=bool))
     dumps = ["--dump", __file__] * 2 + ["--delete", __file__, "--isolated", "hv2", "--isolated=hv3", "--lock-all"]
     result = run_command(monkeypatch, "--format", "openstack", "--out", str(tmp_path), *dumps, "--json")
