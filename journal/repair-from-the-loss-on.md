@@ -66,6 +66,28 @@ That is the cost: **a repair that is refused and written anew needs a second loa
 The first version raised the peak of Python's processes from 1.8 to 3.1 GiB. The parent had freed the inputs, but glibc and Arrow kept their pages, and each fork copied more of them.
 Giving those back, and making one fork of two, left 2.0 GiB. The scratch server takes 1.8 GiB more, as before, but now from the loss on.
 
+## At full size
+
+One whole night at 86d2711a, through `recover` and beside neutron's early start, had the databases repaired after 326 s, against 350 s before on the same kind of machine. **The goal of 180 s is missed.**
+
+| Step | Before, s | After, s |
+| --- | --- | --- |
+| Convert; enrol | 18; 30 | 17; 35 |
+| Wait for OVN's copy, whose server neutron now reads too | | 21 |
+| Read every host | 70 | 46 |
+| From then until provisioning closes | 7, by single commands | 27, through `recover`'s steps |
+| Write; verify; end the command | 196 in all | 87; 77; 9 |
+| Put the databases in place | 23 | 6 |
+
+From half the size we expected about 47 s each for writing and for verifying. **The other 70 s are not explained.** The saved export leaves out the roll call, the two exports and the real server's applying beside the scratch server's.
+That machine also had only 5 GB free by then, and the scratch server's pool is cut to a quarter of what is free at its start. Which of those it is should be measured first.
+
+## Under Open vSwitch
+
+We turned the saved inputs of a quarter of Larkspur into those of the Open vSwitch driver, with each port's firewall and its group's members, and with no routers or DHCP ports.
+In one run the rules took 30 s, against 11 s under OVN. Settling the security groups took 17 s of that, in a flat profile.
+The repair was then refused, since our inputs named no agent's extensions. **So `verify`, whose second repair runs those rules again on one thread, has no figure,** and neither has any larger size.
+
 ## Not chosen
 
 | Idea | Why not |
