@@ -262,6 +262,31 @@ So ten of twelve were clean at their first run, on eight commits, and 4009 has n
 
 Seed 0 on 2026.2 under Open vSwitch was run once beside these, and **fails**: [its second hand-back stops at a lifted stand-in](bugs/watch-stops-at-a-lifted-stand-in.md).
 
+## Fresh seeds
+
+The oracle was unchanged, and none of these had been drawn before. Three ran at a time on six cores, beside one other lab and unit tests. Each took the main branch of its moment.
+The first try of 5001 to 5006 ended in the lab's installation, before any cloud had started.
+
+| Seed and cloud | Code | Seconds | Verdict |
+| --- | --- | --- | --- |
+| 5001 2026.2-ovn, dark, in a call | f3e03fb8 | 639 | Clean |
+| 5002 2026.1-ovs | f3e03fb8 | 835 | Clean |
+| 5003 2026.1-ovn | f3e03fb8 | 645 | Clean |
+| 5004 2025.2-ovs, dark | 039ec966 | 1,104 | Clean |
+| 5005 2025.2-ovn-cells, in a call | 039ec966 | 955 | Clean |
+| 5006 2025.1-ovs-cells | ad72fa88 | 1,424 | Clean |
+| 5007 2025.1-ovn-cells, dark | 3523bb58 | 1,021 | Clean |
+| 5008 zed-ovs, in a call | 3f571142 | 1,169 | Clean |
+| 5009 zed-ovn | d83357a6 | 713 | **Fails.** An owner had set `delete_on_termination` after the dump. The volume is kept, which is safe, but no entry said so. One does now. Not run again |
+| 5010 2026.2-ovs, dark | e919c929 | 1,311 | Clean |
+| 5011 2026.2-ovn, in a deletion | 40a7f5d9 | 587 | **Fails.** [The hand-back stopped at a stopped VM's port](bugs/watch-stops-at-a-stopped-vms-port.md) |
+| 5012 2026.1-ovs | 40a7f5d9 | 1,360 | Clean |
+| 5011 again, with its fix | 5cdb352b | 1,099 | Both repairs and hand-backs passed. It **fails** since [a half-deleted VM looks sound](bugs/half-deleted-vm-looks-sound.md), and cannot start |
+| 0 2026.2-ovs, dark, again | 7e7849e0 | 1,622 | Clean, with [its fix](bugs/watch-stops-at-a-lifted-stand-in.md) |
+| 5013 2026.1-ovn, 5015 2025.2-ovn | 5cdb352b, aeabda8c | | Stopped after 15 minutes, to free the machine. No verdict |
+
+So ten of twelve were clean, and all six under Open vSwitch among them. Twelve in a row has not been shown.
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.
