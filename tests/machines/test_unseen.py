@@ -295,6 +295,14 @@ def test_the_folder_that_a_resize_has_set_aside_is_found(monkeypatch, tmp_path, 
     assert found.vms(nova.View(), [tmp_path]) == {A.vm, B.vm}
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_so_is_a_stopped_vm_whose_folder_has_gone(monkeypatch, tmp_path, is_shared):
+    monkeypatch.setattr(nova, "is_local_file", lambda *_: not is_shared)
+    (tmp_path / A.vm).mkdir()
+    assert Resizes().erased(nova.View(), [tmp_path / A.vm, tmp_path / B.vm]) == {B.vm}
+    assert not is_shared or not Resizes().erased(nova.View(), [tmp_path / "silent" / B.vm])
+
+
 def test_any_vm_may_have_one_on_a_file_server_that_does_not_answer(monkeypatch, tmp_path):
     monkeypatch.setattr(nova, "is_local_file", lambda *_: False)
     assert Resizes().vms(nova.View(), [tmp_path / "gone"]) == {"*"}

@@ -53,3 +53,12 @@ def test_a_vm_whose_only_trace_is_that_folder_is_not_gone(complete, repair, tmp_
     complete.change("hosts", {"host": "hv2"}, resizing=f"{vm} {NEWER}")
     script, report = repair(complete, approve=f"vm {vm}")
     assert "'deleted'" not in script and vm in locked(report) and f"hv2 has a folder {NEWER}_resize" in report
+
+
+@pytest.mark.parametrize("name", ["steady", "pioneer"], ids=["in the dump", "newer"])
+def test_a_stopped_vm_whose_folder_nova_has_erased_is_locked(complete, repair, name):
+    vm = complete.vm(name)
+    complete.change("vms", {"vm": vm}, power="stopped")
+    complete.change("hosts", {"host": complete.one("vms", vm=vm)["host"]}, erased=vm)
+    report = repair(complete)[1]
+    assert vm in locked(report) and "its deletion may have been cut short" in report

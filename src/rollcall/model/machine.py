@@ -31,6 +31,7 @@ UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for 
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
+ERASED = "erased"  # Likewise: the stopped VMs whose folder has gone, as when nova has begun to delete one.
 # Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or the second word.
 DEFAULT_DNS, NO_DNS = "default_dns", "none"
 NORTHBOUND = "northbound"  # In the row of a host that reads OVN's northbound database: its digest.

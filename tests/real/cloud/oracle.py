@@ -183,7 +183,12 @@ def second(cloud, operator, lost, first, dark):
 def used(cloud, tenants, lost, second):
     """Each resource is edited, and each VM is hard rebooted and migrated. A locked one is first unlocked, unmended."""
     sending = {host: threading.Lock() for host in cloud.hypervisors}  # nova moves one VM from a host at a time.
-    tenants.vms = {label: vm for label, vm in tenants.vms.items() if vm != lost.interrupted.vm or vm in lost.domains}
+    # A deletion that was cut short may leave a domain with no disk. The repair must have locked that.
+    is_erased = lost.interrupted.call == "delete" and "not its folder" in str(second.locks().get(lost.interrupted.vm))
+    is_used = lost.interrupted.vm in lost.domains and not is_erased
+    tenants.vms = {label: vm for label, vm in tenants.vms.items() if vm != lost.interrupted.vm or is_used}
+    if is_erased:
+        del lost.domains[lost.interrupted.vm]
 
     def use(label):
         if (vm := tenants.vms[label]) in second.locks():

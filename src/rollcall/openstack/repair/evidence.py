@@ -14,7 +14,7 @@ from rollcall.backup.text import EMPTY, join, text_bytes
 from rollcall.export.columns import read_table, values_of
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
-from rollcall.model.machine import RESIZING
+from rollcall.model.machine import ERASED, RESIZING
 from rollcall.model.tables import gathered
 
 # The columns of ips.csv that are read.
@@ -165,6 +165,9 @@ class Evidence:
             for vm in () if fact.absent or not fact.as_reported(RESIZING) else gathered(fact, RESIZING):
                 self.resizing[vm].append(host)
         pa.default_memory_pool().release_unused()
+        # Each host with its stopped VMs whose folder has gone.
+        told = ((host, fact) for host, fact in self.hosts.items() if fact.as_reported(ERASED))
+        self.erased = {(host, vm) for host, fact in told for vm in gathered(fact, ERASED)}
         self.hosts_whole = self.manifest.get("hosts_whole") is True
         self.left_out: list[str] = []  # The dump's hypervisors that were to have no agent. `Hypervisors` finds them.
         self._is_unsure_of_attachments = any("attachments" in fact["unsure"] for fact in self.hosts.values())

@@ -53,6 +53,7 @@ _MARKS = frozenset(
         "rereading",
         "unwitnessed",
         "resizing",
+        "erased",
         "default_dns",
         "unopened",
         "polled",

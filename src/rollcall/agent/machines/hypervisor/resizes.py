@@ -1,8 +1,11 @@
-"""Finds the folders that nova has set aside for a resize. One that was cut short has its VM's only whole disk."""
+"""Finds the folders that nova has set aside for a resize, or has erased before their domain.
+
+A resize that was cut short has its VM's only whole disk there, and a deletion leaves a VM that cannot start.
+"""
 
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from math import inf
 from pathlib import Path
 
@@ -19,7 +22,7 @@ _LIST_WITHIN_S = 2
 
 class Resizes:
     def __init__(self) -> None:
-        self._shared: dict[Path, tuple[float, list[str]]] = {}  # When each was listed, and what it had.
+        self._shared: dict[Path, tuple[float, list[str]]] = {}  # When each was listed, and the names in it.
 
     def forget(self) -> None:
         """Makes the next look list the shared folders again."""
@@ -27,23 +30,24 @@ class Resizes:
 
     def vms(self, nova: View, roots: Iterable[Path]) -> set[str]:
         """Returns the VMs that have such a folder, with `ANY_VM` if a file server does not say."""
-        found: set[str] = set()
-        for root in roots:
-            found.update(_set_aside(names_in(nova.path(root))) if nova.is_local(root) else self._on_server(nova, root))
-        return found
+        names = [name for root in roots for name in self._names(nova, root)]
+        return {found[1] for found in map(_ASIDE.fullmatch, names) if found} | {ANY_VM}.intersection(names)
 
-    def _on_server(self, nova: View, root: Path) -> list[str]:
-        """Another process lists it, since a dead server can hold one for ever."""
-        at, vms = self._shared.get(root, (-inf, []))
+    def erased(self, nova: View, folders: Collection[Path]) -> set[str]:
+        """Returns the VMs of those folders that are known not to be there."""
+        listed = {root: set(self._names(nova, root)) for root in {folder.parent for folder in folders}}
+        return {each.name for each in folders if listed[each.parent].isdisjoint((each.name, ANY_VM))}
+
+    def _names(self, nova: View, root: Path) -> list[str]:
+        """Returns what it has. Another process lists one on a file server, since a dead one can hold that for ever."""
+        if nova.is_local(root):
+            return names_in(nova.path(root))
+        at, names = self._shared.get(root, (-inf, []))
         if time.monotonic() > at + _SHARED_EVERY_S:
             try:
                 listed = programs.run(["ls", "-U", "--", f"/proc/{nova.pid}/root{root}/"], _LIST_WITHIN_S)
-                vms = _set_aside(listed.decode(errors="replace").splitlines())
+                names = listed.decode(errors="replace").splitlines()
             except programs.ProgramFailed:
-                vms = [*{*vms, ANY_VM}]
-            self._shared[root] = time.monotonic(), vms
-        return vms
-
-
-def _set_aside(names: Iterable[str]) -> list[str]:
-    return [found[1] for found in map(_ASIDE.fullmatch, names) if found]
+                names = [*{*names, ANY_VM}]
+            self._shared[root] = time.monotonic(), names
+        return names

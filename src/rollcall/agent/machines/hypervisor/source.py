@@ -36,7 +36,7 @@ from rollcall.agent.machines.network import routers
 from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
-from rollcall.model.machine import RESIZING, UNWITNESSED, Blind
+from rollcall.model.machine import ERASED, RESIZING, UNWITNESSED, Blind
 from rollcall.model.made_up import FILES
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
@@ -191,6 +191,8 @@ class Hypervisor(Source):
         reading.about_host |= {"compute_id": views[0].compute_id(), "message_bus": views[0].message_bus}
         resizing = {vm for view in views for vm in self._resizes.vms(view, self._folders.roots_of(view))}
         reading.about_host |= spread(RESIZING, " ".join(sorted(resizing)))
+        erased = set.intersection(*(self._resizes.erased(view, self._folders.of_stopped) for view in views))
+        reading.about_host |= spread(ERASED, " ".join(sorted(erased)))
         if folder := next((folder for view in views for folder in self._folders.without_domain(view)), None):
             why = (
                 f"VM {folder.name} has a folder but no domain, as in a hard reboot. Let nova run until it has "

@@ -127,7 +127,7 @@ class Servers:
             self.work.doubt(row.uuid, Doubt.INEXACT, _CUT_SHORT.format(row.uuid))
 
     def _check_folder(self, vm: str, fact: Fact) -> None:
-        """For a resize that began after the dump. The lock lasts until the folder is put back or removed."""
+        """For a resize or a deletion that began after the dump. The lock lasts while the folder stays so."""
         resizing = self.work.evidence.resizing
         is_recorded = vm in self.work.servers or (vm in self.rows and not is_deleted(self.rows[vm][1]))
         if hosts := resizing.get(vm):
@@ -139,6 +139,9 @@ class Servers:
                 self.work.doubt(vm, Doubt.UNKNOWN, why)
             else:
                 self.work.note(Topic.LOST, f"nova lacks VM {vm}, but {where}, which may have its only disk.")
+        elif is_recorded and (fact["host"], vm) in self.work.evidence.erased and not _has_a_guest(fact):
+            why = f"its deletion may have been cut short: {fact['host']} has its domain, and not its folder"
+            self.work.doubt(vm, Doubt.UNKNOWN, why)
         elif is_recorded and fact["host"] in resizing.get(ANY_VM, ()) and not _has_a_guest(fact):
             why = f"{fact['host']} cannot list its folders, so a resize may have set this one's aside as {vm}_resize"
             self.work.doubt(vm, Doubt.UNKNOWN, why)
