@@ -21,6 +21,9 @@
 | A revocation event goes with it | Or a token got with the revoked password would last its hour |
 | No newer user, role or share is added | Their numbers may have been given out again, and their lack opens nothing |
 
+An independent tester (a model) found three faults in the first version. It made a `queued` image `active` with no data, so now only a deactivation or its end is copied.
+One changed column kept back the other, so each has its own statement. And revoked tokens were left out.
+
 **With no logs** the two clouds above leave the same bytes on every machine that survives, so no system can tell them apart. Every report says so, and so does the checklist.
 Nor can the merge tell what was done with a revoked password between the recovery and itself.
 

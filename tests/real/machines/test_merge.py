@@ -98,7 +98,8 @@ def test_it_brings_back_what_was_logged_and_keeps_what_customers_have_set_since(
 ACCESS = """CREATE DATABASE glance; USE glance;
 CREATE TABLE images (id TEXT, visibility TEXT, status TEXT, deleted INT, deleted_at DATETIME);
 CREATE TABLE image_members (id INT, deleted INT, deleted_at DATETIME);
-INSERT INTO images VALUES ('hidden', 'public', 'active', 0, NULL), ('reshared', 'public', 'active', 0, NULL);
+INSERT INTO images VALUES ('hidden', 'public', 'active', 0, NULL), ('reshared', 'public', 'active', 0, NULL),
+    ('uploaded', 'private', 'queued', 0, NULL);
 INSERT INTO image_members VALUES (1, 0, NULL), (2, 0, NULL);
 CREATE DATABASE keystone; USE keystone;
 CREATE TABLE user (id TEXT, enabled INT); CREATE TABLE local_user (id INT, user_id TEXT);
@@ -111,7 +112,10 @@ INSERT INTO local_user VALUES (1, 'changed'), (2, 'hijacked'), (3, 'reset'), (4,
 INSERT INTO password SELECT id, 10, NOW(), 'old', 0, NULL, NULL FROM local_user;
 INSERT INTO application_credential VALUES ('revoked'), ('kept');
 INSERT INTO trust VALUES ('ended', NULL), ('kept', NULL);"""
-REVOKED = """USE glance; UPDATE images SET visibility = 'private'; UPDATE image_members SET deleted = id = 1;
+REVOKED = """USE glance; UPDATE images SET visibility = 'private',
+    status = IF(id = 'reshared', 'deactivated', 'active');
+INSERT INTO keystone.revocation_event VALUES ('logged out', NOW(), NOW());
+UPDATE image_members SET deleted = id = 1;
 USE keystone; DELETE FROM user WHERE id = 'left'; UPDATE user SET enabled = id <> 'barred';
 INSERT INTO password SELECT id, 20, NOW(), 'logged', 1, NULL, NULL FROM local_user WHERE id < 4;
 DELETE FROM application_credential WHERE id = 'revoked'; UPDATE trust SET deleted_at = NOW() WHERE id = 'ended';"""
@@ -121,11 +125,15 @@ LATEST = "password WHERE (local_user_id, created_at_int) IN (SELECT local_user_i
 LATEST += " GROUP BY local_user_id)"
 LEFT = {
     ("CONCAT(local_user_id, password_hash)", LATEST): {"1logged", "2logged", "3admin", "4old"},
-    ("user_id", "revocation_event"): {"changed", "hijacked"},
+    ("user_id", "revocation_event"): {"changed", "hijacked", "logged out"},
     ("id", "user WHERE enabled"): {"stays"},
     ("id", "application_credential"): {"kept"},
     ("id", "trust WHERE deleted_at IS NULL"): {"kept"},
-    ("CONCAT(id, ' ', visibility)", "glance.images"): {"hidden private", "reshared shared"},
+    ("CONCAT_WS(' ', id, visibility, status)", "glance.images"): {
+        "hidden private active",
+        "reshared shared deactivated",
+        "uploaded private queued",
+    },
     ("CONCAT(id)", "glance.image_members WHERE NOT deleted"): {"2"},
 }
 

@@ -15,6 +15,7 @@ from rollcall.openstack.repair.sql import NOW, Columns, condition, literal, name
 
 _SIGNATURES = {"keystone": "local_user", "glance": "image_members"}
 _ASSIGNMENT = "type actor_id target_id role_id inherited"
+_SWITCHED = {"active", "deactivated"}
 _DELETED: Columns = {"deleted": 1, "deleted_at": NOW}
 
 
@@ -24,7 +25,7 @@ class _Table(NamedTuple):
     key: str  # Its columns.
     ending: Columns | None = None  # What ends a row that others may refer to by now. Without it, the row is deleted.
     ended: str = ""  # The column that shows a row to have ended: by `0` if it is `enabled`, else by any other value.
-    copied: str = ""  # Columns that take the logs' value, unless they have been set since.
+    copied: tuple[str, ...] = ()  # Sets of columns. Each takes the logs' values, unless it has been set since.
 
 
 _TABLES = (
@@ -34,11 +35,11 @@ _TABLES = (
     _Table("keystone", "implied_role", "prior_role_id implied_role_id"),
     _Table("keystone", "application_credential", "id"),
     _Table("keystone", "access_token", "id"),
-    _Table("keystone", "credential", "id", copied="encrypted_blob key_hash"),
+    _Table("keystone", "credential", "id", copied=("encrypted_blob key_hash",)),
     _Table("keystone", "trust", "id", {"deleted_at": NOW}, "deleted_at"),
     *(_Table("keystone", each, "id", {"enabled": 0}, "enabled") for each in ("user", "project", "identity_provider")),
     _Table("glance", "image_members", "id", _DELETED, "deleted"),
-    _Table("glance", "images", "id", {**_DELETED, "status": "deleted"}, "deleted", "visibility status"),
+    _Table("glance", "images", "id", {**_DELETED, "status": "deleted"}, "deleted", ("visibility", "status")),
 )
 
 
@@ -59,13 +60,31 @@ class _Password(Record, frozen=True):
     expires_at_int: str
 
 
+class _Event(Record, frozen=True):
+    """keystone refuses the tokens that match it."""
+
+    table = "revocation_event"
+    issued_before: str
+    revoked_at: str
+    expires_at: str = ""
+    domain_id: str = ""
+    project_id: str = ""
+    user_id: str = ""
+    role_id: str = ""
+    trust_id: str = ""
+    consumer_id: str = ""
+    access_token_id: str = ""
+    audit_id: str = ""
+    audit_chain_id: str = ""
+
+
 def _kind(of: _Table) -> type[Record]:
-    columns = [(column, str) for column in f"{of.key} {of.ended} {of.copied}".split()]
+    columns = [(column, str) for column in " ".join((of.key, of.ended, *of.copied)).split()]
     return msgspec.defstruct(of.table, columns, bases=(Record,), namespace={"table": of.table})  # type: ignore[return-value]
 
 
 _KINDS = {each.table: _kind(each) for each in _TABLES}
-KINDS: tuple[type[Record], ...] = (*_KINDS.values(), _User, _Password)
+KINDS: tuple[type[Record], ...] = (*_KINDS.values(), _User, _Password, _Event)
 
 
 def revocations(before: Databases, after: Databases) -> tuple[list[str], list[str]]:
@@ -80,7 +99,7 @@ def revocations(before: Databases, after: Databases) -> tuple[list[str], list[st
                 raise BadInput(problem, next_step="Give a dump of every table, made without --force.")
             for table in (each for each in _TABLES if each.service == service):
                 changes += _of_rows(table, old, new)
-            changes += _of_passwords(old, new)
+            changes += [*_of_passwords(old, new), *_of_tokens(old, new)]
     return changes, lacking
 
 
@@ -100,8 +119,12 @@ def _of_rows(table: _Table, old: Database, new: Database) -> Iterator[str]:
             yield f"DELETE FROM {target} WHERE {condition(where)}"
         elif table.ending and (key not in now or has_ended(now[key])):
             yield from [_update(target, table.ending, where)] * (not has_ended(row))
-        elif changed := {each: now[key][each] for each in table.copied.split() if now[key][each] != row[each]}:
-            yield _update(target, changed, {**where, **{each: row[each] for each in changed}})
+        else:
+            for columns in table.copied:
+                changed: Columns = {each: now[key][each] for each in columns.split() if now[key][each] != row[each]}
+                # Any other status follows the image's data, which is not merged.
+                if changed and (columns != "status" or {row["status"], now[key]["status"]} == _SWITCHED):
+                    yield _update(target, changed, {**where, **{each: row[each] for each in changed}})
 
 
 def _update(target: str, values: Columns, where: Columns) -> str:
@@ -130,6 +153,14 @@ def _of_passwords(old: Database, new: Database) -> Iterator[str]:
             row["created_at_int"] = f"(SELECT MAX(created_at_int) + 1 FROM {own})"  # keystone takes the highest.
             for table, values in ((events, event), (passwords, row)):
                 yield f"INSERT INTO {table} ({', '.join(values)}) SELECT {', '.join(values.values())} {if_due}"
+
+
+def _of_tokens(old: Database, new: Database) -> Iterator[str]:
+    known = set(old.rows(_Event))
+    for event in (each for each in new.rows(_Event) if each not in known):
+        row = {column: literal(value) for column, value in msgspec.structs.asdict(event).items() if value}
+        target = f"{name(old.name)}.{_Event.table} ({', '.join(row)})"
+        yield f"INSERT INTO {target} SELECT {', '.join(row.values())} FROM DUAL WHERE TRUE"
 
 
 def _current_passwords(keystone: Database) -> dict[str, _Password]:
