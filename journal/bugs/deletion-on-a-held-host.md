@@ -22,6 +22,13 @@ The trigger refuses what cannot wait: an evacuation, whose check of the host com
 It passes over a host that is forced down. The repair clears that flag, so it is the operator's fresh word that the host is fenced, and the way to evacuate a dead one.
 The watch's heartbeat is `report_count`, which only the daemon writes.
 
+An independent tester (a model) found two holes in the first trigger, on real 2026.2.
+
+| Hole | Now |
+| --- | --- |
+| It refused an evacuation only of a VM with no task. nova evacuates one with any, such as a stop that waits | Any task counts. For a VM that is `rebuilding` already, a second trigger refuses the migration's row. Refusing each update of that VM would have failed a second repair |
+| `--cancel` dropped it, though the daemons stay held | It stays. The operator may then release them by hand, so it lapses after 66 heartbeats, the length of a watch |
+
 With no lock, a customer's request can now wait on a VM whose record has the wrong host. Any request had excused that record in the forecast. Now only a move does.
 
 **Cost.** The account must be able to create a trigger. While a host stays held, a dump has that trigger, so a repair of it is one transaction.

@@ -76,6 +76,7 @@ def test_a_host_is_put_back_exactly_by_any_later_command(server, plane, before, 
     later = OpenStack(server)
     later.open_all([]) if cancels else later.open(hosts)
     assert services() == was
+    later.open(hosts)
 
 
 def ours(server):
@@ -117,6 +118,35 @@ def test_what_cannot_wait_for_a_held_host_is_refused_until_that_is_forced_down(s
     run(server, "UPDATE nova.services SET forced_down = 1")
     assert not finds_up(server, "hv2", "rebuilding") and not finds_up(server, "hv2", "deleting")
     run(server, "UPDATE nova.services SET forced_down = 0, report_count = 1")
+    plane.open({"hv2": []})
+
+
+@pytest.mark.parametrize("task", ["powering-off", "rebuilding"])
+def test_so_is_the_evacuation_of_a_vm_that_has_a_task(server, plane, task):
+    (vm,) = first(server, ["uuid"], "nova.instances WHERE host = 'hv2'")
+    run(server, SET(f"task_state = '{task}'").format(vm=vm), "UPDATE nova.services SET last_seen_up = NULL")
+    plane.close({"hv2": []})
+    run(server, "UPDATE nova.services SET last_seen_up = NULL", SET("display_name = 'renamed'").format(vm=vm))
+    steps = SET("task_state = 'rebuilding'"), MOVED("'hv2', 'evacuation', 'accepted'")
+    with pytest.raises(BadInput, match="Rollcall holds the host"):
+        run(server, *(each.format(vm=vm) for each in steps))
+    assert server.select(["task_state"], f"nova.instances WHERE uuid = '{vm}'") == [(task,)]
+    run(server, "UPDATE nova.instances SET task_state = NULL")
+    plane.open({"hv2": []})
+    assert not ours(server)
+
+
+def test_a_cancel_leaves_a_host_guarded_until_its_daemon_has_run_as_long_as_a_watch(server, plane):
+    def beat(more):
+        run(server, f"UPDATE nova.services SET report_count = report_count + {more}")
+
+    plane.close({"hv2": []})
+    for more in (0, 0, 5):
+        plane.open_all([])
+        beat(more)
+        assert finds_up(server, "hv2", "deleting")
+    beat(70)
+    assert not finds_up(server, "hv2", "deleting")
     plane.open_all([])
     assert not ours(server)
 

@@ -61,7 +61,7 @@ class OpenStack:
 
     def open_all(self, hosts: Collection[str]) -> None:
         self.parking.unpark()
-        deletions.release(self._databases, None)
+        deletions.cancel(self._databases)
         scheduling.enable(self._databases, None)
 
     def _forget_revocations(self, hosts: Collection[str]) -> None:
