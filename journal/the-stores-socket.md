@@ -79,3 +79,21 @@ By our estimates, one copy of each id would save 15% and cost 70 million probes,
 Over half of the cost comes from rows that arrive before the backup, and so are withdrawn, put back and judged again.
 
 **A provision** cost a saturated leader's store 2.2 ms in a drill, and no function has a tenth of that. So the goal of 500 a second is beyond one thread, at any latency.
+
+## Provisions and peers
+
+ce45e5ba and 3cab9b98 took turns on a quiet 32-core virtual machine, with a fresh seed for each run. Every answer was checked. No change here was aimed at provisions, and they are as before.
+
+    python -m benchmarks.provision_rate --preset larkspur --scale 0.25 --rates 100 200 300 --seconds 6
+    python -m benchmarks.peers --only rollcall postgres duckdb --repeats 1
+
+| | ce45e5ba | 3cab9b98 |
+| --- | --- | --- |
+| Provisions' p99 at 100 a second, ms | 110, 112, 120 | 111, 116, 115 |
+| At 200 | 163, 194, 148 | 167, 164, 174 |
+| At 300 | 558, 286, 326 | 325, 634, 377 |
+| The store's share at Larkspur's size, s | 2.13 (the machine's first), 1.84, 1.53 | 1.49, 1.41, 1.54 |
+| PostgreSQL 15 with two standbys, in the same runs | 11.54, 7.15, 6.43 | 7.09, 6.63, 6.35 |
+| DuckDB 2.0.1 in one file, likewise | 0.77, 0.76, 0.78 | 0.84, 0.69, 0.84 |
+
+None of those rates keeps a p99 of 100 ms. The store is 4.1 to 4.8 times as fast as PostgreSQL, where the goal is 10, and takes about twice as long as DuckDB.
