@@ -114,3 +114,10 @@ They have run for minutes, and not for months. A year's log will be large, with 
 tests/real/cloud/test_early_start.py has real neutron, ovn-northd and ovn-controller. Until the gate opens, every transaction in OVN's files is signed by one of those two programs of OVN's, although a port goes down and up meanwhile.
 tests/real/machines/test_neutron_gate.py puts a program with no manners behind it, over TCP, TLS, a unix socket and a cluster that loses its leader. Real neutron has run only over TCP.
 One run had Debian's uwsgi, as a user with no privileges, until it had read OVN. None had a container, a database under TLS, or gates on several hosts.
+
+## Tried from outside
+
+An independent tester (a model) sent 26 kinds of request through the shut gate, over TCP and TLS, also while OVN was restarted or paused and while the gate was paused. OVN's files stayed the same, byte for byte.
+
+It found one fault. When a worker died behind the shut gate, the opening entered it in the true ring as alive, and a third of new ports would have gone unheard for a minute or two.
+We had read 2025.1, where a member's id comes from the worker's number, and so passes to its replacement. In 2026.2 it comes from the process id. The gate now leaves out the ids of workers that have ended.

@@ -12,6 +12,7 @@ import sys
 import threading
 import time
 import types
+import uuid
 
 from ovsdbapp.backend.ovs_idl import connection, transaction
 from ovsdbapp.schema.ovn_northbound.impl_idl import OvnNbApiIdlImpl
@@ -39,6 +40,11 @@ def execute(statement):
         return session.execute(text(statement)).rowcount
 
 
+def begin_as(member):
+    runpy.run_path(os.environ["UWSGI_PYIMPORT"])
+    execute(f"INSERT INTO ovn_hash_ring VALUES ('{member}', 'mechanism_driver', 'controller', NOW(), NOW())")
+
+
 def read(side, name, kind):
     return kind(
         connection.Connection(connection.OvsdbIdl.from_server(os.environ[f"OS_OVN__OVN_{side}_CONNECTION"], name), 60)
@@ -58,10 +64,14 @@ def serve():
 transaction.MAX_SLEEP = 0.05  # Or a write that is under way makes finding a new leader take minutes.
 signal.signal(signal.SIGINT, signal.SIG_DFL)
 sys.modules["uwsgi"] = types.SimpleNamespace(numproc=1)
-runpy.run_path(os.environ["UWSGI_PYIMPORT"])
-listener = socket.create_server(("127.0.0.1", 9696))
 database = create_engine(os.environ["OS_DATABASE__CONNECTION"].replace("$$", "$"), pool_pre_ping=True)
-execute("INSERT INTO ovn_hash_ring VALUES ('worker', 'mechanism_driver', 'controller', NOW(), NOW())")
+if not os.fork():  # A worker that dies, with an id as 2026.2 makes them.
+    namespace = uuid.UUID("551ea055-1982-4295-8bc7-207a0d3c9231")
+    begin_as(uuid.uuid5(namespace, f"mechanism_drivercontroller{os.getpid()}").hex)
+    os._exit(0)
+os.wait()
+begin_as("worker")
+listener = socket.create_server(("127.0.0.1", 9696))
 north, south = read("NB", "OVN_Northbound", OvnNbApiIdlImpl), read("SB", "OVN_Southbound", OvnSbApiIdlImpl)
 keep_trying("serving", serve)
 keep_trying("switches", lambda: sorted(each.name for each in north.ls_list().execute(check_error=True)))

@@ -122,7 +122,7 @@ class Gate:
         try:
             while neutron.poll() is None:
                 if not self._relays.is_open:
-                    self._tell(await self._try_to_open())
+                    self._tell(await self._try_to_open(neutron.pid))
                 await asyncio.sleep(_PULSE_S)
         finally:
             for server in servers:
@@ -167,8 +167,8 @@ class Gate:
         is_cached = time.monotonic() < max(self._ring_shown_at, self._relays.north_read_at) + CACHE_S
         return "neutron has read OVN, and is ready within a minute." * is_cached
 
-    async def _try_to_open(self) -> str:
-        """Returns how things stand."""
+    async def _try_to_open(self, group: int) -> str:
+        """Returns how things stand. `group` is the process group of uwsgi and its workers."""
         if why := self._why_unready():
             return f"The gate is shut. {why}"
         waiting = "The gate is shut. neutron is ready, and waits for `rollcall handback`."
@@ -179,7 +179,8 @@ class Gate:
             async with self._lock:
                 if self._why_unready():
                     return self._said
-                script = [*sql.SESSION, f"USE {sql.name(name)};\n", *invitation.joining(self._blank.members)]
+                members = self._blank.members([pid for pid in self._workers() if not _is_in(pid, group)])
+                script = [*sql.SESSION, f"USE {sql.name(name)};\n", *invitation.joining(members)]
                 await asyncio.to_thread(self._true.execute, script, "entering the workers in the ring")
                 self._open()
         except BadInput as error:
@@ -197,6 +198,13 @@ class Gate:
     def _point_at(self, place: Mapping[str, str]) -> None:
         (fresh := self._folder / "database.new").write_text(_option_file(place))
         fresh.replace(self._folder / "database.cnf")
+
+
+def _is_in(pid: int, group: int) -> bool:
+    try:
+        return os.getpgid(pid) == group
+    except ProcessLookupError:
+        return False
 
 
 def _option_file(options: Mapping[str, str]) -> str:
