@@ -11,6 +11,8 @@ The store is restored once more. This time the caller asks while the deleted VM 
 
 **What might end it.** To answer `lapsed` for a deleted VM in every case. That would take back the `created` which its caller has most likely been told.
 
+**Test.** tests/ledger/test_lapsed_and_then_created.py has it as an expected failure. Its control keeps the history.
+
 ## Other failures in those seeds
 
 Six more failed the check of progress, and none gave a wrong answer. In two `restores` seeds (760599628286 and 760599628332) the queue asks for `abandon HOST`, which the simulator's operator never ran.
