@@ -93,3 +93,15 @@ def test_so_is_one_whose_daemon_runs_free_and_the_scheduler_leaves_it_out():
     desk.tell("late")
     desk.release(compared=compared, control_plane="script")
     assert "late" in desk.progress.duties.to_close
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/returning-host-is-not-held.md")
+def test_a_dark_host_that_returns_during_the_release_has_its_daemon_held():
+    desk = Incident(2, dark=["late"])
+    desk.daemons["late"] = DAEMON
+    desk.decide(requests.Close())
+    desk.release(compared=desk.state.index)
+    desk.connect("late")
+    desk.tell("late")
+    assert "late" in desk.finish().left
+    assert "late" in desk.held
