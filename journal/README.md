@@ -41,8 +41,12 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [closing-limits](closing-limits.md) | Which documented limits were wrong answers, and how is each closed? |
 | [cost-of-each-rule](cost-of-each-rule.md) | What does each rule cost in availability on Larkspur? |
 | [narrow-doubts](narrow-doubts.md) | What may a failed scan, a silent host or a rebooted registrar close? |
+| [reboot-in-place](reboot-in-place.md) | How is a VM rebooted beside a silent host? |
 | **The ledger** | |
 | [the-rebuild-in-0.7.0](the-rebuild-in-0.7.0.md) | What stalled the storm, and what is left? |
+| [the-stores-socket](the-stores-socket.md) | Why did the rules' thread stand idle in a storm? |
+| [a-reserve-of-memory](a-reserve-of-memory.md) | What does untouched memory cost a first rebuild? |
+| [the-export-at-ten-times](the-export-at-ten-times.md) | Where does a large export's time go? |
 | [switches](switches.md) | How does an old entry keep its meaning? |
 | [owners](owners.md) | Who owns the ledger's state, and what did deleting its flags show? |
 | [pending-actions](pending-actions.md) | How is no action forgotten that may yet take effect? |
@@ -84,6 +88,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [pacing](pacing.md) | How fast may the stores be fed, and when is one slow? |
 | [log-or-etcd](log-or-etcd.md) | Our own log, or etcd? |
 | [resuming](resuming.md) | When may a restarted replica count without a quorum to readmit it? |
+| [agents-first](agents-first.md) | How does an upgrade cost only one short outage? |
 | **Agents, gateways and clients** | |
 | [fencing-and-leases](fencing-and-leases.md) | How does an agent refuse an old controller? |
 | [lease-lane](lease-lane.md) | How is a lease renewed when the store is busy? |
@@ -127,6 +132,10 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [export-formats](export-formats.md) | How is one archive streamed, and how does it become every export? |
 | **Real systems** | |
 | [parking-neutron](parking-neutron.md) | How is neutron kept from sweeping every port? |
+| [starting-neutron-early](starting-neutron-early.md) | How can neutron read OVN before its database is repaired? |
+| [repair-from-the-loss-on](repair-from-the-loss-on.md) | What of the repair is done before the hold? |
+| [proposed-sources](proposed-sources.md) | How does an agent find its own sources? |
+| [shared-folders](shared-folders.md) | When is a file in a shared folder free? |
 | [applying-the-repair](applying-the-repair.md) | How are the databases repaired side by side? |
 | [repair-side-by-side](repair-side-by-side.md) | How does the repair use many cores? |
 | [binary-logs](binary-logs.md) | How can binary logs wait until later? |
@@ -159,6 +168,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [the-openstack-lab](the-openstack-lab.md) | How is real OpenStack run in a test? |
 | **Testing and measuring** | |
 | [where-the-time-goes](where-the-time-goes.md) | Where does the time go at full size, and what is the limit? |
+| [pauses-between-batches](pauses-between-batches.md) | How much of a hand-back's time is Rollcall's own? |
 | [gate-on-work](gate-on-work.md) | What stops a fix from slowing the store unnoticed? |
 | [invariants](invariants.md) | How can the simulator object when a rule for lost history is missing? |
 | [openstack-oracle](openstack-oracle.md) | How are the repair's harms found before users find them? |

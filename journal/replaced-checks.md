@@ -84,3 +84,19 @@ An independent reader (a model) read each change by others that removed or alter
 | work/test_gate | Stricter: 2 lines a host for a provision instead of 10, and 7 in a shape that was expected to fail |
 | outsider/test_suspended_leader_reads_live, standby/test_lost_columns, maps/test_differs, handback/test_control_plane | As strict or stricter. They gain cases, and the old ones stand |
 | agent/test_dialling, ledger/test_cursors and test_invariants, and the labs' helpers | They only follow new interfaces |
+
+## With the gate, the guard and the bundled Python
+
+An independent tester (a model) read these changes, and ran those of the random groups.
+
+| Change | Verdict |
+| --- | --- |
+| openstack/test_random_groups lets an isolated port lose what tenants revoked | Looser, and the old test was wrong. The excuse was wider than it needed to be, and is now the reader's narrower one. Its seeds were a passing set, so a failing one is now an expected failure |
+| real/cloud/test_sql looks only for the segments' tables after a second repair | Looser than it needed to be. It now allows only the one table that must stay |
+| real/cloud/planted_harms expects a deletion to wait, where the lock refused it | As strict. It evacuated only a VM with no task, which hid a harm |
+| openstack/test_values_that_act has lost keystone's expected failure | Its inputs could not show a revocation. Without binary logs the harm remains, and the README says so |
+| cli/test_bundle allows 60 MB, where it allowed 30 | Looser, for the bundled Python. It is no fault test |
+| ledger/test_narrow_doubts gives its hypervisors a `gap_s`, and expects a grant with none | Stricter. With no gap no VM is between hosts, so the old expected failures were wrong |
+| sim/test_no_action_is_forgotten excuses `reboot` | As strict for every old action. Nothing there crosses a reboot with a restore |
+| handback/test_causes, ledger/test_owners, maps/test_second_loss, machines/test_easily_misread | Stricter |
+| machines/test_what_an_agent_has_not_seen, real/machines/test_restore, openstack/test_understood | As strict |

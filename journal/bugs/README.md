@@ -41,6 +41,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [lapse-erases-a-reservation](lapse-erases-a-reservation.md)
 - [lapse-hides-its-binding](lapse-hides-its-binding.md)
 - [lapse-omits-a-queued-binding](lapse-omits-a-queued-binding.md)
+- [lapsed-and-then-created](lapsed-and-then-created.md)
 - [lapsed-request-makes-its-vm](lapsed-request-makes-its-vm.md)
 - [later-plans-forget-uncertain-start](later-plans-forget-uncertain-start.md)
 - [leads-about-restores](leads-about-restores.md)
@@ -183,6 +184,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [bundle-keeps-old-rack](bundle-keeps-old-rack.md)
 - [class-plan-trusts-bindings](class-plan-trusts-bindings.md)
 - [clone-of-a-paused-host](clone-of-a-paused-host.md)
+- [complete-beside-a-lost-binding](complete-beside-a-lost-binding.md)
 - [copy-on-another-disk](copy-on-another-disk.md)
 - [create-outcome-guessed](create-outcome-guessed.md)
 - [created-vm-never-ran](created-vm-never-ran.md)
@@ -190,8 +192,8 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [detach-beside-a-dark-node](detach-beside-a-dark-node.md)
 - [detach-on-a-blank](detach-on-a-blank.md)
 - [displaced-needs-an-operator](displaced-needs-an-operator.md)
-- [export-forgets-an-addresses-host](export-forgets-an-addresses-host.md)
 - [export-between-two-scans](export-between-two-scans.md)
+- [export-forgets-an-addresses-host](export-forgets-an-addresses-host.md)
 - [foreign-backup-and-silent-hosts](foreign-backup-and-silent-hosts.md)
 - [hard-stopped-vm-loses-volume](hard-stopped-vm-loses-volume.md)
 - [heard-address-is-released](heard-address-is-released.md)
@@ -315,6 +317,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 
 ## An agent misread its machine, or acted wrongly on it
 
+- [actions-assumed-the-labs-libvirt](actions-assumed-the-labs-libvirt.md)
 - [addresses-a-definition-names](addresses-a-definition-names.md)
 - [balloon-ceiling-is-the-size](balloon-ceiling-is-the-size.md)
 - [built-card-keeps-its-first-mac](built-card-keeps-its-first-mac.md)
@@ -472,6 +475,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [former-host-takes-an-unseen-vms-port](former-host-takes-an-unseen-vms-port.md)
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
 - [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
+- [half-deleted-vm-looks-sound](half-deleted-vm-looks-sound.md)
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [held-volumes-owner-is-not-named](held-volumes-owner-is-not-named.md)
@@ -644,6 +648,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-unexport-cuts-off-a-new-vm](late-unexport-cuts-off-a-new-vm.md)
 - [left-host-stays-held](left-host-stays-held.md)
 - [long-id-blocks-postgres-export](long-id-blocks-postgres-export.md)
+- [map-pool-was-ignored](map-pool-was-ignored.md)
 - [misspelt-pool-fills-a-subnet](misspelt-pool-fills-a-subnet.md)
 - [next-backup-forgets-a-volumes-owner](next-backup-forgets-a-volumes-owner.md)
 - [older-dump-with-a-fresh-date](older-dump-with-a-fresh-date.md)
@@ -671,6 +676,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [row-security-hides-a-repair](row-security-hides-a-repair.md)
 - [script-needs-utf8](script-needs-utf8.md)
 - [second-export-loses-owners](second-export-loses-owners.md)
+- [second-incident-keeps-locks](second-incident-keeps-locks.md)
 - [second-loss-reuses-ids](second-loss-reuses-ids.md)
 - [second-row-drops-kept-back](second-row-drops-kept-back.md)
 - [shared-address-holders](shared-address-holders.md)
@@ -730,6 +736,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-hand-back-makes-a-vm](late-hand-back-makes-a-vm.md)
 - [late-hand-back-refuses-a-right-database](late-hand-back-refuses-a-right-database.md)
 - [late-hand-back-wipes-drift](late-hand-back-wipes-drift.md)
+- [late-host-was-not-named](late-host-was-not-named.md)
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)
 - [late-word-of-a-shelving](late-word-of-a-shelving.md)
@@ -761,6 +768,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [repeat-is-credited-with-the-first-result](repeat-is-credited-with-the-first-result.md)
 - [repeat-outruns-a-ruling](repeat-outruns-a-ruling.md)
 - [replaced-backup-undoes-release](replaced-backup-undoes-release.md)
+- [request-before-the-loss-excuses-a-start](request-before-the-loss-excuses-a-start.md)
 - [reserved-beside-a-moving-rival](reserved-beside-a-moving-rival.md)
 - [reserved-repeat-without-grounds](reserved-repeat-without-grounds.md)
 - [reserved-vm-cannot-be-started](reserved-vm-cannot-be-started.md)
@@ -769,9 +777,9 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [resolve-unbinds-first](resolve-unbinds-first.md)
 - [retired-host-takes-new-vms](retired-host-takes-new-vms.md)
 - [retirement-outlives-the-incident](retirement-outlives-the-incident.md)
+- [returning-host-is-not-held](returning-host-is-not-held.md)
 - [revoked-token-leaves-certificates](revoked-token-leaves-certificates.md)
 - [roster-and-order-apart](roster-and-order-apart.md)
-- [request-before-the-loss-excuses-a-start](request-before-the-loss-excuses-a-start.md)
 - [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)
 - [single-volume-twice-reads-live](single-volume-twice-reads-live.md)
 - [start-beside-a-moved-port](start-beside-a-moved-port.md)
@@ -799,6 +807,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [watch-passes-a-cut-link](watch-passes-a-cut-link.md)
 - [watch-passes-before-the-harm](watch-passes-before-the-harm.md)
 - [watch-stops-at-a-repaired-firewall](watch-stops-at-a-repaired-firewall.md)
+- [watch-stops-at-a-stopped-vms-port](watch-stops-at-a-stopped-vms-port.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
 - [wrong-database-acts-before-the-watch](wrong-database-acts-before-the-watch.md)
 

@@ -25,8 +25,9 @@ A host that answers but stays held misses the same edits, so the table is writte
 And we took a list for a rule's if it was the nearest one for that traffic. A rule that had been deleted before the loss then claimed another group's list, and cut it. A list must now be the nearest of all the port's lists that have any of its members.
 And we trusted the table whenever a dump had it. Restoring an older dump leaves it behind, so it also says how many repairs the database has had.
 
-**What no repair can tell.** If the port joined a group after the dump and no other host lists it there, its rules are those of a newer group just as well. They stay, and are named.
+**What the flows cannot tell, and so is open.** If the port joined a group after the dump and no other host lists it there, its rules are those of a newer group just as well. They stay, and are named.
 If it had one rule from two groups, its host has one flow. Revoking the rule that the first repair knew then closes it.
+We first wrote that no repair could tell. An independent tester (a model) refuted that: the host's held agent still has each port's groups in its memory. Reading that has not been tried. Seed 9234 is an expected failure.
 
 | Of 600 fresh simulated clouds, with 3 to 6 calls between the repairs | Clouds |
 | --- | --- |

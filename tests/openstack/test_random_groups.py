@@ -11,6 +11,7 @@ from random import Random
 
 import pytest
 
+from tests.open_bugs import bug
 from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
@@ -141,7 +142,7 @@ def test_nor_does_a_second_once_a_dark_host_is_back(seed, tmp_path):
     incident.check_running_ports(
         now,
         lambda name: meant if name in isolated else used,
-        lambda name: incident.flows[name] - passed_by(revoked, name) if name in isolated else set(),
+        lambda name: passed_by(lost, name) - passed_by(revoked, name) if name in isolated else set(),
     )
 
 
@@ -169,6 +170,15 @@ def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, 
     left = with_revocations(incident.lost, first, used)
     for name in (name for name, port in isolated.items() if port.is_running and name in first.ports):
         assert passed_by(now, name).isdisjoint(passed_by(first, name) - passed_by(used, name) - passed_by(left, name))
+
+
+@pytest.mark.parametrize("seed", [9000, bug(9234, "revocation-misses-an-isolated-port")])
+def test_so_it_does_from_a_group_that_the_first_repair_did_not_know_it_to_be_in(seed, tmp_path):
+    incident = Incident(seed, tmp_path, calls=12)
+    isolated, first, used, now = repair_twice(incident, calls=3 + seed % 4)
+    left = with_revocations(incident.lost, first, used)
+    for name in (name for name, port in isolated.items() if port.is_running and name in first.ports):
+        assert passed_by(now, name).isdisjoint(passed_by(incident.lost, name) - passed_by(left, name))
 
 
 @pytest.mark.parametrize("seed", SEEDS[::3])

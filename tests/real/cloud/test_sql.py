@@ -198,7 +198,8 @@ def test_segments_are_withheld_and_only_those_are_freed_again(db, dark, complete
         assert "No network can be created" in repair(dark) and free() == ([], [])
     repair(dark)
     assert "the segments for new networks" in repair(complete) and free() == direct
-    assert not db.rows("table_name", "FROM information_schema.tables WHERE table_name LIKE 'rollcall_ml2%'")
+    ours = db.rows("table_name", "FROM information_schema.tables WHERE table_name LIKE 'rollcall%'")
+    assert {name for (name,) in ours} <= {"rollcall_admissions"}  # The hand-back removes that.
 
 
 def test_a_users_lock_and_an_operators_mark_outlast_ours(db, dark, complete, repair):
