@@ -52,6 +52,30 @@ That overstates the gain, since the benchmark then had faults of its own. [Its V
 **A wrong guess.** The hold's 73 s looked like its window of 64 steps, so we widened that to 1,024. It then took 68 s, and failed, as the simulated agents lost their leases.
 Each of them had been walking all the lab's processes, on a dozen cores for 4,000 hosts. Without that it takes under 10 s. The wider window stays, since a hold touches no guest, but **its gain by itself is not measured.**
 
+## The night again, with the gate
+
+Two more runs, one each, on two other machines of that kind. The first, of d4f7b54d with seed 90101, is the night above with its three fixes. The second, of 86d2711a with seed 90102, runs `rollcall recover`.
+It starts [neutron behind its gate](starting-neutron-early.md) and [the repair](repair-from-the-loss-on.md) at the loss. Its databases agreed with the estate at the end. The first one's did after the repair, and its last check ran out of memory.
+
+| Phase, s | Before | Now | Limit | Idle now | What it waits for now |
+| --- | --- | --- | --- | --- | --- |
+| Convert the dump | 18 | 17 | 5 | 84% | Not profiled |
+| Start the store, enrol, `doctor` | 35 | 37 | 7 | 69% | The simulated hosts' enrolment |
+| Wait for OVN's copy | 0 | 21 | 0 | 70% | `recover` needs the file before it starts, and OVN's one thread now also serves neutron |
+| Fence, and read every host | 70 | 46 | 35 | 31% | The `ovn` agent. 90% of the hosts were read after 7 s |
+| Confirm and hold | 7 | 27 | 1 | 23% | Four surveys of the queue by `recover`, at 5 s each |
+| Write and verify | 196 | 173 | 60 | 67% | About 87 s to write and 77 to verify. Half the size takes 42 to 49 s from a saved export, so about 70 s are unexplained. Only 5 GiB were free |
+| Put in place | 23 | 6 | 3 | 87% | `recover`'s next look at the store |
+| **Repaired** | **350** | **326** | **96** | 60% | |
+| Close the hosts, and start the control plane | 521 | 31 | 20 | 67% | OpenStack. The gated neutron had been ready since 292 s |
+| The first host passes | 66 | 22 | 20 | 70% | An empty hypervisor's nova-compute |
+| `server create` | 16 | 32 | 20 | 74% | OpenStack, beside the hand-back's records and statuses |
+| **The first VM** | **953** | **410** | **156** | 62% | |
+| **The last hypervisor opens** | **1,817** | **1,805** | **1,490** | 75% | [nova-compute's own start and first round](pauses-between-batches.md), nine times |
+
+**The gate gained nine minutes, and the repair's overlaps hardly anything.** They took 64 s out of three phases, and `recover` put 41 back in two others. The benchmark used to type the commands itself, and so had hidden that.
+So the next steps are to start `recover` before OVN's copy has ended, to survey the queue once, and to explain those 70 s.
+
 ## The rebuild on separate machines
 
 Five replicas and a conductor had 8 cores each, and 50 machines of 4 cores ran an agent in a process for each host. They are virtual, with tunnelled links.
@@ -85,3 +109,4 @@ So the last ones were last by their turn, and not for a slow machine or a fault.
 That points at how the replicas pace each other, and then at the rules' work. We did not trace which replica held up the others, or why the last tenth took 9 s.
 
 **Which replica holds up the others,** and what takes the last tenth so long? Only separate machines show that pacing, so the same fleet ran again with a profiler on each store.
+At e919c929, with seeds 90201 and 90210, it settled in 2.1 and 17.2 s, in single runs that were not checked. [The profiles' answer](the-stores-socket.md) was the store's socket to its own log.
