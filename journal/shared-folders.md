@@ -31,6 +31,6 @@ A disk that none of those shows, and that went missing before the agent started,
 **Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
 With 90,000 files in memory, the first scan took 4.5 s of processor time, and later ones 2.8 s. A server adds its own time.
 
-**Not seen.** A stopped VM whose disk is a link on the share, outside the listed folder and under another name, is known by that name alone. Its host is then unsure, unless a serial or the backup names the disk.
+**Not seen.** A stopped VM whose disk is a link on the share, outside the listed folder and under another name, is known by that name alone. Its host is then unsure, unless a serial or the backup names the disk. In that case the volume is given out, which the lab shows as an expected failure.
 
 **Tests.** tests/machines/test_folders.py, and tests/real/machines/test_shared_folders.py with a store and guests. No real NFS server was used.

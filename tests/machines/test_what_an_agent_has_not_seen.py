@@ -14,6 +14,7 @@ from rollcall.agent.machines import legacy, processes
 from rollcall.agent.machines.daemons import restarting, shell, supervisors
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.machine import ActionFailed
+from tests.open_bugs import bug
 from tests.outsider.cloud import until
 
 # Each says when its daemon has ended, and starts it again at a line of input.
@@ -191,3 +192,14 @@ def test_a_sites_own_supervisor_counts_before_the_agent_has_seen_its_daemon(star
 def test_a_program_that_only_reads_the_daemons_file_does_not(start, daemon):
     start(sys.executable, "-c", "print(flush=True); input()", daemon)
     assert not Legacy([daemon.name]).survey().free
+
+
+@pytest.mark.parametrize("state", ["kept", bug("lost", "hold-freezes-migrating-guest")])
+def test_a_hold_is_taken_back_whatever_has_become_of_the_agents_state(start, daemon, tmp_path, state):
+    pid = int(start(*SHELL, sys.executable, daemon)[1])
+    for name in ("kept", "lost"):
+        (tmp_path / name).mkdir()
+    Legacy([daemon.name], tmp_path / "kept").hold()
+    with contextlib.suppress(ActionFailed):
+        Legacy([daemon.name], tmp_path / state).take_back()
+    assert not processes.is_stopped(pid)

@@ -61,3 +61,26 @@ def test_no_volume_of_a_listed_folder_is_given_out_twice(hv1, bare, name):
             assert provision(site, volume=volume + end, reserve=True).problem.code == "volume-taken"
         assert provision(site, volume=f"free{end}", reserve=bool(end)).outcome == ("reserved" if end else "created")
         assert provision(site, volume=f"free{end}", reserve=True).problem.code == "volume-taken"
+
+
+@pytest.mark.usefixtures("mounted")
+@pytest.mark.parametrize(
+    "path",
+    [
+        "listed/data.img",
+        pytest.param(f"volume-{A.vm}", marks=pytest.mark.xfail(strict=True, reason="journal/shared-folders.md")),
+    ],
+)
+def test_nor_one_that_a_stopped_guest_reaches_through_a_link_outside_the_folder(hv1, bare, path):
+    """The node has the share's files under another path."""
+    folder = Path(tempfile.mkdtemp())
+    hv1.run("mkdir", "-p", "/run/served/listed")
+    for each in (folder, "/run/served/listed"):
+        hv1.run("truncate", "-s", "8M", f"{each}/data.img")
+    hv1.run("ln", "-sf", "listed/data.img", f"/run/served/volume-{A.vm}")
+    disk = f"<disk type='file'><source file='{MOUNT}/{path}'/><serial>{A.vm}</serial><target dev='vdb'/></disk>"
+    virsh(hv1, "define", "/dev/stdin", input=B.xml(version=None, interface="", disks=disk))
+    node = {"kind": "storage", "sources": [{"type": "folder", "path": str(folder)}]}
+    with Site({hv1: hypervisor(), bare: node}) as site:
+        roll_call(site)
+        assert provision(site, volume="data.img", reserve=True).outcome == "refused"
