@@ -282,6 +282,7 @@ The first try of 5001 to 5006 ended in the lab's installation, before any cloud 
 | 5011 2026.2-ovn, in a deletion | 40a7f5d9 | 587 | **Fails.** [The hand-back stopped at a stopped VM's port](bugs/watch-stops-at-a-stopped-vms-port.md) |
 | 5012 2026.1-ovs | 40a7f5d9 | 1,360 | Clean |
 | 5011 again, with its fix | 5cdb352b | 1,099 | Both repairs and hand-backs passed. It **fails** since [a half-deleted VM looks sound](bugs/half-deleted-vm-looks-sound.md), and cannot start |
+| 5011 a third time, with that fix | ebe0882a, before a rebase | 1,285 | Clean. But this time the deletion had ended before the loss, so the run did not reach that case |
 | 0 2026.2-ovs, dark, again | 7e7849e0 | 1,622 | Clean, with [its fix](bugs/watch-stops-at-a-lifted-stand-in.md) |
 | 5013 2026.1-ovn, 5015 2025.2-ovn | 5cdb352b, aeabda8c | | Stopped after 15 minutes, to free the machine. No verdict |
 

@@ -15,7 +15,7 @@ from tests.real.machines.test_hypervisor import watch
 from tests.real.machines.test_plain_libvirt import provision, roll_call, state
 
 __all__ = ["mounted"]
-A, B = Guest(11), Guest(12)
+A, B, ERASED = Guest(11), Guest(12), Guest(13)
 
 
 @pytest.mark.usefixtures("mounted")
@@ -23,10 +23,11 @@ def test_a_new_agent_lists_the_folders_that_a_dead_nova_left_on_shared_storage(h
     hv1.run("mkdir", f"{MOUNT}/{A.vm}", f"{MOUNT}/{B.vm}", f"{MOUNT}/_base", f"{MOUNT}/{B.vm}_resize")
     log = f"<serial type='file'><source path='{MOUNT}/{B.vm}/console.log'/></serial>"
     virsh(hv1, "define", "/dev/stdin", input=B.xml(disks=log))
+    virsh(hv1, "define", "/dev/stdin", input=ERASED.xml(disks=log.replace(B.vm, ERASED.vm)))
     with watch(hv1) as machine:
         host = one(machine.whole(), "hosts")
     assert (host["folders"].split(), host.get("unsure")) == (sorted([A.vm[:13], B.vm[:13]]), None)
-    assert host["resizing"] == B.vm
+    assert (host["resizing"], host["erased"]) == (B.vm, ERASED.vm)
 
 
 @pytest.mark.parametrize(
