@@ -63,12 +63,14 @@ class Audit(msgspec.Struct):
             self.add(AuditRecord(index=index, at=note.at, kind="members", who=who, what=note.what, why=note.why))
 
     def newest(self, kind: str, limit: int, until: int) -> list[AuditRecord]:
-        """Up to that place in the log, oldest first. An empty `kind` means all."""
+        """Returns the last `limit` records up to that place in the log, oldest first. An empty `kind` means all."""
         return list(islice(self._back_from(kind, until), limit))[::-1]
 
     def page(self, kind: str, limit: int, until: int) -> list[AuditRecord]:
-        """Likewise, but one entry's records may be more than the limit. So it has all of those at `until` and the one
-        before them, from whose place the next page goes on."""
+        """Returns what `newest` does, but one entry's records may be more than the limit.
+
+        So it has all of those at `until` and the one before them, from whose place the next page goes on.
+        """
         there = sum(1 for _ in takewhile(lambda each: each.index == until, self._back_from(kind, until)))
         return self.newest(kind, max(limit, there + 1), until)
 

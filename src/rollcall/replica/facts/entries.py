@@ -56,7 +56,7 @@ class Cancel(Message, frozen=True):
 
     @property
     def id(self) -> str:
-        """What its sender waits for. No request's id has a NUL."""
+        """Returns the id that the cancel's sender waits for. No request's id has a NUL."""
         return f"cancel\0{self.request}"
 
 

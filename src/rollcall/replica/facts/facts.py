@@ -94,17 +94,19 @@ class Facts:
         return Joins(self.backup.columns, state.backup.matches, state.requests.given, added, self.described)
 
     def notify(self, gateway: str, connection: int) -> None:
+        """Notes that the gateway must be sent this connection's standing."""
         if (changes := self.effects.gateways.get(gateway)) is not None:
             changes.setdefault(connection, None)
         elif gateway:
             self.effects.gateways[gateway] = {connection: None}
 
     def changed(self, source: Source) -> None:
+        """Notes that the source has changed, so that cover looks at it again and its gateway is told."""
         self.topology.touch_source(source)
         self.notify(source.gateway, source.connection)
 
     def backup_changed(self) -> None:
-        """It has become whole, or has been dropped."""
+        """Renews the volumes' second ids and has keys judged again, once the backup is whole or has been dropped."""
         self.claims.rename_volumes(VolumeNames(backend_ids(self.backup.columns)))
         self.claims.join_volumes(self.state.backup.stored_as)
         self.claims.changed = self.claims.has_another_backup = True

@@ -82,12 +82,12 @@ class Release(msgspec.Struct):
 
     @property
     def watched_hosts(self) -> list[str]:
-        """Those of every lane's batch."""
+        """Returns the hosts of every lane's batch."""
         return [host for batch in self.batches.values() for host in batch.hosts]
 
     @property
     def stops(self) -> list[Stop]:
-        """Those of single batches, oldest first."""
+        """Returns the stops of single batches, oldest first."""
         return sorted((batch.stop for batch in self.batches.values() if batch.stop), key=lambda stop: stop.index)
 
     def batch_of(self, host: str) -> Batch | None:

@@ -31,7 +31,10 @@ def names_in(tables: Tables) -> set[str]:
 
 
 def presence(facts: Facts, hosts: Iterable[str]) -> dict[str, list[list[int]]]:
-    """It differs once an agent has come, gone, paused or begun another session."""
+    """Returns a fingerprint of each host's connections.
+
+    It differs once an agent has come, gone, paused or begun another session.
+    """
     sources = facts.topology.sources
     return {
         host: [[s.id, s.connection, s.session, s.resumed, int(s.stage == "silent")] for s in sources.get(host, ())]
@@ -40,6 +43,7 @@ def presence(facts: Facts, hosts: Iterable[str]) -> dict[str, list[list[int]]]:
 
 
 def standing(facts: Facts, judged_at: int, rulings: list[Ruling]) -> list[Ruling]:
+    """Returns the rulings whose guards nothing has broken since they were judged."""
     names = {name for ruling in rulings for name in (*ruling.names, *ruling.addresses) if name}
     named = _named_since(facts, judged_at, names)
     return [
@@ -55,7 +59,7 @@ def standing(facts: Facts, judged_at: int, rulings: list[Ruling]) -> list[Ruling
 
 
 def may_meet(ours: list[str], theirs: list[str]) -> bool:
-    """Of networks. A blank, or an empty list, may be any."""
+    """Returns whether these two lists of networks may have one in common. A blank, or an empty list, may be any."""
     return not (ours and theirs and all(ours + theirs)) or not set(ours).isdisjoint(theirs)
 
 
@@ -84,13 +88,16 @@ def _named_since(facts: Facts, index: int, names: set[str]) -> dict[str, list[Ro
 
 
 def first_after(facts: Facts, table: str, index: int) -> int:
-    """The number of the first row that came after this log position."""
+    """Returns the number of the first row that came after this log position."""
     claims = facts.claims
     return bisect_right(claims.report[table].cells, claims.notes.reports.last_by(index), hi=claims.length(table))
 
 
 def changed_since(facts: Facts, table: str, index: int) -> Numbers:
-    """The rows that have come or ended. Both are kept in the log's order, so a storm pays nothing for this."""
+    """Returns the numbers of the rows that have come or ended after this log position.
+
+    Both are kept in the log's order, so a storm pays nothing for this.
+    """
     claims, length = facts.claims, facts.claims.length(table)
     first = first_after(facts, table, index)
     ended = takewhile(lambda each: each[1].log_index > index, reversed(claims.notes.endings[table].items()))

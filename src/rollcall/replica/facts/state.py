@@ -53,7 +53,10 @@ class State(Struct):
     news: News = field(default_factory=News)
 
     def raise_barrier(self) -> None:
-        """For a change that any ruling may depend on. Those that agents can cause must be rare."""
+        """Voids every ruling that was judged before this entry.
+
+        It is for a change that any ruling may depend on. Those that agents can cause must be rare.
+        """
         self.news = News(self.index)
 
     @property
@@ -72,28 +75,34 @@ class State(Struct):
 
     @property
     def in_incident(self) -> bool:
+        """Returns whether a generation is signed for a rebuild, and not only for a late hand-back."""
         return self.epoch.signed is not None and not self.handback.is_late
 
     def note_deeds(self, deeds: list[Deed]) -> None:
-        """A host that was dark may tell of one after the hand-back."""
+        """Adds these to the present incident's deeds, or else to the last one's.
+
+        A host that was dark may tell of one after the hand-back.
+        """
         (self.deeds.present if self.in_incident else self.deeds.last).add(deeds)
 
     @property
     def awaits_vouching(self) -> bool:
+        """Returns whether provisions still wait for agents that were reachable before the cold start."""
         return bool(self.gaps.unvouched)
 
     @property
     def recall_from(self) -> int:
-        """No roll call up to this one proves anything gone, since something may have arrived from nowhere."""
+        """Returns the index up to which no roll call proves anything gone. Something may have arrived from nowhere."""
         return max(self.operator.written_off, self.moves.waited)
 
     @property
     def may_order(self) -> bool:
-        """Whether a provision may go on. None does once the cloud's own daemons are being released."""
+        """Returns whether a provision may go on. None does once the cloud's own daemons are being released."""
         return self.reports_count and self.in_incident and not self.handback.release
 
     @property
     def granting(self) -> bool:
+        """Returns whether sessions are still being granted, a slice at a time."""
         return any(chore.kind == "grant" for chore in self.operator.chores)
 
     @property
@@ -102,5 +111,8 @@ class State(Struct):
 
     @property
     def reports_count(self) -> bool:
-        """Whether reports count towards cover: agents are being fenced, and the backup has said whom to expect."""
+        """Returns whether reports count towards cover.
+
+        They do if agents are being fenced, the backup has said whom to expect, and the store is not rolled back.
+        """
         return self.epoch.signed is not None and self.backup.is_in and not self.gaps.rolled_back

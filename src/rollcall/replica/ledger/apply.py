@@ -19,6 +19,7 @@ from rollcall.replica.ledger import backup, decisions, prefetch, reports, restor
 
 
 def apply(facts: Facts, entry: log.Entry, before_trimming: Callable[[entries.Trimmed], None] | None = None) -> None:
+    """Changes the facts as this committed entry says. `before_trimming` sees a `Trimmed` entry before its rows go."""
     state = facts.state
     if facts.topology.unlocated:
         facts.topology.catch_up()

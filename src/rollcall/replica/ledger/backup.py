@@ -19,6 +19,7 @@ from rollcall.replica.facts.standby import MAX_ARRIVALS, Arrival
 
 
 def record(facts: Facts, effect: effects.OfTheBackup) -> None:
+    """Records a decided change of the backup: it is dropped, named or awaited, or ids are matched or renamed."""
     backup = facts.state.backup
     match effect:
         case effects.BackupDropped(released, rows):
@@ -55,6 +56,7 @@ def record(facts: Facts, effect: effects.OfTheBackup) -> None:
 
 
 def add(facts: Facts, part: entries.BackupPart) -> None:
+    """Takes in a wanted part of the present or the next backup, and finishes a backup that is then whole."""
     state = facts.state
     if (coming := state.backup.next) and part.backup == coming.id:
         if parts.wanted(state, part.backup, part.number):

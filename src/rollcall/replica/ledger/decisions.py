@@ -13,6 +13,7 @@ MAX_ASSIGNMENTS = 100_000
 
 
 def ask(facts: Facts, entry: entries.Begin | entries.Decide, serial: str) -> None:
+    """Queues an operator's decision or order for the leader, unless its id is in hand or has had its outcome."""
     state, operator = facts.state, facts.state.operator
     if isinstance(entry, entries.Begin):
         id, pending = entry.id, Pending(entry.who, serial, entry.secret, order=entry.order)
@@ -36,6 +37,7 @@ def _drop_revoked(facts: Facts) -> None:
 
 
 def record(facts: Facts, effect: effects.OfDecisions) -> None:
+    """Records a step in the course of an operator's decision."""
     operator, index = facts.state.operator, facts.state.index
     match effect:
         case effects.Spoke(subjects):

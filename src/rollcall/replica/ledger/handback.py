@@ -16,6 +16,7 @@ from rollcall.replica.ledger import resources
 
 
 def record(facts: Facts, effect: effects.OfHandBacks) -> None:
+    """Records a step of a hand-back."""
     state, back = facts.state, facts.state.handback
     match effect:
         case effects.ProvisioningClosed(is_late):
@@ -44,7 +45,10 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
 
 
 def give_up_the_generation(facts: Facts) -> None:
-    """Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next."""
+    """Leaves the store with no generation, and ends the seals and proofs of this one.
+
+    Agents keep it, and so refuse every older one. What was shown in this incident is no proof in the next.
+    """
     state, epoch, operator = facts.state, facts.state.epoch, facts.state.operator
     losses.end_incident(facts)
     epoch.last_generation = epoch.generation
@@ -188,7 +192,10 @@ def _send(facts: Facts, release: Release, source: Source, holds: bool) -> None:
 
 
 def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) -> None:
-    """With no outcome, the leader orders it again."""
+    """Records how a host's order to release or hold its daemons has ended.
+
+    With no outcome, the leader orders it again.
+    """
     release = facts.state.handback.release
     if not (outcome and release and (batch := release.batch_of(source.host))) or task.order.approval != release.permit:
         return
@@ -199,7 +206,7 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
 
 
 def note_step(facts: Facts, host: str, action: str) -> None:
-    """Of an operator's plan."""
+    """Notes that a step of an operator's plan has held or released this host's daemons, if it has."""
     if action == "hold":
         facts.state.handback.released.discard(host)
     elif action == "unhold":
@@ -207,7 +214,10 @@ def note_step(facts: Facts, host: str, action: str) -> None:
 
 
 def note_sending(facts: Facts, source: Source, action: str) -> None:
-    """Likewise. A script that has held a daemon no longer reports it."""
+    """Notes that a plan's step is being sent, and for a hold, which daemons the host's scripts report.
+
+    A script that has held a daemon no longer reports it.
+    """
     if action not in ON_DAEMONS:
         note_action(facts)
     elif action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
@@ -218,7 +228,10 @@ def note_sending(facts: Facts, source: Source, action: str) -> None:
 
 
 def note_action(facts: Facts) -> None:
-    """It outdates every repair that was written before."""
+    """Notes that the store has just granted something or acted on a guest's things.
+
+    It outdates every repair that was written before.
+    """
     facts.state.handback.acted = facts.state.index
 
 

@@ -19,6 +19,7 @@ from rollcall.replica.ledger import tasks
 
 
 def record(facts: Facts, effect: effects.OfHosts) -> None:
+    """Records a decision on hosts, such as that they are attested, readmitted, retired or on a roster."""
     state, topology = facts.state, facts.topology
     match effect:
         case effects.Attested(hosts):
@@ -71,7 +72,10 @@ def record(facts: Facts, effect: effects.OfHosts) -> None:
 
 
 def forget_words(facts: Facts) -> None:
-    """That a host is off, or that the list of hosts is whole, may be months old when the rebuild comes."""
+    """Drops the attestations, and leaves the roster only as a list of hosts to observe.
+
+    That a host is off, or that the list of hosts is whole, may be months old when the rebuild comes.
+    """
     state, known = facts.state, facts.state.map
     hosts = [*known.roster_hosts, *state.operator.attested]
     known.observed_hosts |= known.roster_hosts
@@ -83,6 +87,7 @@ def forget_words(facts: Facts) -> None:
 
 
 def expect_again(facts: Facts, hosts: list[str]) -> None:
+    """Takes back the retirement of these hosts."""
     for host in hosts:
         if facts.state.map.retired.pop(host, None):
             facts.state.fleet.changed_index = facts.state.index

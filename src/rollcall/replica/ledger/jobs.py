@@ -8,6 +8,7 @@ from rollcall.replica.facts.requests.state import Phase
 
 
 def record(facts: Facts, effect: effects.OfJobs) -> None:
+    """Records what the leader has decided of one job."""
     state = facts.state
     job = state.requests.jobs[effect.vm]
     if isinstance(effect, effects.CreateUnheard):
@@ -55,6 +56,7 @@ def record(facts: Facts, effect: effects.OfJobs) -> None:
 
 
 def give_leave(facts: Facts, effect: effects.LeaveGiven) -> None:
+    """Lets the agent that has asked for it begin this VM's create."""
     source = facts.state.fleet.sources[effect.source]
     for task in source.tasks:
         if task.vm == effect.vm and task.asks:

@@ -10,6 +10,7 @@ from rollcall.replica.ledger import standby
 
 
 def record(facts: Facts, effect: effects.OfTheOrder) -> None:
+    """Records the order to rebuild, or a new generation, signature, session or revocation."""
     state, epoch = facts.state, facts.state.epoch
     if isinstance(effect, effects.Ordered | effects.Advanced | effects.Renewed):
         allowance.refill(facts)
@@ -36,6 +37,7 @@ def record(facts: Facts, effect: effects.OfTheOrder) -> None:
 
 
 def revoke(facts: Facts, serials: list[str], documents: list[Signed]) -> None:
+    """Adds these certificates to the revoked ones, and drops the agents' connections that use them."""
     epoch = facts.state.epoch
     epoch.revoked.update(serials)
     epoch.revocations += [each for each in documents if each not in epoch.revocations]

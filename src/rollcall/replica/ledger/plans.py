@@ -16,6 +16,7 @@ MAX_RUNS = 1000
 
 
 def record(facts: Facts, effect: effects.OfPlans) -> None:
+    """Records what the leader has decided of a plan."""
     plans = facts.state.plans
     match effect:
         case effects.PlanBegan(plan, approvals, side_by_side):
@@ -69,6 +70,7 @@ def _take_back(facts: Facts, task: Task) -> tuple[Run, int]:
 
 
 def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) -> None:
+    """Records how a step has ended. With no outcome it is sent again, and if it failed, its plan is given a problem."""
     run, place = _take_back(facts, task)
     if not outcome:  # It is sent again: an approval works only once.
         insort(run.waiting.setdefault(source.host, []), place, key=neg)
@@ -90,6 +92,7 @@ def settle(facts: Facts, source: Source, task: Task, outcome: Outcome | None) ->
 
 
 def abandon(facts: Facts, task: Task, problem: Problem) -> None:
+    """Gives the step's plan this problem, since no outcome of the step will ever come."""
     run, place = _take_back(facts, task)
     run.unheard.append(place)
     run.progress.problem = run.progress.problem or problem

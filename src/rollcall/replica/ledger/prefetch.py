@@ -12,7 +12,10 @@ from rollcall.replica.facts.rows import renaming
 
 
 def expect(facts: Facts, entry: log.Entry) -> None:
-    """Entries count only in the log's order, with none left out, since rows take their numbers here."""
+    """Decodes a committed entry, and starts the indexing of its rows.
+
+    Entries count only in the log's order, with none left out, since rows take their numbers here.
+    """
     if entry.index != facts.state.index + len(facts.expected) + 1:
         return
     if entry.kind != "data":
@@ -39,6 +42,7 @@ def _expect_batch(facts: Facts, expected: Expected, batch: gateway.Batch) -> Non
 
 
 def written(entry: entries.Entry) -> entries.Entry:
+    """Returns the entry without the `ByClient` around it, if it has one."""
     return entry.entry if isinstance(entry, entries.ByClient) else entry
 
 
@@ -50,13 +54,13 @@ def _expect_part(facts: Facts, part: entries.Entry) -> None:
 
 
 def pump(facts: Facts) -> None:
-    """Keeps the threads busy."""
+    """Gives the indexing threads their next work."""
     facts.claims.pump()
     facts.backup.pump()
 
 
 def is_ready(facts: Facts) -> bool:
-    """Whether the next entry can be applied without waiting for them."""
+    """Returns whether the next entry can be applied without waiting for the indexing threads."""
     pump(facts)
     if not (facts.expected and (expected := facts.expected[0])):
         return True
@@ -67,7 +71,7 @@ def is_ready(facts: Facts) -> bool:
 
 
 def take(facts: Facts, entry: log.Entry) -> tuple[float, entries.Entry] | None:
-    """The next entry decoded, if it holds data."""
+    """Returns the next entry's time and decoded content, or None if it is no proposal."""
     if not facts.expected:
         facts.renamed_reports.clear()  # What is left was of reports that turned out to be void.
     if facts.expected and (expected := facts.expected.popleft()):

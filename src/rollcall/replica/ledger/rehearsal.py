@@ -20,12 +20,12 @@ from rollcall.replica.ledger import order
 
 
 def with_another_key(facts: Facts, key: str) -> list[str]:
-    """The hosts whose agents would decline a generation that is signed with the key of this mark."""
+    """Returns the hosts whose agents would decline a generation that is signed with the key of this mark."""
     return sorted({each.hello.host for each in _connections(facts) if key and each.hello.key not in ("", key)})
 
 
 def with_a_wrong_clock(facts: Facts) -> list[str]:
-    """The hosts whose agents remember no generation, and would take a fresh signature for an old one."""
+    """Returns the hosts whose agents remember no generation, and would take a fresh signature for an old one."""
     return sorted(facts.state.fleet.wrong_clocks.keys() & {each.hello.host for each in _connections(facts)})
 
 
@@ -44,7 +44,11 @@ def counting_reports(facts: Facts) -> Iterator[None]:
 
 
 def rebuild(facts: Facts, declining: Collection[str]) -> None:
-    """Each other reachable agent obeys, holds the old daemons that it can, reports the same rows and answers a call."""
+    """Changes the facts as if a rebuild had been ordered and had settled.
+
+    Each reachable agent that is not `declining` obeys, holds the old daemons that it can, reports the same rows and
+    answers a call.
+    """
     state, unproven = facts.state, set(with_a_wrong_clock(facts))
     answering = [source for source in state.fleet.sources.values() if source.reachable and source.host not in declining]
     state.index, facts.entry_format = state.index + 1, entries.FORMAT[0]

@@ -19,6 +19,10 @@ from rollcall.replica.ledger import tasks
 
 
 def save(facts: Facts, connection: Connection, source: Source, report: Report) -> None:
+    """Saves a report, if it is the next of its source's session and within its host's allowance.
+
+    A repeat is ignored, and one that does not build on the store's rows ends the connection.
+    """
     state = facts.state
     if not source.session or report.session != source.session or report.sequence <= source.sequence:
         return

@@ -9,6 +9,7 @@ from rollcall.replica.facts.rows import renaming
 
 
 def record(facts: Facts, effect: effects.OfResources) -> None:
+    """Records a decision on subnets, addresses, volumes or VMs, such as a seal, a release or an `abandon`."""
     state, operator = facts.state, facts.state.operator
     match effect:
         case effects.Sealed(subnets):
@@ -47,7 +48,10 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
 
 
 def outdate_subnets(facts: Facts) -> None:
-    """The cloud's own control plane may change them, or may have."""
+    """Marks the former and the added subnets as worth no more than a backup's rows.
+
+    The cloud's own control plane may change them, or may have.
+    """
     known = facts.state.map
     known.outdated_subnets = {*known.former_subnets, *known.added_subnets}
     facts.claims.redescribed.update(known.outdated_subnets)
@@ -56,7 +60,10 @@ def outdate_subnets(facts: Facts) -> None:
 
 
 def forget_words(facts: Facts) -> None:
-    """For a standby. By the next rebuild a volume may have been retyped, and the database may keep a thing anew."""
+    """Drops the operator's releases and kinds of volumes, for a standby.
+
+    By the next rebuild a volume may have been retyped, and the database may keep a thing anew.
+    """
     operator = facts.state.operator
     facts.claims.touched["volumes"].update(zip(operator.volume_kinds))
     operator.volume_kinds, operator.released_attachments = {}, {}

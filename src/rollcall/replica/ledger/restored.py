@@ -9,7 +9,10 @@ from rollcall.replica.ledger import order
 
 
 def carry_over(facts: Facts, entry: entries.Restored) -> None:
-    """Other replicas' entries may come at any later time. They only add what the first one lacked."""
+    """Takes over the revocations and the highest generation, and notes that a history was given up.
+
+    Other replicas' entries may come at any later time. They only add what the first one lacked.
+    """
     state, epoch = facts.state, facts.state.epoch
     order.revoke(facts, entry.revoked, entry.revocations)
     epoch.hear_of(entry.highest_generation)

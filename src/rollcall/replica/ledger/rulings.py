@@ -9,6 +9,10 @@ from rollcall.replica.ledger import backup, decisions, handback, hosts, jobs, or
 
 
 def take(facts: Facts, judged: entries.Judged) -> None:
+    """Records the effects of the rulings that still stand, and raises the barrier.
+
+    All are void if they were judged before the barrier, or in another history.
+    """
     state, at = facts.state, judged.at
     if at.index < state.news.barrier or sessions.nonce_at(state, at.index) != at.nonce:
         return

@@ -19,6 +19,7 @@ KEPT_HOURS, KEPT_DAYS = 168, 400  # Of each, the last sample.
 
 
 def record(facts: Facts, effect: effects.OfStandby) -> None:
+    """Records a decision of a standby, or the decision to become one."""
     state, standby = facts.state, facts.state.standby
     match effect:
         case effects.StoodBy():
@@ -65,6 +66,7 @@ def _released(facts: Facts) -> dict[str, int]:
 
 
 def add_sample(facts: Facts, entry: entries.Sampled) -> None:
+    """Keeps a new sample of this spell of standing by, and thins out the older ones."""
     standby, sample = facts.state.standby, entry.sample
     if not 0 < standby.since <= sample.index or (standby.samples and sample.index <= standby.samples[-1].index):
         return
@@ -82,6 +84,7 @@ def _last_of_each(samples: list[Sample], period_s: int) -> list[Sample]:
 
 
 def end(facts: Facts) -> None:
+    """Ends the spell of standing by, and keeps what a late hand-back needs to resume it."""
     standby = facts.state.standby
     if standby.since:
         resources.outdate_subnets(facts)

@@ -19,7 +19,10 @@ from rollcall.replica.ledger import handback, jobs, plans
 
 
 def settle(facts: Facts, source: Source, report: Report, restarted: bool) -> None:
-    """After a report of the source was saved."""
+    """Ends the source's tasks that this report has settled, and notes those that may yet take effect.
+
+    Call it once the report's rows are saved.
+    """
     told = {outcome.command: outcome for outcome in report.outcomes}
     unheard = [task for task in source.unheard if task.order.id in told or not _was_told_before(facts, task, report)]
     for task in (*source.tasks, *unheard):
@@ -82,7 +85,10 @@ def _note(facts: Facts, task: Task, said: Said) -> None:
 
 
 def abandon(facts: Facts, source: Source) -> None:
-    """The source is retired, so nothing will ever settle its orders. A VM that it made may have left it."""
+    """Gives up the tasks of a retired source, since nothing will ever settle them.
+
+    A VM that it made may have left it.
+    """
     unreported.keep(facts, (each for each in source.pending if each.action == "create"))
     begun = (
         each for task in (*source.tasks, *source.unheard) if task.intent == "saved" for each in of_order(task.order)

@@ -7,6 +7,7 @@ from rollcall.replica.facts.rows import dropped
 
 
 def record(facts: Facts, effect: effects.OfSweeps) -> None:
+    """Records the beginning or the end of a sweep of history."""
     state, notes = facts.state, facts.claims.notes
     match effect:
         case effects.SweepBegan(since, before):
@@ -25,6 +26,7 @@ def record(facts: Facts, effect: effects.OfSweeps) -> None:
 
 
 def trim(facts: Facts, entry: entries.Trimmed) -> None:
+    """Forgets the ended rows that the entry names, unless it is from another term or from before a renaming."""
     state, index = facts.state, entry.at.index
     facts.claims.notes.sweeps += 1
     if sessions.nonce_at(state, index) == entry.at.nonce and index >= max(state.terms[-1][0], state.backup.renamed):

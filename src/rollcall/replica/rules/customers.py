@@ -24,12 +24,13 @@ class Owners:
         self._known: dict[tuple[str, str], str] = {}
 
     def of_row(self, table: str, fields: Fields) -> str:
+        """Returns the project that owns a row with these fields, or an empty text."""
         if column := _PARENT.get(table):
             return self.of(column, fields.get(column, ""))
         return _seen_project(fields) or self.of(column := table.removesuffix("s"), fields.get(column, ""))
 
     def of(self, column: str, id: str) -> str:
-        """Of the VM, port or volume with this id."""
+        """Returns the project of the VM, port or volume with this id, or an empty text."""
         if id and (column, id) not in self._known:
             table, claims = REFERENCES[column], self._facts.claims
             reported = [claim.row for claim in claims.current(table, (id,)) or claims.find(table, (id,))[-1:]]
@@ -43,7 +44,10 @@ class Owners:
 
 
 def touched(facts: Facts, rows: Tables) -> list[Subject]:
-    """By a plan's step on these rows. An attachment may join one customer's VM to another's volume."""
+    """Returns the customers' resources that a plan's step on these rows touches.
+
+    An attachment may join one customer's VM to another's volume.
+    """
     owners = Owners(facts)
     table = next((table for table in ("vms", "ports", "attachments", "ips", "exports") if rows.get(table)), "")
     if not table:

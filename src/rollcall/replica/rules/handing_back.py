@@ -22,13 +22,17 @@ def _is_stuck(world: World, job: Job) -> bool:
 
 
 def unsettled(world: World) -> list[str]:
+    """Returns the VMs whose provision or reservation will not end by itself, or that may yet be made with no job."""
     known = world.state.requests
     unbuilt = [held.request.vm for held in known.reservations.values() if not held.built]
     return [vm for vm, job in known.jobs.items() if _is_stuck(world, job)] + unbuilt + pending.lost_vms(world)
 
 
 def draining(world: World) -> list[str]:
-    """What may yet change a machine, and will end by itself. A request that has no grant will get none."""
+    """Returns the plans and provisions that may yet change a machine, and will end by themselves.
+
+    A request that has no grant will get none.
+    """
     state = world.state
     runs = (state.plans.runs[plan] for plan in state.plans.running)
     runs = (run for run in runs if run.under_way or not run.progress.problem)  # It may wait long to wake a daemon.
@@ -38,20 +42,21 @@ def draining(world: World) -> list[str]:
 
 
 def is_signed(world: World, release: Release) -> bool:
-    """Whether agents still take its permit, which a restore or a new generation ends."""
+    """Returns whether agents still take the release's permit, which a restore or a new generation ends."""
     return world.state.reports_count and contents(release.permit, Permit).generation == world.state.epoch.generation
 
 
 def held(world: World, host: str) -> set[str]:
+    """Returns the daemons that the host's agents report as held."""
     return words(world, host, "held")
 
 
 def owed(world: World) -> dict[str, list[str]]:
-    """By host: the daemons that must run again, as far as their names are known.
+    """Returns, by host, the daemons that must run again, as far as their names are known.
 
-    A script need not report what it holds, and a restored store may not remember. So any that can hold is owed too.
-    So is one that runs before its turn, as when a lost history released it, and one that was told to hold and has
-    not answered.
+    A script need not report what it holds, and a restored store may not remember. So any that can hold is owed too. So
+    is one that runs before its turn, as when a lost history released it, and one that was told to hold and has not
+    answered.
     """
     back, found = world.state.handback, dict[str, list[str]]()
     waiting = set(back.release.waiting if back.release else ())
@@ -66,12 +71,13 @@ def owed(world: World) -> dict[str, list[str]]:
 
 
 def obedient(world: World, host: str) -> Source | None:
+    """Returns the host's source, if it answers and obeys."""
     source = world.topology.agent(host)
     return source if source and source.reachable and source.obeys else None
 
 
 def is_ready(world: World, machines: Machines, host: str, kept: Collection[str] = ()) -> bool:
-    """Whether its machine can be released and watched."""
+    """Returns whether the host's machine can be released and watched."""
     affected = machines.affected(host)
     if not (affected.isdisjoint(kept) and all(map(world.topology.answers, affected))):
         return False
@@ -79,7 +85,10 @@ def is_ready(world: World, machines: Machines, host: str, kept: Collection[str] 
 
 
 def left_behind(world: World) -> dict[str, str]:
-    """By the last hand-back, if no rebuild has begun since. A host may tell only afterwards of what it holds."""
+    """Returns the hosts that the last hand-back left, with the reasons, if no rebuild has begun since.
+
+    A host may tell only afterwards of what it holds.
+    """
     state = world.state
     if state.epoch.signed or not state.epoch.last_generation:
         return {}
@@ -102,9 +111,12 @@ def latecomers(world: World, compared: int) -> list[str]:
 
 
 def left(world: World, compared: int = 0) -> dict[str, str]:
-    """Whom a return to standby now would leave, and why. One that never heard of this generation obeys an older one.
+    """Returns the hosts that a return to standby now would leave, and why.
 
-    `compared` is that of a release that is about to begin."""
+    One that never heard of this generation obeys an older one.
+
+    `compared` is that of a release that is about to begin.
+    """
     state, back, found = world.state, world.state.handback, dict[str, str]()
     for host in world.topology.hosts:
         source = world.topology.agent(host)
@@ -141,5 +153,8 @@ def aliases(world: World, machines: Machines, host: str) -> list[str]:
 
 
 def watched(world: World, batch: Batch) -> list[str] | None:
-    """None: every host, since neutron's server changes their networks from afar."""
+    """Returns the hosts to watch for this batch.
+
+    None means all, since neutron's server changes their networks from afar.
+    """
     return None if any(has_server(world, host) for host in batch.hosts) else batch.watched or batch.hosts

@@ -31,7 +31,7 @@ REVIEW_S = 30  # With no news, open gaps are judged again this often.
 
 
 def remember(world: World) -> None:
-    """Call after each entry."""
+    """Brings the notes of VMs that are on no host up to date. Call it after each entry."""
     state, notes, recast = world.state, world.missing, world.claims.recast_ports
     backup = state.backup.id, state.backup.index, state.backup.renamed
     if state.epoch.signed is None:
@@ -58,7 +58,10 @@ def remember(world: World) -> None:
 
 
 def before_trimming(world: World, entry: entries.Trimmed) -> None:
-    """A deletion may be proven long after the VM left, and the feed must still give its addresses."""
+    """Saves the addresses that VMs left with, before this entry drops their rows.
+
+    A deletion may be proven long after the VM left, and the feed must still give its addresses.
+    """
     vms = {vm for trim in entry.trims for vm in _vms_with(world, trim.table, trim.key)}
     notes = world.missing
     ended = (turn.gap for turn in notes.turns if turn.vm in vms) if vms else ()
@@ -157,9 +160,10 @@ def _trim(world: World) -> None:
 
 
 def newest(world: World) -> int:
+    """Returns the last log position of which the feed can tell."""
     return world.missing.ended or world.state.index
 
 
 def oldest(world: World) -> int:
-    """The first log position of which the feed can still tell."""
+    """Returns the first log position of which the feed can still tell."""
     return max(world.missing.began, world.missing.floor, world.claims.notes.horizon)

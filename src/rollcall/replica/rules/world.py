@@ -39,24 +39,33 @@ class World(Facts):
 
     @property
     def troubles(self) -> Troubles:
-        """Of every key. That can be a long wait, so whoever asks about a few uses `troubles_of`."""
+        """Returns the troubles, once every key is judged.
+
+        That can be a long wait, so whoever asks about a few uses `troubles_of`.
+        """
         if self.claims.changed or not self._judged:
             self.judge()
         return self._troubles
 
     @property
     def troubles_so_far(self) -> Troubles:
-        """Only for showing progress: it differs from one replica to the next."""
+        """Returns the troubles without judging more.
+
+        They differ between replicas, so use them only to show progress.
+        """
         return self._troubles
 
     def troubles_of(self, table: str, key: Key) -> Troubles:
-        """Right for this key and for those that it belongs to. Any other may be out of date."""
+        """Returns the troubles, which are right for this key and for those that it belongs to.
+
+        Any other may be out of date.
+        """
         if not self.judge(0):
             self._judging_step(self._judging.catch_up, table, key)
         return self._troubles
 
     def has_unbound(self, subnet: str) -> bool:
-        """Whether a port has an address there that the registrar never held."""
+        """Returns whether a port has an address there that the registrar never held."""
         if not self.judge(0):
             self._judging_step(self._judging.check_registrar, subnet)
         return subnet in self._troubles.unbound
@@ -72,13 +81,14 @@ class World(Facts):
 
     @property
     def unjudged(self) -> int:
-        """About how many keys."""
+        """Returns about how many keys wait to be judged."""
         return 0 if self.judge(0) else self._judging.backlog
 
     def judge(self, most: float = inf) -> bool:
-        """Do now, for so many keys, what asking for `troubles` would have to wait for. Returns whether that was all.
+        """Does now, for so many keys, what asking for `troubles` would have to wait for.
 
-        When it is called changes no answer."""
+        It returns whether that was all. When it is called changes no answer.
+        """
         self.check_sound()
         if self.claims.changed:
             self._judging_step(self._judging.collect)
@@ -89,7 +99,7 @@ class World(Facts):
         return self._judged
 
     def judge_ahead(self) -> bool:
-        """One step of `Judging.look_ahead`. Returns whether there is more."""
+        """Does one step of `Judging.look_ahead`. Returns whether there is more."""
         if not self.judge(0):
             self._judging_step(self._judging.look_ahead, JUDGED_KEYS)
         return self._judging.can_look_ahead
@@ -100,5 +110,6 @@ class World(Facts):
         self.spoiled = False
 
     def check_sound(self) -> None:
+        """Raises `Unavailable` if a change has failed half-way."""
         if self.spoiled:
             raise Unavailable("This replica's store has failed, and is starting again.")

@@ -21,12 +21,12 @@ NEVER_EMPTY = {
 
 
 def unseen(row: Row) -> list[str]:
-    """What the row's source says that it cannot see. A value that it gives for such a column only stands in."""
+    """Returns what the row's source says that it cannot see. A value that it gives for such a column only stands in."""
     return attribute(row, "unseen").split()
 
 
 def lacking(table: str, row: Row) -> list[str]:
-    """The columns that the row does not report."""
+    """Returns the columns that the row does not report."""
     if not row[-1] and all(row[:-1]):
         return []
     said, blank = unseen(row), NEVER_EMPTY.get(table, ())
@@ -36,18 +36,19 @@ def lacking(table: str, row: Row) -> list[str]:
 
 
 def supplied(table: str, row: Row, backup: Row | None) -> dict[str, str]:
-    """Those of them for which the backup has a value, with that."""
+    """Returns the backup's values for the columns that the row does not report."""
     old = dict(zip(COLUMNS[table], backup or (), strict=False))
     return {name: old[name] for name in lacking(table, row) if old.get(name)} if backup else {}
 
 
 def completed(table: str, row: Row, backup: Row | None) -> Row:
+    """Returns the row with what it does not report filled in from the backup's."""
     found = supplied(table, row, backup)
     return (*(found.get(name, cell) for name, cell in zip(COLUMNS[table], row, strict=False)), row[-1])
 
 
 def naming_owners(reported: list[Any], listed: list[Any]) -> list[Any]:
-    """Those of a VM's or volume's reported rows whose project does not merely stand in for the backup's."""
+    """Returns those of a VM's or volume's reported rows whose project does not merely stand in for the backup's."""
     return [row for row in reported if "project" not in unseen(row) or not any(old.project for old in listed)]
 
 
@@ -56,7 +57,7 @@ def are_empty(side: Columns, table: str, column: str, rows: Rows) -> Flags:
 
 
 def each_lacking(side: Columns, table: str, rows: Numbers) -> dict[str, Flags]:
-    """`lacking` for many rows: by column, which of them lack it."""
+    """Returns, by column, which of these rows do not report it."""
     texts, places = side.values(table, len(COLUMNS[table]), rows)
     said, found = [unseen((text,)) if "unseen" in text else () for text in texts], {}
     for column in COLUMNS[table]:

@@ -9,7 +9,10 @@ NO_POOL = "none"  # It holds no address, whereas no value would allow any.
 
 
 def safer_host(one: HostRow, other: HostRow) -> HostRow:
-    """A host of no kind, or in no rack, is waited for in all."""
+    """Returns one row for the host that claims no more than both of these do.
+
+    A host of no kind, or in no rack, is waited for in all.
+    """
     fields = map(_agreed, one[:-1], other[:-1])
     packed = one.attributes, other.attributes
     off = _either(*(row.attributes for row in (one, other) if disabled.is_disabled(row))).get(disabled.DISABLED)
@@ -18,6 +21,7 @@ def safer_host(one: HostRow, other: HostRow) -> HostRow:
 
 
 def safer_subnet(one: SubnetRow, other: SubnetRow) -> SubnetRow:
+    """Returns one row for the subnet that offers no address which either of these withholds."""
     if one == other:
         return one
     spans = ranges.common(allowed(one), allowed(other)) if one.network == other.network else []
@@ -37,11 +41,13 @@ def spell_pools(spans: list[range]) -> str:
 
 
 def allowed(row: SubnetRow) -> list[range]:
+    """Returns the subnet's usable addresses, within its allocation pools if it has any."""
     whole, pools = [ranges.usable(row.cidr)], ranges.pools(row)
     return whole if pools is None else ranges.common(whole, pools)
 
 
 def on_offer(row: SubnetRow) -> list[range]:
+    """Returns the `allowed` addresses that are not kept back."""
     return ranges.without(allowed(row), ranges.kept_back(row))
 
 

@@ -13,7 +13,10 @@ from rollcall.replica.facts.rows.chains import Flags, within
 
 
 def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
-    """Ask before `new` takes the backup's place. Each is kept while its volume exists and names no project."""
+    """Returns, by volume, the projects of the VMs that had it by earlier backups.
+
+    Ask before `new` takes the backup's place. Each is kept while its volume exists and names no project.
+    """
     old, claims, found = facts.backup.columns, facts.claims, dict[str, set[str]]()
     dropped = {
         table: old.rows(table, np.flatnonzero(~within(view(old.keys[table]), view(new.keys[table]))))
@@ -30,7 +33,8 @@ def after(facts: Facts, new: Columns) -> dict[str, list[str]]:
 
 
 def projects_after(facts: Facts, new: Columns) -> dict[str, str]:
-    """Likewise, the projects that the volumes' own rows gave, under each id that a node may have for one."""
+    """Returns, as `after` does, the projects that the volumes' own earlier rows gave, under each id that a node may
+    have for one."""
     old, known = facts.backup.columns, dict(facts.state.backup.former_projects)
     owned, attributes = [COLUMNS["volumes"].index(name) for name in ("volume", "project")], len(COLUMNS["volumes"])
 

@@ -15,7 +15,10 @@ _Trait = tuple[str, str, str]  # Its name, the backup's value and the reported o
 def differences(
     table: str, listed: Sequence[Row], reported: Sequence[Row], shared: frozenset[str], former: Sequence[Row]
 ) -> tuple[str, ...]:
-    """Each names both values, the backup's first. `former` is what agents once reported as the backup's."""
+    """Returns, in words, the signs that the listed and the reported thing are two.
+
+    Each names both values, the backup's first. `former` is what agents once reported as the backup's.
+    """
     traits: set[_Trait] = set()
     if table == "vms":
         traits.update(
@@ -33,7 +36,10 @@ def differences(
 
 
 def is_made_from(mac: str, ip: str) -> bool:
-    """Some clouds end each MAC with its IPv4 address, so that the two go to the next VM together."""
+    """Returns whether the MAC is derived from this address.
+
+    Some clouds end each MAC with its IPv4 address, so that the two go to the next VM together.
+    """
     return ":" not in ip and digits(mac).endswith(IPv4Address(ip).packed[1:].hex())
 
 

@@ -53,7 +53,7 @@ _RECENT = 4096  # Ids. A report names each several times.
 
 
 def domain_uuids(vm: Row) -> list[str]:
-    """What a row of the backup gives as its domain's UUID, in a column of its own."""
+    """Returns what a row of the backup gives as its domain's UUID, in a column of its own."""
     return [digits(text) for text in _cells(vm, _UUID_COLUMNS)]
 
 
@@ -98,18 +98,18 @@ class Joins:
         self.vm, self.port = lru_cache(_RECENT)(partial(Joins._vm, own)), lru_cache(_RECENT)(partial(Joins._port, own))
 
     def has(self, column: str, id: str) -> bool:
-        """Whether the backup has a VM, port, subnet or volume with this id."""
+        """Returns whether the backup has a VM, port, subnet or volume with this id."""
         if column not in self._ids:
             self._ids[column] = set(self.backup.values(f"{column}s", 0)[0])
         return id in self._ids[column]
 
     def has_true(self, column: str, id: str) -> bool:
-        """Whether the backup has this id as the cloud's own."""
+        """Returns whether the backup has this id as the cloud's own."""
         return self.has(column, id) and id not in self.made_up.get(column, ())
 
     @cached_property
     def made_up(self) -> dict[str, set[str]]:
-        """By column, the ids that the backup has only because it is an export of agents' rows."""
+        """Returns, by column, the ids that the backup has only because it is an export of agents' rows."""
         found = {}
         for column in ("vm", "port"):
             texts, places = self.backup.values(table := f"{column}s", len(COLUMNS[table]))
@@ -123,7 +123,7 @@ class Joins:
         return {column: hash_keys(list(zip(ids))) for column, ids in self.made_up.items()}
 
     def is_matched(self, column: str, key: str) -> bool:
-        """Whether the operator has had the last word on it."""
+        """Returns whether the operator has had the last word on this made-up id."""
         id = self._matches.get(column, {}).get(key)
         return id is not None and (not id or self.has(column, id))
 
@@ -148,7 +148,10 @@ class Joins:
         return as_requested(vm, values) if values else vm
 
     def subnet(self, id: str, ip: str) -> str:
-        """An address that fits only other networks' ranges is on one that its host cannot name."""
+        """Returns the subnet to keep this address under, given the id that its host made up.
+
+        An address that fits only other networks' ranges is on one that its host cannot name.
+        """
         if id not in self._ranges and self.has("subnet", id):
             return id
         if not (found := {name for spans, name in self._ranges.get(id, ()) if ranges.holds(spans, ip)}):
@@ -156,7 +159,7 @@ class Joins:
         return found.pop() if len(found) == 1 else id
 
     def shared_ids(self) -> set[str]:
-        """The subnets under which an address may be kept, if its network has several or an added one."""
+        """Returns the subnets under which an address may be kept, if its network has several or an added one."""
         members = ({name for _, name in network} for network in self._ranges.values())
         shared = zip(self._ranges, members, strict=True)
         found = ({ANY_SUBNET, id, *names} for id, names in shared if len(names) > 1 or names & self._added.keys())
@@ -169,7 +172,7 @@ class Joins:
         return id if self.has_true(column, id) else ""
 
     def row(self, table: str, row: Row) -> Row:
-        """An agent's row, under the backup's ids."""
+        """Returns an agent's row under the backup's ids."""
         places, ids = ID_COLUMNS.get(table, {}), {}
         for column in made_up_columns(row):
             if column in places and (id := row[places[column]]) and (joined := self._id(column, id, row)) != id:
@@ -245,7 +248,7 @@ class Joins:
 
     @cached_property
     def sharing_a_path(self) -> set[str]:
-        """The volumes whose path another has too, where they may be on one host."""
+        """Returns the volumes whose path another has too, where they may be on one host."""
         found = set[str]()
         for volumes in map(set, self._at_path.values() if self.backup.layout and self.has_paths else ()):
             hosts = Counter(host for _, host in volumes)
@@ -263,7 +266,10 @@ class Joins:
 
     @cached_property
     def has_paths(self) -> bool:
-        """Whether a volume may have one. This reads each distinct set of attributes, and no row."""
+        """Returns whether any volume of the backup may have a path.
+
+        This reads each distinct set of attributes, and no row.
+        """
         texts = (
             text for table in ("volumes", "attachments") for text in self.backup.values(table, len(COLUMNS[table]))[0]
         )
@@ -271,7 +277,7 @@ class Joins:
 
     @cached_property
     def paths(self) -> dict[str, list[str]]:
-        """By volume, for those that have any."""
+        """Returns the paths of each volume of the backup that has any."""
         found = defaultdict(list)
         for row in (row for table in ("volumes", "attachments") for row in self.backup.rows(table, _ALL)):
             for path in paths_of(row):

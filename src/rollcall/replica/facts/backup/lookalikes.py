@@ -45,13 +45,17 @@ class Pair(NamedTuple):
 
     @property
     def telling(self) -> frozenset[str]:
+        """Returns what the two share, less what says nothing of their being one thing."""
         if self.has_another_mac:
             return self.shared - {"VM"}
         return self.shared - {"MAC"} if self.has_derived_mac else self.shared
 
     @property
     def may_be_inherited(self) -> bool:
-        """One trait that a newer VM or port can get is all that they share. A like host or size proves nothing."""
+        """Returns whether one trait that a newer VM or port can get is all that they share.
+
+        A like host or size proves nothing.
+        """
         return self.telling - {"network"} in ({"MAC"}, {"name"})
 
 
@@ -121,7 +125,7 @@ class Lookalikes:
         self._doubted: tuple[object, dict[str, Hashes], set[str]] | None = None
 
     def follow(self, joins: Joins) -> "Lookalikes":
-        """Call before each question."""
+        """Finds the likenesses of the rows that are new, and returns itself. Call it before each question."""
         if joins is not self._joins or self._numbering != self._claims.numbering:
             self._traits = self._traits if joins.backup is self._joins.backup else None
             self._joins = joins
@@ -243,7 +247,7 @@ class Lookalikes:
         return (vm for vm in self._unjoined_vms if self._is_there("vms", vm))
 
     def of(self, table: str, key: Key, backup: Sequence[Row]) -> Pair | None:
-        """For a resource that nobody reports: the pair that it, or what it belongs to, is in."""
+        """Returns the pair that an unreported resource is in, or that what it belongs to is in, or None."""
         if not (backup and (self._unjoined_vms or self._signs["ports"])):
             return None
         if table in TABLES and (pair := next(self._pairs_of(table, key[0]), None)):
@@ -254,7 +258,7 @@ class Lookalikes:
         return next(filter(None, found), None)
 
     def pairs(self) -> Iterator[Pair]:
-        """A port's are left out while its VM's are open."""
+        """Yields every open pair. A port's are left out while its VM's are open."""
         faceless = self._known().faceless if next(self.unjoined_vms(), "") else set()
         for vm in self._signs["vms"].keys() | faceless:
             yield from self._pairs_of("vms", vm)
@@ -264,11 +268,11 @@ class Lookalikes:
                     yield pair
 
     def keys(self, table: str) -> Hashes:
-        """Of every resource for which `of` finds a pair."""
+        """Returns the hashed key of every resource for which `of` finds a pair."""
         return self._all_doubted()[0].get(table, np.zeros(0, np.uint64))
 
     def subnets(self) -> set[str]:
-        """Those in which it does for an address."""
+        """Returns the subnets in which `of` finds a pair for an address."""
         return self._all_doubted()[1]
 
     def _all_doubted(self) -> tuple[dict[str, Hashes], set[str]]:

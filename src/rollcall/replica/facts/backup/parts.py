@@ -15,6 +15,7 @@ def is_of_the_next(state: State, backup: str) -> bool:
 
 
 def belongs(state: State, backup: str, number: int) -> bool:
+    """Returns whether the present or the next backup has a part with this number."""
     if (coming := state.backup.next) and backup == coming.id:
         return 0 <= number < coming.parts
     if requests.is_being_read(state.backup.id):
@@ -23,20 +24,21 @@ def belongs(state: State, backup: str, number: int) -> bool:
 
 
 def wanted(state: State, backup: str, number: int) -> bool:
+    """Returns whether this part belongs to such a backup, and has yet to be saved."""
     if (coming := state.backup.next) and backup == coming.id:
         return belongs(state, backup, number) and number not in coming.blocks
     return belongs(state, backup, number) and (number in state.backup.missing or number >= state.backup.parts)
 
 
 def continues(state: State, order: requests.Rebuild) -> bool:
-    """Whether the order names the backup that was being read, and has room for the parts that came of it."""
+    """Returns whether the order names the backup that was being read, and has room for the parts that came of it."""
     is_same = requests.is_being_read(state.backup.id) and order.read_as == state.backup.id
     is_named = order.backup != "" and not requests.is_being_read(order.backup)
     return is_same and is_named and order.parts >= state.backup.parts - 1
 
 
 def last_part(state: State) -> entries.BackupPart | None:
-    """The leader's, once only that is missing."""
+    """Returns the leader's empty last part, once only that is missing."""
     is_due = state.backup.read_as and state.backup.missing == {state.backup.parts}
     return entries.BackupPart(state.backup.id, state.backup.parts, b"") if is_due else None
 

@@ -51,7 +51,7 @@ class _Coming:
 
 
 def preview(parts: dict[int, bytes]) -> _Coming:
-    """A whole backup, whose columns can be read at once."""
+    """Returns a whole backup with its parts indexed, so that its columns can be read at once."""
     coming = _Coming(dict(sorted(parts.items())))
     for parcel in coming.parcels.values():
         coming.intake.wait(parcel)
@@ -68,7 +68,7 @@ class Backup:
         self._coming: _Coming | None = None
 
     def expect(self, number: int, block: bytes) -> None:
-        """This part may be about to be added."""
+        """Starts indexing a part that may be about to be added."""
         coming = self._coming = self._coming or _Coming(self.parts)
         if number not in coming.parcels:
             coming.expect(number, block)
@@ -83,11 +83,11 @@ class Backup:
             self._coming.intake.pump()
 
     def can_finish(self) -> bool:
-        """Whether `finish` would not have to wait. Every part must be expected by now."""
+        """Returns whether `finish` would not have to wait. Every part must be expected by now."""
         return not self._coming or (self._coming.intake.pump() and self._coming.survey()[0].done)
 
     def add(self, number: int, block: bytes) -> None:
-        """It need not be indexed yet, so it holds up no entry behind it."""
+        """Saves one part. It need not be indexed yet, so it holds up no entry behind it."""
         self.expect(number, block)
         assert self._coming
         self.parts[number] = block
@@ -95,7 +95,10 @@ class Backup:
             self._coming = _Coming(self.parts)
 
     def finish(self) -> None:
-        """Every part has been added."""
+        """Makes the backup's rows readable, and gives its hosts and subnets to the topology.
+
+        Every part must have been added.
+        """
         if not (coming := self._coming) or coming.parcels.keys() != self.parts.keys():  # It may hold a void part.
             coming = _Coming(self.parts)
         for parcel in map(coming.parcels.__getitem__, self.parts):
@@ -106,14 +109,17 @@ class Backup:
         self.columns, self.telling, self.parts, self._coming = coming.columns, np.flatnonzero(marks), {}, None
 
     def restore(self, columns: Columns, telling: Numbers, parts: dict[int, bytes]) -> None:
-        """From a snapshot."""
+        """Takes over the rows and parts of a snapshot."""
         self.columns, self.telling, self.parts = columns, telling, parts
 
     @rows_by_table
     def find(self, table: str, key: Key) -> list[Any]:
-        """Sorted, because the backup's parts may arrive in any order. A volume's safer row comes first.
+        """Returns the rows that begin with this key.
 
-        The id that a volume goes by also finds the rows under its others, as when two have one `backend_id`."""
+        They are sorted, because the backup's parts may arrive in any order. A volume's safer row comes first.
+
+        The id that a volume goes by also finds the rows under its others, as when two have one `backend_id`.
+        """
         ids = self._claims.names.all(key[0]) if key and table in BY_VOLUME else ()
         keys = [(id, *key[1:]) for id in ids] if len(ids) > 1 and ids[0] == key[0] else [key]
         found = sorted(map(TYPED[table], {row for each in keys for row in self.columns.find(table, each)}))
@@ -124,11 +130,11 @@ class Backup:
 
     @rows_by_table
     def children(self, table: str, parent: str) -> list[Any]:
-        """A VM's ports or attachments, or a port's addresses."""
+        """Returns a VM's ports or attachments, or a port's addresses."""
         return sorted(TYPED[table](found[1]) for found in self.columns.look_up(table, (parent,), by_parent=True))
 
     def go_on_from(self, preview: _Coming) -> None:
-        """Its parts are about to be added."""
+        """Keeps the preview's index for the same parts, which are about to be added."""
         self._coming = preview
 
     def clear(self) -> None:

@@ -44,5 +44,5 @@ class BackupState(msgspec.Struct):
 
     @property
     def is_in(self) -> bool:
-        """It is whole, and the agents' rows go by its ids."""
+        """Returns whether the backup is whole, and the agents' rows go by its ids."""
         return not (self.missing or self.unrenamed)

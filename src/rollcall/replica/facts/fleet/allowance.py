@@ -17,7 +17,7 @@ _SPENT = "it has reported over 1 GiB. If you trust it, run `rollcall epoch renew
 
 
 def admits(facts: Facts, source: Source, report: Report) -> bool:
-    """Otherwise its host is blind."""
+    """Charges the report to its host, and returns whether the allowance covers it. Otherwise the host becomes blind."""
     size = sum(map(blocks.stated_size, report.added)) + _AUDIT_RECORD_BYTES * len(report.rejections)
     for departure in report.departures:
         size += sum(map(blocks.stated_size, departure.blocks)) + len(departure.destination)
@@ -32,6 +32,7 @@ def admits(facts: Facts, source: Source, report: Report) -> bool:
 
 
 def refill(facts: Facts) -> None:
+    """Renews every host's allowance, and has those that had spent it connect again."""
     facts.state.fleet.spent = {}
     for source in [each for each in facts.state.fleet.sources.values() if each.lapse and each.lapse.why == _SPENT]:
         if connection := sessions.connection_of(facts.state, source):

@@ -21,7 +21,7 @@ class Subnet(NamedTuple):
         return self.row.subnet
 
     def surely_reaches(self, rack: str) -> bool:
-        """Its name is more than a part of another rack's in the row."""
+        """Returns whether the reach has this rack, and not only as a part of another rack's name."""
         longer, text = [each for each in self.racks if each != rack and f" {rack} " in f" {each} "], self.row.racks
         for each in longer:
             text = f" {text} ".replace(f" {each} ", "  ")
@@ -29,6 +29,7 @@ class Subnet(NamedTuple):
 
 
 def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], name: str) -> Subnet | None:
+    """Returns the subnet as its most trusted source describes it, or None if nothing does."""
     if reported := known.reported_subnets.get(name):
         rows, source = sorted(reported), "agent"
     elif row := known.former_subnets.get(name):
@@ -51,7 +52,10 @@ def describe(known: Map, racks: Container[str], spaced_racks: Collection[str], n
 
 
 def racks_in(reach: str, racks: Container[str], spaced_racks: Collection[str]) -> set[str]:
-    """Spaces part the racks of a reach, but a rack's own name may hold one. Every reading of the text counts."""
+    """Returns the racks that the text of a reach may name.
+
+    Spaces part the racks of a reach, but a rack's own name may hold one. Every reading of the text counts.
+    """
     if not spaced_racks:
         return set(reach.split())
     spaced = {rack for rack in spaced_racks if f" {' '.join(rack.split())} " in f" {reach} "}
@@ -118,11 +122,11 @@ class Catalogue:
         return not self._networkless
 
     def reached_racks(self) -> Collection[str]:
-        """Those that a subnet's reach names."""
+        """Returns the racks that some subnet's reach names."""
         self.refresh()
         return self._reached.keys()
 
     def alike(self) -> list[tuple[Subnet, Collection[str]]]:
-        """Subnets that differ only in their rows: one of each group, and the names of all."""
+        """Returns the groups of subnets that differ only in their rows, each as one of them and the names of all."""
         self.refresh()
         return [(self._subnets[next(iter(names))], names) for names in self._alike.values()]

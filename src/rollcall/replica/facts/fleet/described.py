@@ -39,7 +39,7 @@ class Described:
         return changed
 
     def other_subnet(self, id: str, ip: str) -> str:
-        """The one subnet of that network which has the address, unless it goes by the id itself."""
+        """Returns the one subnet of that network which has the address, unless it goes by the id itself."""
         found = [name for name in self.subnets.get(id, ()) if ranges.holds(self._spans[name][id], ip)]
         found = [name for name in found if name in self._reported] or found  # It may have a deleted one's range.
         return found[0] if len(found) == 1 and found[0] != id else ""

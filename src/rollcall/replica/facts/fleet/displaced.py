@@ -33,7 +33,7 @@ def _is_same(boot: str, place: str, hello: Hello) -> bool | None:
 
 
 def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
-    """An empty record, if the source's rows may be those of another machine than this process's."""
+    """Returns an empty record, if the source's rows may be those of another machine than this process's."""
     if not source.last_report:
         return None
     boot = source.heard[0] if source.heard else ""
@@ -43,7 +43,7 @@ def by(facts: Facts, source: Source, hello: Hello) -> Displaced | None:
 
 
 def returning(facts: Facts, host: str, hello: Hello) -> list[Displaced]:
-    """Takes away the records of this process's machine."""
+    """Takes away the records of this process's machine, and returns them."""
     if not (records := facts.state.map.displaced.get(host)):
         return []
     if own := [record for record in records if _is_same(record.boot, record.place, hello)]:
@@ -59,6 +59,7 @@ def _has_doubts(record: Displaced) -> bool:
 
 
 def keep(facts: Facts, host: str, record: Displaced) -> None:
+    """Holds the travellers that the record lacks, and keeps the record if it has any doubt."""
     for thing, power in record.travellers.items():
         has_stopped = any(claim.source.host == host for claim in facts.claims.current(thing[0], thing[1:]))
         holds.miss(facts, thing, Missing(power, "" if has_stopped else host))
@@ -75,7 +76,10 @@ def keep(facts: Facts, host: str, record: Displaced) -> None:
 
 
 def note_awaited(facts: Facts, source: Source, record: Displaced) -> None:
-    """After the report that lacked them. With too many to keep, their return ends no doubt."""
+    """Notes the volumes, exports and bindings that the source's new report lacked.
+
+    Call it after that report. With too many to keep, their return ends no doubt.
+    """
     claims = facts.claims
     for table in ("volumes", "exports", "ips") if record.tables else ():
         endings, rows = claims.notes.endings[table], claims.numbers_of(table, source, ended=True)
@@ -89,7 +93,7 @@ def note_awaited(facts: Facts, source: Source, record: Displaced) -> None:
 
 
 def note_returns(facts: Facts, source: Source) -> None:
-    """Once it reports all those rows again, its host is sure."""
+    """Strikes off the awaited rows that the source reports again. Once all are back, its host is sure of them."""
     records = facts.state.map.displaced.get(source.host, [])
     for record in (record for record in records if record.awaited):
         while record.awaited and _is_back(facts, source, *record.awaited[-1]):
@@ -107,7 +111,7 @@ def _is_back(facts: Facts, source: Source, table: str, start: Key) -> bool:
 
 
 def note_renamed(facts: Facts) -> None:
-    """A machine that has given the name back reports under its own. Its volumes are then in doubt no longer."""
+    """Ends the doubt of volumes whose machine has given the name back, and reports them under its own."""
     for host, records in list(facts.state.map.displaced.items()):
         for record in records:
             if record.is_interim and record.volumes and all(_is_elsewhere(facts, host, v) for v in record.volumes):
@@ -129,6 +133,7 @@ def narrow(facts: Facts, host: str, index: int, tables: list[str]) -> None:
 
 
 def give_up(facts: Facts, host: str) -> list[Displaced]:
+    """Drops the host's records, and returns them."""
     if records := facts.state.map.displaced.get(host, []):
         _set(facts, host, [])
     return records

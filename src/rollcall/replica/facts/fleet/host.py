@@ -43,7 +43,7 @@ class Host(msgspec.Struct, eq=False, gc=False):
 
 
 def take_first(waiting: dict[T, None], most: int) -> list[T]:
-    """Remove this many."""
+    """Removes the first `most` keys, and returns them."""
     taken = list(islice(waiting, most))
     if len(taken) == len(waiting):
         waiting.clear()

@@ -11,7 +11,10 @@ T = TypeVar("T")
 
 
 def take_some(names: set[T], most: int) -> list[T]:
-    """Remove this many. A set keeps its largest size until it is cleared, and `pop` searches all of that."""
+    """Removes up to `most` of the names, and returns them.
+
+    A set keeps its largest size until it is cleared, and `pop` searches all of that.
+    """
     if most < len(names):
         return [names.pop() for _ in range(most)]
     taken = list(names)
@@ -43,7 +46,7 @@ class Names:
         self.hosts, self.of_host = Pairs(), Pairs()  # By name, and by host.
 
     def count(self, row: HostRow, change: int) -> list[str]:
-        """Add or remove what an agent's row of hosts says. Returns the names concerned."""
+        """Adds or removes what an agent's row of hosts says. Returns the names concerned."""
         pairs = [(name, host) for name, host in _pairs(row) if name and host and name != host]
         for name, host in pairs:
             self.hosts.count(name, host, change)

@@ -16,6 +16,7 @@ _ASKED_OF_THE_GUEST = ("detach", "unplug")  # It may consent on any host.
 
 
 def note(facts: Facts, source: Source, pending: Iterable[Pending]) -> None:
+    """Adds these to the source's pending actions, but for those that are abandoned or broken."""
     found = sorted({*source.pending, *pending}.difference(source.abandoned))
     unreported.note_broken(facts, (each for each in found if each.broken))
     source.pending = [each for each in found if not each.broken]
@@ -24,12 +25,12 @@ def note(facts: Facts, source: Source, pending: Iterable[Pending]) -> None:
 
 
 def unshown(facts: Facts, vm: str) -> list[Pending]:
-    """What a create of this VM has not shown on its host, whether or not anyone still waits for that."""
+    """Returns what a create of this VM has not shown on its host, whether or not anyone still waits for that."""
     return [each for source in sources(facts) for each in source.pending if each.action == "create" and each.vm == vm]
 
 
 def on_records(facts: Facts, table: str = "") -> list[Pending]:
-    """Bindings and exports that may yet be made or removed."""
+    """Returns the bindings and exports that may yet be made or removed."""
     found = (each for source in sources(facts) for each in source.pending if table in ("", each.table))
     return [_renamed(facts, each) for each in found if each.action in ON_RECORDS]
 
@@ -47,7 +48,10 @@ def abandon(facts: Facts, name: str) -> None:
 
 
 def take(facts: Facts, source: Source, report: Report) -> None:
-    """Once the report's rows are saved."""
+    """Notes the actions that the report calls pending, and ends those that are over.
+
+    Call it once its rows are saved.
+    """
     for action in report.pending.keys() & CHANGED if report.pending else ():
         tables = blocks.decode(report.pending[action], CHANGED[action])
         note(facts, source, (Pending(action, table, row) for table, rows in tables.items() for row in rows))
@@ -65,7 +69,10 @@ def _review(facts: Facts, source: Source) -> None:
 
 
 def take_from_plans(facts: Facts) -> None:
-    """Snapshots of 0.5.0 and earlier have uncertain steps in their plans, also those that are over."""
+    """Makes pending actions of the uncertain steps in an old snapshot's plans.
+
+    Snapshots of 0.5.0 and earlier keep such steps there, even those that are over.
+    """
     for run in facts.state.plans.runs.values():
         for step in (contents(signed, Approval) for signed in run.uncertain):
             for source in facts.topology.sources.get(step.host, ()):
@@ -85,13 +92,16 @@ def _was_over(facts: Facts, source: Source, pending: Pending, since: int) -> boo
 
 
 def sources(facts: Facts) -> Iterator[Source]:
+    """Yields the sources that may have pending actions, but for retired ones."""
     fleet = facts.state.fleet
     return (source for id in fleet.with_pending if (source := fleet.sources.get(id)) and not source.retired)
 
 
 def creates(facts: Facts, table: str = "") -> list[Pending]:
-    """The rows that a create may yet add, or has added unseen. Agents never hear that a VM is known to be made, or is
-    abandoned, and go on telling."""
+    """Returns the rows that a create may yet add, or has added unseen.
+
+    Agents never hear that a VM is known to be made, or is abandoned, and go on telling.
+    """
     state = facts.state
     told = [
         each
@@ -104,17 +114,20 @@ def creates(facts: Facts, table: str = "") -> list[Pending]:
 
 
 def additions(facts: Facts, table: str) -> list[Pending]:
-    """The addresses or attachments that any action may yet add."""
+    """Returns the addresses or attachments that any action may yet add."""
     return creates(facts, table) + [each for each in on_records(facts, table) if each.action == "bind"]
 
 
 def lost_vms(facts: Facts) -> list[str]:
-    """Those that may yet be made, although the store has no job for them."""
+    """Returns the VMs that may yet be made, although the store has no job for them."""
     return sorted({each.vm for each in creates(facts, "vms")} - facts.state.requests.jobs.keys())
 
 
 def of(facts: Facts, source: Source) -> list[Pending]:
-    """Under the ids that its rows have in the store. With those that a guest may have brought from another host."""
+    """Returns the source's pending actions, under the ids that its rows have in the store.
+
+    They include those that a guest may have brought from another host.
+    """
     own = [_renamed(facts, each) for each in source.pending]
     for other in (other for other in sources(facts) if other is not source):
         asked = (_renamed(facts, each) for each in other.pending if each.action in _ASKED_OF_THE_GUEST)
@@ -123,14 +136,17 @@ def of(facts: Facts, source: Source) -> list[Pending]:
 
 
 def is_in_hand(facts: Facts, source: Source, table: str, row: Row) -> bool:
-    """Whether a step that has no outcome yet names this thing, in whatever state and under whatever id."""
+    """Returns whether a step that has no outcome yet names this thing, in whatever state and under whatever id."""
     orders = (task.order for task in source.tasks if task.plan)
     named = (Pending(each.action, table, own) for each in orders for own in renamed(facts, each.rows).get(table, ()))
     return any(each.is_about(table, row) for each in named if len(each.row) == len(row))
 
 
 def renamed(facts: Facts, tables: Tables) -> Tables:
-    """A step's rows under the ids that they have now. A match or a backup may have changed those since the draft."""
+    """Returns a step's rows under the ids that they have now.
+
+    A match or a backup may have changed those since the draft.
+    """
 
     def now(table: str, row: Row) -> Row:
         is_sound = table in COLUMNS and len(row) == len(COLUMNS[table]) + 1
@@ -158,6 +174,7 @@ def _stands(facts: Facts, source: Source, pending: Pending) -> bool:
 
 
 def is_deleted(facts: Facts, vm: str) -> bool:
+    """Returns whether no host has the VM, and its last row ended with its deletion."""
     ends = [claim.ending for claim in facts.claims.find("vms", (vm,))]
     last = max(((end.log_index, end.why == "deleted") for end in ends if end), default=(0, False))
     return all(ends) and last[1]

@@ -49,13 +49,13 @@ def span(cidr: str) -> range:
 
 
 def usable(cidr: str) -> range:
-    """Not the network's own address, nor IPv4's broadcast address."""
+    """Returns the range without the network's own address, or IPv4's broadcast address."""
     whole = span(cidr)
     return whole if whole.stop - whole.start <= 2 else range(whole.start + 1, whole.stop - (version(cidr) == 4))
 
 
 def listed(row: Row, *names: str) -> list[str]:
-    """The words of these attributes."""
+    """Returns the words of these attributes."""
     attributes = unpack_attributes(row[-1])
     return [word for name in names for word in attributes.get(name, "").split()]
 
@@ -65,7 +65,7 @@ def _addresses(row: Row, *names: str) -> list[str]:
 
 
 def extent(row: SubnetRow) -> list[range]:
-    """Its range, and the further ones that a real network lists in `cidrs`."""
+    """Returns the subnet's range, and the further ones that a real network lists in `cidrs`."""
     spans = [span(row.cidr)]
     for cidr in _addresses(row, "cidrs"):
         with suppress(ValueError):
@@ -75,7 +75,7 @@ def extent(row: SubnetRow) -> list[range]:
 
 @lru_cache(maxsize=1024)
 def pool(word: str) -> range:
-    """One that cannot be read holds no address."""
+    """Returns the addresses of one allocation pool. One that cannot be read holds no address."""
     if not (ends := pool_ends(word)):
         return range(0)
     first, last = (int(end) + _IPV6 * (end.version == 6) for end in ends)
@@ -83,12 +83,12 @@ def pool(word: str) -> range:
 
 
 def pools(row: SubnetRow) -> list[range] | None:
-    """None if the row names no pool."""
+    """Returns the subnet's allocation pools, or None if the row names none."""
     return united(map(pool, words)) if (words := _addresses(row, "allocation_pools")) else None
 
 
 def kept_back(row: SubnetRow) -> list[range]:
-    """What its DHCP server or registrar has another use for."""
+    """Returns the addresses that the subnet's DHCP server or registrar has another use for."""
     return united(map(pool, gathered(unpack_attributes(row.attributes), "kept_back")))
 
 
@@ -99,7 +99,7 @@ def gateways(row: SubnetRow) -> Iterator[str]:
 
 
 def united(spans: Iterable[range]) -> list[range]:
-    """Sorted, and with no address twice."""
+    """Returns the same addresses as sorted spans, with none twice."""
     found: list[range] = []
     for each in sorted(filter(None, spans), key=lambda each: each.start):
         if found and each.start <= found[-1].stop:
@@ -167,7 +167,7 @@ class Extents(Generic[Name]):
 
 
 def overlapping(extents: dict[str, list[range]]) -> Iterator[tuple[str, str]]:
-    """The pairs of names that have an address in common."""
+    """Yields the pairs of names that have an address in common."""
     open_: list[tuple[int, str]] = []
     for start, stop, name in sorted((each.start, each.stop, key) for key in extents for each in extents[key]):
         open_ = [(end, other) for end, other in open_ if end > start]

@@ -22,6 +22,7 @@ MAX_CLONES = 8
 
 
 def nonce_at(state: State, index: int) -> bytes:
+    """Returns the nonce of the term that wrote this index, or no bytes if this history lacks the index."""
     if not 0 < index <= state.index:
         return b""
     if index >= state.terms[-1][0]:
@@ -30,10 +31,12 @@ def nonce_at(state: State, index: int) -> bytes:
 
 
 def position(state: State) -> Position:
+    """Returns the present index with its term's nonce, which together name this history."""
     return Position(state.index, nonce_at(state, state.index))
 
 
 def renew(facts: Facts, renewal: Renew) -> None:
+    """Admits a gateway, or expires it if it has lost its lease or has seen another history."""
     state = facts.state
     facts.effects.gateways.setdefault(renewal.gateway, {})
     known = renewal.gateway in state.fleet.gateways or not renewal.seen.index
@@ -44,6 +47,7 @@ def renew(facts: Facts, renewal: Renew) -> None:
 
 
 def keep_leases(facts: Facts, holders: Holders) -> None:
+    """Applies the leader's list of leases: it expires the silent gateways, and makes stale connections quiet."""
     state = facts.state
     state.at = holders.at or state.at
     for name, gateway in sorted(state.fleet.gateways.items()):
@@ -66,6 +70,7 @@ def _silence(facts: Facts, gateway: Gateway, numbers: list[int]) -> None:
 
 
 def expire(facts: Facts, name: str) -> None:
+    """Ends a gateway's lease for good, and with it the connections and sessions of its agents."""
     if gateway := facts.state.fleet.gateways.get(name):
         # Newcomers first, so that none takes over a source only to be dropped in turn.
         for connection in [connection for connection in gateway.connections.values() if not connection.source]:
@@ -88,6 +93,7 @@ def expire(facts: Facts, name: str) -> None:
 
 
 def open_connection(facts: Facts, gateway: str, opened: Opened) -> None:
+    """Takes an agent's hello. Its connection gets a source, waits to be told from a clone, or is dropped."""
     state, hello = facts.state, opened.hello
     connection = Connection(gateway, opened.connection, hello, opened.serial)
     state.fleet.wrong_clocks.pop(hello.host, None)
@@ -194,7 +200,7 @@ def _seat(facts: Facts, connection: Connection, source: Source) -> None:
 
 
 def grant(facts: Facts, source: Source) -> None:
-    """End the source's session, and start another if it is connected and the rebuild has been ordered."""
+    """Ends the source's session, and starts another if it is connected and the rebuild has been ordered."""
     state = facts.state
     connection = connection_of(state, source)
     source.session = source.sequence = source.baseline = 0
@@ -206,7 +212,7 @@ def grant(facts: Facts, source: Source) -> None:
 
 
 def regrant(facts: Facts, sources: Iterable[Source]) -> None:
-    """End these sources' sessions at once. The next ones are granted in slices."""
+    """Ends these sources' sessions at once. The next ones are granted in slices."""
     facts.effects.everyone, waiting = True, []
     for source in sources:
         if source.gateway and not source.blind:
@@ -218,7 +224,10 @@ def regrant(facts: Facts, sources: Iterable[Source]) -> None:
 
 
 def grant_waiting(facts: Facts, ids: list[str]) -> None:
-    """One that has connected again meanwhile has its session already."""
+    """Begins the sessions of these sources, which `regrant` left waiting.
+
+    One that has connected again meanwhile has its session already.
+    """
     state = facts.state
     for source in map(state.fleet.sources.__getitem__, map(int, ids)):
         if not source.gateway or source.session or source.blind:
@@ -262,6 +271,7 @@ def _forget(facts: Facts, connection: Connection, notice: Standing | None) -> No
 
 
 def close(facts: Facts, connection: Connection, notice: Standing | None = None) -> None:
+    """Forgets the connection, and ends its source's session. `notice` goes to its gateway."""
     if connection.number not in facts.state.fleet.gateways[connection.gateway].connections:
         return
     _forget(facts, connection, notice)
@@ -273,10 +283,15 @@ def close(facts: Facts, connection: Connection, notice: Standing | None = None) 
 
 
 def drop(facts: Facts, connection: Connection, why: str, barred: bool = False) -> None:
+    """Closes the connection, and tells its gateway why."""
     close(facts, connection, Standing(connection.number, ended=why, barred=barred))
 
 
 def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
+    """Notes that the connection has fallen silent, or is heard again.
+
+    After a silence, its source counts as reachable only once it has answered a call or sent a new baseline.
+    """
     state = facts.state
     connection.quiet = quiet
     if source := state.fleet.sources.get(connection.source):
@@ -292,11 +307,16 @@ def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
 
 
 def prove(facts: Facts, connection: Connection, challenge: int) -> None:
+    """Records the connection's answer to a challenge, which may show that it is a clone."""
     connection.proved = max(connection.proved, min(challenge, connection.challenge))
     _admit(facts, connection.hello.host)
 
 
 def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> None:
+    """Ends the session of an agent that is blind or has declined it.
+
+    One that remembers a later history marks the store as rolled back.
+    """
     state = facts.state
     if isinstance(message, Blinded):
         source.lapse = Lapse("blind", message.reason[:300] or "its scan failed")
@@ -336,7 +356,10 @@ def _knows_better(facts: Facts, source: Source, declined: Declined) -> bool:
 
 
 def mark_overdue(facts: Facts, ids: list[int]) -> None:
-    """One that has caught up since the leader looked is called again, and is back with its answer."""
+    """Has these sources count as silent, since they lag behind the roll calls.
+
+    One that has caught up since the leader looked is called again, and is back with its answer.
+    """
     state = facts.state
     for source in filter(None, map(state.fleet.sources.get, ids)):
         if source.gateway:
@@ -345,7 +368,10 @@ def mark_overdue(facts: Facts, ids: list[int]) -> None:
 
 
 def answer(facts: Facts, sources: Iterable[Source], called: int) -> None:
-    """They have scanned since this call, and the ledger holds all that they saw."""
+    """Records that these sources have answered this call.
+
+    They have scanned since, and the ledger holds all that they saw.
+    """
     state, answered, host_of = facts.state, facts.topology.answered, facts.topology.host_of
     facts.answered_at = state.index
     of_everyone, counts = called <= state.fleet.round, state.reports_count
@@ -371,6 +397,7 @@ def _widen_window(state: State, source: Source) -> None:
 
 
 def standing(state: State, connection: Connection) -> Standing:
+    """Returns what the gateway must know of this connection: its session, saved reports, call and orders."""
     challenge = connection.challenge if connection.challenge > connection.proved else 0
     source = state.fleet.sources.get(connection.source)
     if not source or not source.session:
@@ -395,7 +422,7 @@ def standing(state: State, connection: Connection) -> Standing:
 
 
 def call(facts: Facts, hosts: list[str] | None) -> None:
-    """Call a round, numbered by the current index, of these hosts or of everyone."""
+    """Calls a round, numbered by the current index, of these hosts or of everyone."""
     if hosts is None:
         facts.state.fleet.round, facts.effects.everyone = facts.state.index, True
         suspension.ask_the_majority(facts.state)  # No proof that this round gives need wait for the next tick.

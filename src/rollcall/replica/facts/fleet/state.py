@@ -129,11 +129,16 @@ class Source(msgspec.Struct):
 
     @property
     def heard_version(self) -> int | None:
-        """Of its present process's last saved report: 0 if none, None if unknown."""
+        """Returns the version of its present process's last saved report: 0 if none, and None if unknown."""
         return self.heard and (self.heard[1] if self.heard[0] == self.boot else 0)
 
     @property
     def reachable(self) -> bool:
+        """Returns whether the source counts as answering.
+
+        Its session must have a baseline, and it must be neither quiet nor overdue. After a silence, it must also have
+        answered a call or sent a new baseline.
+        """
         if not self.baseline or self.quiet or self.overdue:
             return False
         return self.baseline >= self.resumed or self.round >= self.resumed
@@ -152,6 +157,7 @@ class Source(msgspec.Struct):
 
     @property
     def covered(self) -> bool:
+        """Returns whether it is reachable, and has answered a call since its baseline."""
         return self.reachable and self.round > self.baseline
 
 
@@ -183,11 +189,11 @@ class Map(msgspec.Struct):
     excused: dict[str, int] = {}  # By host: when it was last attested, readmitted or retired. A seal may rest on that.
 
     def is_outdated(self, subnet: str) -> bool:
-        """Its row is worth no more than a backup's."""
+        """Returns whether the subnet's row is worth no more than a backup's."""
         return subnet in self.outdated_subnets and not self.reported_subnets.get(subnet)
 
     def listed(self, host: str) -> list[HostRow]:
-        """Its rows in the lists that the operator gave, the best first."""
+        """Returns the host's rows in the lists that the operator gave, the best first."""
         return [each[host] for each in (self.roster_hosts, self.backup_hosts, self.observed_hosts) if host in each]
 
 

@@ -43,7 +43,7 @@ _DOUBTS = "unsure", "needs_witness", UNWITNESSED, "bases", "unfiltered", "omits"
 
 
 def unsure_of(row: Row) -> list[str]:
-    """The tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
+    """Returns the tables of which a host or a VM may have more than is reported. What is hidden hides its parts too."""
     named = unpack_attributes(row[-1]).get("unsure", "").split() if "unsure" in row[-1] else []
     return list(dict.fromkeys(chain(*(HIDES.get(word, ANYTHING) for word in named))))
 
@@ -154,26 +154,27 @@ class Topology:
 
     @property
     def hosts(self) -> dict[str, Host]:
-        """Those that are expected."""
+        """Returns the hosts that are expected, by name."""
         if self.unlocated:
             self.catch_up()
         return self._hosts
 
     @property
     def racks(self) -> dict[str, dict[str, None]]:
-        """Their names. "" holds hosts with no known rack."""
+        """Returns the names of each rack's hosts. "" holds hosts with no known rack."""
         if self.unlocated:
             self.catch_up()
         return self._racks
 
     def catch_up(self, most: int = sys.maxsize) -> None:
-        """Locate so many of the backup's hosts. Nothing else may change before all are."""
+        """Locates so many of the backup's hosts. Nothing else may change before all are."""
         for name in take_first(self.unlocated, most):
             host = self._records.get(name) or self.record(name)
             if not (host.reported and host.rack):  # Or the backup adds nothing.
                 self._locate_with_aliases(host)
 
     def record(self, name: str) -> Host:
+        """Returns the record for this name, and makes it if there is none."""
         if not (host := self._records.get(name)):
             host = self._records[name] = Host(name, len(self.places))
             self.places.append(host)
@@ -186,7 +187,7 @@ class Topology:
         return filter(None, map(self._records.get, names))
 
     def add_source(self, source: Source) -> None:
-        """It has the next id."""
+        """Adds a source to its host. It must have the next id."""
         host, gap = self.record(source.host), source.id + 1 - len(self.host_of)
         self.sources.setdefault(source.host, host.sources).append(source)
         self.host_of += [host] * gap
@@ -199,16 +200,19 @@ class Topology:
         self._count_lists(self.map.reported_hosts.get(source.id), -1)
 
     def touch(self, name: str) -> None:
-        """Something that cover depends on has changed for this host."""
+        """Notes that something on which cover depends has changed for this host."""
         self.dirty_hosts[self.record(name)] = None
 
     def touch_source(self, source: Source) -> None:
         self.dirty_hosts[self.host_of[source.id]] = None
 
     def take(self, source: Source, summary: Summary, current: bool = True) -> list[SubnetRow]:
-        """A report has added these rows. If they are not `current`, they came and went between two reports.
+        """Takes in what a report's new rows say of hosts, cables, usage and subnets.
 
-        Returns the rows of subnets that are new, or that make the source a registrar."""
+        If they are not `current`, they came and went between two reports.
+
+        Returns the rows of subnets that are new, or that make the source a registrar.
+        """
         for link in summary.links:
             self._link(link, int(current))
         if summary.clients:
@@ -231,10 +235,11 @@ class Topology:
         return self._report_subnets(source, bytes(summary.subnets))
 
     def note_doubt(self, source: Source) -> None:
+        """Notes that the source has told of something that it cannot see. That voids pending rulings on its rack."""
         self._state.news.doubts[self.host_of[source.id].rack] = self._state.index
 
     def take_back(self, source: Source, table: str, row: Row) -> None:
-        """A current row has ended."""
+        """Undoes what `take` did for a row that has now ended."""
         if table == "subnets":
             self._unreport_subnet(source, SubnetRow._make(row))
         elif table == "links":
@@ -246,7 +251,10 @@ class Topology:
                 self._doubt_vm(VmRow._make(row), -1)
 
     def take_backup(self, hosts: list[HostRow], holders: list[str], subnets: list[SubnetRow]) -> None:
-        """What some of the backup's parts say. `holders` are the hosts that its other rows name."""
+        """Takes in the hosts and subnets of some of the backup's parts.
+
+        `holders` are the hosts that its other rows name.
+        """
         known, listed, self._listed_servers = self.map, [row.host for row in hosts], None
         self.relistings += 1
         for host in hosts:
@@ -272,7 +280,7 @@ class Topology:
             self.forget_subnet(subnet)
 
     def listed_servers(self) -> set[str]:
-        """The hosts on which the backup has neutron's server."""
+        """Returns the hosts on which the backup has neutron's server."""
         if self._listed_servers is None:
             rows = (row for row in self.map.backup_hosts.values() if SERVER_ROLE in row.attributes)
             roles = {row.host: unpack_attributes(row.attributes).get("roles", "").split() for row in rows}
@@ -315,7 +323,10 @@ class Topology:
             self.folders.count(" ".join(marks), row.host, change)
 
     def locate(self, name: str) -> None:
-        """Call after any change to what is known of a host."""
+        """Works out again whether a host is expected, and its rack and kind.
+
+        Call it after any change to what is known of it.
+        """
         self._locate_with_aliases(self.record(name))
 
     def _locate_with_aliases(self, host: Host) -> None:
@@ -345,7 +356,7 @@ class Topology:
             self._note_attributes(host.name, host, row.attributes if row else "")
 
     def displaced_tables(self, name: str) -> list[str]:
-        """Those of which a machine that reported under this name before may have more rows."""
+        """Returns the tables of which a machine that reported under this name before may have more rows."""
         return [table for record in self.map.displaced.get(name, ()) for table in record.tables]
 
     def told_doubts(self, name: str) -> list[str]:
@@ -354,7 +365,7 @@ class Topology:
         return [*unsure_of(host.row), *(HIDES["vms"] if _has_just_started(host) else ())]
 
     def redoubt(self, name: str) -> None:
-        """Call after a change to those."""
+        """Works out again which tables the host is unsure of. Call it after a change to its doubts."""
         self.locate(name)
         self.reach_changes += 1
 
@@ -447,7 +458,7 @@ class Topology:
         return next((row.rack for row in rows if row.rack), "")
 
     def own_rack(self, host: Host) -> str:
-        """The one that its agent has named, if any."""
+        """Returns the rack that the host's agent has named, or an empty text."""
         rows = (self.map.reported_hosts.get(source.id) for source in host.sources)
         return next((row.rack for row in rows if row), "")
 
@@ -458,11 +469,14 @@ class Topology:
         return (host for host in self._names.hosts[name] if any(host in each for each in (*lists, known.retired)))
 
     def hosts_named(self, name: str) -> list[str]:
-        """The expected hosts that a witness may mean by this name. None, once they are retired."""
+        """Returns the expected hosts that a witness may mean by this name. Retired ones are left out."""
         return [name] if name in self.hosts else sorted(host for host in self._meant(name) if host in self.hosts)
 
     def witness(self, name: str) -> None:
-        """A name stays expected even if the witness later forgets it, until it turns out to be a known host's."""
+        """Expects a host that another host's row names.
+
+        A name stays expected even if the witness later forgets it, until it turns out to be a known host's.
+        """
         if name and name not in self.map.named_hosts:
             self.map.named_hosts[name] = []
             if not (host := self.record(name)).expected:  # Any other word on a host outranks a witness's.
@@ -472,7 +486,7 @@ class Topology:
         return list(self._names.of_host[host])
 
     def forget_names(self, names: list[str]) -> None:
-        """No current row may have any of them."""
+        """Forgets that witnesses have given these names. No current row may have any of them."""
         for name in names:
             self.rewired |= dict.fromkeys(map(self.record, self.map.named_hosts.pop(name, ())))
             self.locate(name)
@@ -496,7 +510,7 @@ class Topology:
         host.plugged = tuple(sorted([switch for switch in switches if host.name in self.plugged[switch]]))
 
     def replug(self, links: Iterable[Row]) -> None:
-        """Start again from these, which are all the current rows."""
+        """Works out the present cables anew from these rows of links, which must be all the current ones."""
         old, self.plugged = self.plugged, Pairs()
         for link in map(LinkRow._make, links):
             if link.peer and _is_cable(link):
@@ -519,7 +533,7 @@ class Topology:
         return [(switch, name) for name in names for switch in named.get(name, ())]
 
     def cables(self, name: str) -> tuple[str, ...]:
-        """The switches that led to the host when they last reported."""
+        """Returns the switches that led to the host when they last reported."""
         return self.cables_of(host) if (host := self._records.get(name)) else ()
 
     def cables_of(self, host: Host) -> tuple[str, ...]:
@@ -528,7 +542,7 @@ class Topology:
         return tuple(sorted({switch for switch, name in self._all_cables(host.name) if name in self.plugged[switch]}))
 
     def pulled_from(self, host: str) -> list[str]:
-        """The switches that led to the host, and no longer do."""
+        """Returns the switches that led to the host, and no longer do."""
         if not self.map.named_hosts.get(host) and host not in self._names.of_host.by_owner:
             return []
         return [switch for switch, name in self._all_cables(host) if name not in self.plugged[switch]]
@@ -537,7 +551,7 @@ class Topology:
         return bool(self.pulled_from(host))
 
     def has_left_roster_rack(self, name: str) -> bool:
-        """Whether it has lost its last cable since a roster gave its rack."""
+        """Returns whether the host has lost its last cable since a roster gave its rack."""
         earlier = self.map.pulled_before_roster.get(name)
         return earlier is not None and not self.cables(name) and not set(self.pulled_from(name)) <= set(earlier)
 
@@ -625,10 +639,11 @@ class Topology:
             self.forget_subnet(name)
 
     def binds(self, source: int, subnet: str) -> bool:
+        """Returns whether this source's own report makes it the subnet's registrar."""
         return source in self.registrars.get(subnet, ())
 
     def forget_subnet(self, name: str) -> None:
-        """Call after any change to what is known of a subnet."""
+        """Marks all that is derived from a subnet as stale. Call it after any change to what is known of the subnet."""
         self.catalogue.stale.add(name)
         self.rereached.add(name)
         self.restated.add(name)
@@ -647,7 +662,7 @@ class Topology:
         return [self._state.fleet.sources[source] for source in sorted(set().union(*rows.values()))]
 
     def empty_racks(self) -> tuple[str, ...]:
-        """Racks that a subnet reaches, but in which no agent is known."""
+        """Returns the racks that a subnet reaches, but in which no agent is known."""
         if self._empty_racks is None:
             reached = set(self.catalogue.reached_racks())
             self._empty_racks = tuple(sorted(reached - self.racks.keys() - self.map.retired_racks.keys()))
@@ -664,10 +679,11 @@ class Topology:
             self._rack_changed(rack)
 
     def agent(self, host: str) -> Source | None:
-        """The host's one source. None if it has none, or is cloned."""
+        """Returns the host's one source, or None if it has none or is cloned."""
         sources = self.sources.get(host, ())
         return sources[0] if len(sources) == 1 else None
 
     def answers(self, host: str) -> bool:
+        """Returns whether the host has just one source, and that is reachable."""
         sources = self.sources.get(host, ())
         return len(sources) == 1 and sources[0].reachable

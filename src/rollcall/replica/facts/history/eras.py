@@ -13,7 +13,10 @@ from rollcall.replica.facts.state import State
 
 
 def begin(facts: Facts, nonce: bytes) -> None:
-    """The state may be an old copy. So no agent is reachable until it reports again, and no open job goes on."""
+    """Begins an era at a cold start.
+
+    The state may be an old copy. So no agent is reachable until it reports again, and no open job goes on.
+    """
     state, gaps = facts.state, facts.state.gaps
     may_have_served = state.epoch.signed is not None or state.stands_by  # A lost history may have had the rebuild.
     if may_have_served:
@@ -57,6 +60,7 @@ def _keep_doubts(facts: Facts) -> None:
 
 
 def end_jobs(facts: Facts, why: str) -> None:
+    """Puts every open job in the phase `ENDED`, in which only the reports decide it."""
     state = facts.state
     _keep_doubts(facts)
     state.requests.due.clear()

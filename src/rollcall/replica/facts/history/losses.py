@@ -14,7 +14,10 @@ from rollcall.replica.facts.switches import Switch
 
 
 def note_advance(facts: Facts, generation: int) -> None:
-    """In a new generation no agent can object to the last cold start, so any doubt of it becomes final."""
+    """Settles the doubts of lost history as a new generation begins.
+
+    In a new generation no agent can object to the last cold start, so any doubt of it becomes final.
+    """
     suspension.note_advance(facts)
     gaps = facts.state.gaps
     if not facts.state.epoch.signed:
@@ -30,6 +33,7 @@ def note_advance(facts: Facts, generation: int) -> None:
 
 
 def note_hello(facts: Facts, hello: Hello) -> None:
+    """Notes what an agent's hello shows of a lost history, or of another store."""
     state, gaps, inquiry = facts.state, facts.state.gaps, facts.state.gaps.inquiry
     witnesses.note_hello(facts, hello, Position(hello.index, nonce_at(state, hello.index)))
     if inquiry:
@@ -69,7 +73,10 @@ def note_acceptance(facts: Facts, source: Source) -> None:
 
 
 def end_incident(facts: Facts) -> None:
-    """No agent syncs a position until the next."""
+    """Forgets the incident's witnesses, and keeps only the doubt of a loss that it has not searched.
+
+    No agent syncs a position until the next.
+    """
     gaps, evidence = facts.state.gaps, facts.state.evidence
     gaps.witnesses, gaps.obeyed, gaps.forgetful, gaps.suspension = set(), None, set(), None
     if evidence.proved > gaps.unsearched:
@@ -79,7 +86,10 @@ def end_incident(facts: Facts) -> None:
 
 
 def note_loss(facts: Facts, has_old_words: bool = True) -> None:
-    """Of a history that went on from a state with no generation. No proof is older than the era, so they all stay."""
+    """Records that a history is lost which went on from a state with no generation.
+
+    No proof is older than the era, so they all stay.
+    """
     state, gaps = facts.state, facts.state.gaps
     if has_old_words:
         suspension.make_final(facts)

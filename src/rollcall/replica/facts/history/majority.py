@@ -50,7 +50,7 @@ def count(tally: Tally) -> Count:
 
 
 def has_answered(state: State) -> bool:
-    """More than half of a list, in a count that has not ended."""
+    """Returns whether a count is under way, and more than half of the listed hypervisors have obeyed."""
     if (obeyed := state.gaps.obeyed) is None:
         return False
     listed = _listed(state)
@@ -58,7 +58,7 @@ def has_answered(state: State) -> bool:
 
 
 def begin(state: State) -> None:
-    """At an incident's first generation."""
+    """Begins the count, at an incident's first generation."""
     state.gaps.obeyed = set()
 
 
@@ -69,7 +69,7 @@ def note_report(tally: Tally, source: Source) -> None:
 
 
 def tick(tally: Tally) -> None:
-    """Once they are enough, the count ends. Until the rebuild settles, a list may be yet to come."""
+    """Ends the count once enough hypervisors have obeyed. Until the rebuild settles, a list may be yet to come."""
     state = tally.state
     if state.gaps.obeyed is not None and (state.map.backup_hosts or state.epoch.has_settled):
         found = count(tally)

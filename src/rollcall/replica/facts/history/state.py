@@ -51,6 +51,7 @@ class Gaps(msgspec.Struct):
     is_upgraded: bool = False  # From a release that served ids with no era, as it may have in a lost history too.
 
     def assume_a_loss(self) -> None:
+        """Takes the last cold start to have lost a history, so that no witness need vouch any more."""
         self.unsearched, self.to_vouch = self.cold, {}
 
     def note_later_history(self, witness: str) -> None:
@@ -70,5 +71,5 @@ class Gaps(msgspec.Struct):
 
     @property
     def is_first_to_serve(self) -> bool:
-        """No request was served before this era, as far as the state and the agents' memories can show."""
+        """Returns whether no earlier era served a request, as far as the state and the agents' memories show."""
         return not (self.may_hide_grants or (self.inquiry and len(self.inquiry.unheard) > self.inquiry.spared))

@@ -22,7 +22,10 @@ _A_MAJORITY = 1 << 62  # As `needed`: no number of witnesses will do.
 
 
 def begin(facts: Facts) -> None:
-    """One that is still undecided goes on, and each witness must vouch anew."""
+    """Suspends the operator's words at a cold start.
+
+    A suspension that is still undecided goes on, and each witness must vouch anew.
+    """
     state, gaps = facts.state, facts.state.gaps
     if (old := gaps.suspension) and (_awaits_a_majority(state) or _is_superseded(state, old)):
         gaps.suspension = None
@@ -51,7 +54,10 @@ def _has_old_retirements(state: State) -> bool:
 
 
 def note_entry(facts: Facts) -> None:
-    """If nobody could vouch, the operator must speak again. But 0.5.0's later entries rest on what it believed."""
+    """Ends a suspension for which nobody could vouch, so that the operator must speak again.
+
+    But 0.5.0's later entries rest on what it believed.
+    """
     if (pending := facts.state.gaps.suspension) and not pending.needed:
         facts.state.gaps.suspension = None
         if not facts.since(Switch.UNVOUCHED_WORDS_END):
@@ -66,7 +72,7 @@ def _is_superseded(state: State, pending: Suspension) -> bool:
 
 
 def note_word(state: State) -> None:
-    """Once the operator has said it all again, nothing is left to wait for."""
+    """Ends the suspension once the operator has said it all again, since nothing is left to wait for."""
     pending, attested = state.gaps.suspension, state.operator.attested
     if not pending or (pending.of_the_list and state.gaps.list_in_doubt):
         return
@@ -97,19 +103,23 @@ def _undo_attestations(facts: Facts, before: int) -> set[str]:
 
 
 def has_words(state: State) -> bool:
+    """Returns whether the operator has attested or retired anything, or has confirmed a roster."""
     return bool(state.operator.attested or state.operator.roster or state.map.retired or state.map.retired_racks)
 
 
 def make_final(facts: Facts) -> None:
-    """A history is known to be lost, so the operator must speak again."""
+    """Suspends the operator's words for good. A history is known to be lost, so the operator must speak again."""
     _suspend(facts)
     facts.state.gaps.suspension = None
 
 
 def note_advance(facts: Facts) -> None:
-    """Agents accept a new generation whatever they remember, so none can vouch any more.
+    """Ends the wait for witnesses as a new generation begins, and suspends the words that are in doubt.
 
-    Nor can any vouch for a cold start that came before the rebuild, since none had a position."""
+    Agents accept a new generation whatever they remember, so none can vouch any more.
+
+    Nor can any vouch for a cold start that came before the rebuild, since none had a position.
+    """
     state = facts.state
     if state.gaps.rolled_back or any(
         each.lapse and not each.blind for each in state.fleet.sources.values() if _may_witness(state, each)
@@ -131,13 +141,19 @@ def _suspend_at_the_order(state: State) -> bool:
 
 
 def ask_the_majority(state: State) -> None:
-    """One that remembered a lost rebuild has made the doubt final before it obeyed."""
+    """Believes the list of hosts again once a majority has obeyed.
+
+    A host that remembered a lost rebuild has made the doubt final before it obeyed.
+    """
     if _awaits_a_majority(state) and majority.has_answered(state):
         believe_the_list(state)
 
 
 def note_hello(state: State, hello: Hello) -> None:
-    """An agent that has lost its memory accepts any history, and so does one whose first position was of this era."""
+    """Notes whether this agent can vouch, and gives up the suspension if too few are left who can.
+
+    An agent that has lost its memory accepts any history, and so does one whose first position was of this era.
+    """
     if not (pending := state.gaps.suspension) or _awaits_a_majority(state):
         return
     pending.attested.discard(hello.host)
@@ -152,7 +168,7 @@ def note_hello(state: State, hello: Hello) -> None:
 
 
 def note_baseline(facts: Facts, source: Source) -> None:
-    """Its agent has accepted this history."""
+    """Counts a witness that has accepted this history, and restores the operator's words once enough have."""
     state, pending = facts.state, facts.state.gaps.suspension
     if not pending or state.gaps.rolled_back or source.host not in pending.witnesses:
         return
@@ -178,10 +194,12 @@ def _lift(facts: Facts, pending: Suspension) -> None:
 
 
 def believe_the_list(state: State) -> None:
+    """Ends the doubt of the roster and the retirements."""
     state.gaps.list_in_doubt = state.gaps.retired_in_doubt = False
     if _awaits_a_majority(state):
         state.gaps.suspension = None
 
 
 def note_return(state: State, host: str) -> None:
+    """Notes that a host is back which was said to be off, gone or not to exist. All agents must sync that."""
     state.gaps.returned[host] = state.gaps.sync_from = state.fleet.round_wanted = state.index

@@ -24,27 +24,29 @@ _HAS_SPOKEN = 1 << 62
 
 
 def connected_hosts(state: State) -> set[str]:
-    """These need not come back before they get a VM."""
+    """Returns the hosts that are in service. These need not come back before they get a VM."""
     sources = state.fleet.sources.values()
     return {each.host for each in sources if each.baseline and not each.quiet and (each.obeys or each.unfit)}
 
 
 def back_at(source: Source) -> int:
+    """Returns the log position at which the source last came back, with a baseline or from a silence."""
     return max(source.baseline, source.resumed)
 
 
 def agents(facts: Facts) -> Iterator[Source]:
-    """Those of the witnesses that can sync. Until the rebuild first settles, every host is one."""
+    """Yields the witnesses' sources that can sync. Until the rebuild first settles, every host is one."""
     hosts = facts.state.gaps.witnesses
     return (each for each in facts.state.fleet.sources.values() if each.obeys and (each.host in hosts or not hosts))
 
 
 def has_synced(facts: Facts, after: int) -> bool:
+    """Returns whether some witness has answered a call later than `after`."""
     return any(each.round > after for each in agents(facts))
 
 
 def appoint(facts: Facts) -> None:
-    """An incident's first witnesses."""
+    """Chooses an incident's first witnesses, if it has none yet."""
     state = facts.state
     if state.epoch.signed and not state.gaps.witnesses:
         reports = ((each.host, each.last_report) for each in state.fleet.sources.values() if not each.retired)
@@ -63,12 +65,16 @@ def _drop_the_absent(facts: Facts, connected: set[str]) -> None:
 
 
 def note_write_off(facts: Facts) -> None:
-    """A host cannot vouch for the word that it is off or gone. A power cut may precede the next tick."""
+    """Drops absent witnesses at once, when hosts are attested or retired.
+
+    A host cannot vouch for the word that it is off or gone. A power cut may precede the next tick.
+    """
     appoint(facts)
     _drop_the_absent(facts, connected_hosts(facts.state))
 
 
 def tick(facts: Facts) -> None:
+    """Adds the hosts whose return a witness has synced, and drops absent witnesses."""
     gaps, sources = facts.state.gaps, facts.topology.sources
     majority.tick(facts.tally)
     if facts.state.epoch.has_settled:
@@ -80,6 +86,7 @@ def tick(facts: Facts) -> None:
 
 
 def note_return(facts: Facts, source: Source) -> None:
+    """Has agents sync a position if a host that is no witness has come back."""
     gaps = facts.state.gaps
     if gaps.witnesses and source.host not in gaps.witnesses:
         gaps.sync_from = facts.state.index
@@ -88,7 +95,10 @@ def note_return(facts: Facts, source: Source) -> None:
 
 
 def begin_era(facts: Facts) -> None:
-    """Whoever has yet to vouch for the last cold start must vouch for both."""
+    """Lists the hosts that must vouch for this cold start.
+
+    Whoever has yet to vouch for the last cold start must vouch for both.
+    """
     state, gaps = facts.state, facts.state.gaps
     appoint(facts)
     asked = gaps.witnesses | connected_hosts(state) if state.epoch.signed else set()
@@ -98,9 +108,12 @@ def begin_era(facts: Facts) -> None:
 
 
 def note_hello(facts: Facts, hello: Hello, own: Position) -> None:
-    """An agent whose disk is empty, or from an earlier generation, would accept any history.
+    """Checks that a host which must vouch remembers this history from before the cold start, or else assumes a loss.
 
-    `own` is this history's position at its index. Only within one generation does an agent compare that itself."""
+    An agent whose disk is empty, or from an earlier generation, would accept any history.
+
+    `own` is this history's position at its index. Only within one generation does an agent compare that itself.
+    """
     gaps = facts.state.gaps
     if not (before := gaps.to_vouch.get(hello.host)) or before == _HAS_SPOKEN:
         return
@@ -113,6 +126,6 @@ def note_hello(facts: Facts, hello: Hello, own: Position) -> None:
 
 
 def note_baseline(facts: Facts, source: Source) -> None:
-    """Its agent has accepted this history."""
+    """Records that this host has vouched, since its agent has accepted this history."""
     facts.state.gaps.to_vouch.pop(source.host, None)
     note_return(facts, source)

@@ -17,7 +17,10 @@ from rollcall.replica.facts.switches import Switch
 
 
 def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
-    """Call once the report's rows are in. A new process may hold again what an earlier one told of long ago."""
+    """Begins and ends the source's holds as its report has them.
+
+    Call it once the report's rows are in. A new process may hold again what an earlier one told of long ago.
+    """
     before, source.holding, held = source.holding, told, facts.state.moves.holds
     (facts.with_holds.add if told.holds or told.arrivals else facts.with_holds.discard)(source.id)
     if told.gap_s != before.gap_s:
@@ -54,7 +57,7 @@ def take(facts: Facts, source: Source, told: Holding, restarted: bool) -> None:
 
 
 def drop(facts: Facts, source: Source) -> None:
-    """It is retired. A wait takes the place of its holds."""
+    """Ends the holds of a retired source. A wait takes the place of its holds."""
     take(facts, source, Holding(source.holding.gap_s, source.holding.is_unsure), restarted=True)
     _count_gap(facts, source.holding.gap_s, -1)
 
@@ -95,7 +98,10 @@ def _note_migration(facts: Facts, source: int, hold: Hold) -> None:
 
 
 def note_destinations(facts: Facts, source: Source, report: Report) -> None:
-    """Call once the report's rows are in. Where a destination has the VM first, none need be awaited."""
+    """Notes on each row that migrated where it was bound for.
+
+    Call it once the report's rows are in. Where a destination has the VM first, none need be awaited.
+    """
     if not facts.since(Switch.DESTINATION_AWAITED) or not report.holding.gap_s:
         return
     unbounded = report.holding.gap_is_assumed
@@ -147,7 +153,7 @@ def _end(facts: Facts, source: int, hold: Hold) -> None:
 
 
 def miss(facts: Facts, thing: Traveller, missing: Missing) -> None:
-    """Hold something that no agent can answer for, until it turns up or the operator abandons it."""
+    """Holds something that no agent can answer for, until it turns up or the operator abandons it."""
     facts.state.moves.missing[thing] = missing
     _touch(facts, thing)
 
@@ -158,12 +164,15 @@ def stop_missing(facts: Facts, thing: Traveller) -> None:
 
 
 def is_itself(power: str, last_power: str) -> bool:
-    """And more than a definition of it, or the copy that a migration begins with."""
+    """Returns whether a copy with this power is the VM itself, and no mere definition or incoming migration."""
     return power == last_power or power not in ("stopped", "migrating-in")
 
 
 def note_arrivals(facts: Facts, host: str, report: Report) -> None:
-    """What only the machine remembers may be of any age."""
+    """Stops holding the missing travellers that this report shows on another host.
+
+    What only the machine remembers may be of any age.
+    """
     seen = [*report.added, *(block for each in report.departures if each.version for block in each.blocks)]
     left, came = (blocks.decode(packed, ("vms", "ports")) for packed in (report.removed, seen))
     for table, rows in came.items():
@@ -175,7 +184,10 @@ def note_arrivals(facts: Facts, host: str, report: Report) -> None:
 
 
 def give_up(facts: Facts, thing: Traveller, until: int) -> None:
-    """On the operator's word that it will not arrive from any departure up to this index. That needs no roll call."""
+    """Ends a traveller's holds up to this index, on the operator's word that it will not arrive.
+
+    That needs no roll call.
+    """
     moves = facts.state.moves
     if later := [each for each in moves.holds.pop(thing, ()) if each.told > until]:
         moves.holds[thing] = later

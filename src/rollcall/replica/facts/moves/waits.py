@@ -14,12 +14,16 @@ def begin(facts: Facts, waits: dict[str, Wait]) -> None:
 
 
 def declared_gaps_s(state: State) -> set[float]:
-    """A hypervisor that was never heard has the largest of these."""
+    """Returns the `gap_s` values that hypervisors have reported.
+
+    A hypervisor that was never heard has the largest of these.
+    """
     rows, sources = state.map.reported_hosts, state.fleet.sources
     return {sources[id].holding.gap_s for id, row in rows.items() if row.kind == "hypervisor"}
 
 
 def tick(state: State) -> None:
+    """Starts the clock of each new wait, and ends those that have run out."""
     waits, now = state.moves.waits, clock.now(state)
     known = state.epoch.has_settled and any(wait.is_default for wait in waits.values()) and declared_gaps_s(state)
     for host, wait in list(waits.items()):
@@ -31,5 +35,5 @@ def tick(state: State) -> None:
 
 
 def note_end(state: State) -> None:
-    """Of a wait or a doubt. What it hid may have arrived only just now, so all must answer again."""
+    """Notes that a wait or a doubt has ended. What it hid may have arrived only just now, so all must answer again."""
     state.moves.waited = state.fleet.round_wanted = state.index

@@ -28,7 +28,7 @@ def add(facts: Facts, held: Reservation) -> None:
 
 
 def confirm(facts: Facts, request: Provision, ips: list[str]) -> None:
-    """The VM is this request's, and no rival's."""
+    """Records that the VM is this request's, and no rival's."""
     own = (each.project for each in facts.state.requests.given.get(request.vm, ()) if each.request == request.request)
     _save(facts, request.vm, [_new(request, next(own, request.project or request.volume_project), ips)])
 

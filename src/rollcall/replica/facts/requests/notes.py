@@ -54,7 +54,10 @@ def _spread(facts: Facts, host: str, sources: Iterable[Source | None]) -> list[s
 
 
 def choose_keepers(facts: Facts, held: Reservation) -> list[str]:
-    """In turn. Some must be in its reach, since a store that has lost it awaits no other host."""
+    """Returns the further hosts that are to keep a copy of the reservation, taking hosts in turn.
+
+    Some must be in its reach, since a store that has lost it awaits no other host.
+    """
     fleet, topology, turn = facts.state.fleet, facts.topology, facts.state.index
     everyone = (fleet.sources.get((turn + n) % fleet.last_source + 1) for n in range(fleet.last_source))
     hosts = sorted(host for rack in _reach(facts, held) for host in topology.racks.get(rack, ()))
@@ -84,6 +87,8 @@ def has_lost_its_keepers(facts: Facts, held: Reservation) -> bool:
 
 
 def is_saved(facts: Facts, held: Reservation) -> bool:
+    """Returns whether the reservation's host has its copy on disk, and a keeper too if it needs one."""
+
     def is_on(host: str) -> bool:
         sources = facts.topology.sources.get(host, ())
         return any(held.request.request in facts.state.requests.noted.get(each.id, ()) for each in sources)
@@ -119,6 +124,7 @@ def _may_erase(facts: Facts, source: Source) -> bool:
 
 
 def send(facts: Facts, *hosts: str) -> None:
+    """Works out which notes these hosts should add or erase, and has their gateways told."""
     known = facts.state.requests
     for source in (each for host in hosts for each in facts.topology.sources.get(host, ())):
         kept, due = set(known.noted.get(source.id, ())), dict(islice(_due(facts, source), MAX_NOTES))
@@ -130,7 +136,10 @@ def send(facts: Facts, *hosts: str) -> None:
 
 
 def read_reservation(id: str, note: str) -> Reservation | None:
-    """None if it is damaged. Every replica applies what an agent sends, so that is checked like a row."""
+    """Returns the reservation in an agent's note, or None if that is damaged.
+
+    Every replica applies what an agent sends, so that is checked like a row.
+    """
     try:
         _, held = _RESERVATION.decode(note)
         addresses = [make_row("ips", {"subnet": subnet, "ip": ip})[:2] for subnet, ip in held.addresses]
@@ -144,7 +153,7 @@ def read_reservation(id: str, note: str) -> Reservation | None:
 
 
 def read_given(note: str) -> Given | None:
-    """Likewise."""
+    """Returns what an agent's note says of a reserved VM, or None if the note is damaged."""
     try:
         _, said = _GIVEN.decode(note)
         make_row("vms", {"vm": said.request, "name": said.name, "project": said.project})

@@ -55,7 +55,7 @@ def job_of(state: State, request: Provision) -> Job | None:
 
 
 def is_in_hand(state: State, request: Provision) -> bool:
-    """Its waiters will be woken with no further entry of theirs."""
+    """Returns whether the request is under way, so that its waiters will be woken with no further entry of theirs."""
     held = state.requests.reservations.get(request.request)
     return not held.is_noted if held else job_of(state, request) is not None
 
@@ -75,7 +75,7 @@ def not_created(request: Provision, problem: Problem) -> Provisioned:
 
 
 def with_proofs(job: Job, ips: list[str]) -> list[tuple[str, str]]:
-    """An address that this history did not grant has none."""
+    """Returns each of these addresses with its proof. An address that this history did not grant has none."""
     proofs = dict(zip(job.ips, job.proofs, strict=True))
     return [(ip, proofs.get(ip, "")) for ip in ips]
 
@@ -93,7 +93,7 @@ def created(request: Provision, host: str, port: str, addresses: list[tuple[str,
 
 
 def outcome(state: State, request: Provision) -> Provisioned | None:
-    """The saved one."""
+    """Returns the request's saved outcome, or None. It raises `BadInput` if the id is reused or forgotten."""
     terms.check(state, request)
     if (problem := state.requests.refused.get(request.request)) and not terms.predates_refusal(state, request):
         return not_created(request, problem)
@@ -106,6 +106,7 @@ def outcome(state: State, request: Provision) -> Provisioned | None:
 
 
 def ask(facts: Facts, entry: entries.Ask) -> None:
+    """Opens a job for the request, unless it is a repeat, is of another era, or names another request's VM id."""
     state, request, id = facts.state, entry.request, entry.request.request
     job = new_job(state, request, state.index, sys.intern(entry.who))
     is_current = not 0 < entry.judged_at < state.gaps.cold
@@ -162,11 +163,13 @@ def _vm_exists(facts: Facts, vm: str) -> Problem:
 
 
 def dismiss(facts: Facts, job: Job) -> None:
+    """Ends the job with no outcome, and wakes its callers."""
     _remove(facts, job)
     _wake(facts, job)
 
 
 def succeed(facts: Facts, job: Job, host: str, ips: list[str]) -> None:
+    """Ends the job, and saves that it made its VM on this host, with these addresses."""
     _remove(facts, job)
     unreported.keep(facts, unreported.ordered(job))
     save_success(facts, job, host, ips)
@@ -193,6 +196,7 @@ def _note_deed(facts: Facts, job: Job) -> None:
 
 
 def fail(facts: Facts, job: Job, problem: Problem) -> None:
+    """Ends the job, and saves this problem as its outcome."""
     _remove(facts, job)
     save_failure(facts, job, problem)
 
@@ -206,6 +210,7 @@ def leftover(action: str, resource: str, host: str) -> str:
 
 
 def leaving(problem: Problem, surely: list[str], perhaps: Sequence[str] = ()) -> Problem:
+    """Returns the problem with the bindings and exports that its request leaves, or may leave."""
     told = [f"It leaves {each}." for each in surely] + [
         f"It may leave {each}." for each in perhaps if each not in surely
     ]

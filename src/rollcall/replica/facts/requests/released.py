@@ -14,5 +14,5 @@ def port_for(vm: str) -> str:
 
 
 def vm_for(store: str, request: str) -> str:
-    """As the command line of 0.4.0 derived it."""
+    """Returns the VM id that the command line of 0.4.0 derived for this request."""
     return str(uuid.UUID(bytes=hashlib.sha256(f"{store} {request}".encode(errors="replace")).digest()[:16], version=4))

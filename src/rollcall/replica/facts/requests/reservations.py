@@ -22,6 +22,7 @@ _GIVEN_UP = outcomes.LAPSED.code, outcomes.LOST, outcomes.ABANDONED
 
 
 def make(facts: Facts, job: Job, project: str) -> None:
+    """Turns the job into a reservation, and sends copies of that to its host and its keepers."""
     state = facts.state
     facts.reserved.remove(job)
     del state.requests.jobs[job.request.vm]
@@ -45,6 +46,7 @@ def _audit(facts: Facts, held: Reservation, who: str, what: str) -> None:
 
 
 def take_notes(facts: Facts, source: Source, report: Report) -> None:
+    """Notes which copies the source has on disk, and recovers from them what the store has lost."""
     known, host = facts.state.requests, source.host
     has_any = source.id in known.noted or host in facts.reserved.on_host or host in facts.reserved.kept_by
     has_other_vms = known.given and report.made_up and (report.sequence == 1 or report.added or report.removed)
@@ -83,7 +85,7 @@ def _confirm_if_saved(facts: Facts, held: Reservation) -> None:
 
 
 def tick(facts: Facts) -> None:
-    """No caller waits for keepers that have fallen silent."""
+    """Replaces the silent keepers of reservations that are not saved yet, so that no caller waits for them."""
     for held in map(facts.state.requests.reservations.__getitem__, sorted(facts.reserved.unsaved)):
         if notes.has_lost_its_keepers(facts, held):
             facts.reserved.remove(held)
@@ -146,6 +148,7 @@ def cancel(facts: Facts, entry: entries.Cancel) -> None:
 
 
 def record(facts: Facts, effect: effects.OfReservations) -> None:
+    """Records that a reservation's VM has taken its parts, or that it is cancelled or handed over."""
     known = facts.state.requests
     facts.reserved.remove(held := known.reservations[effect.request])
     job = replace(outcomes.new_job(facts.state, held.request, who=held.who), ips=held.ips, proofs=held.proofs)

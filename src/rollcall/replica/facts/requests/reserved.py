@@ -49,7 +49,7 @@ class Reserved:
                 self.unsaved.add(holder.request.request)
 
     def remove(self, holder: Holder) -> None:
-        """If it was added. Do this before changing what it holds."""
+        """Frees what the holder holds, if it was added. Do this before changing what it holds."""
         for subnet, ip in holder.addresses:
             _take(self.addresses, (subnet, ip), holder)
             if kept := {name for name in self.subnets.pop(ip, ()) if (name, ip) in self.addresses}:

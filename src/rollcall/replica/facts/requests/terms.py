@@ -33,7 +33,7 @@ def _terms(request: Provision) -> list[object]:
 
 
 def first(state: State, request: Provision | Decision) -> bytes | None:
-    """The digest that its id has."""
+    """Returns the digest of the terms that this id was first sent with, or None."""
     if isinstance(request, Decision):
         return state.operator.decided_terms.get(request.id)
     id = request.request
@@ -42,6 +42,7 @@ def first(state: State, request: Provision | Decision) -> bytes | None:
 
 
 def is_reused(state: State, request: Provision | Decision) -> bool:
+    """Returns whether this id is known to have had other terms."""
     if isinstance(request, Provision) and _is_spent(state, _with_terms(request), 4):
         return True
     return (known := first(state, request)) is not None and known != digest(request)
@@ -61,12 +62,18 @@ def _with_terms(request: Provision) -> str:
 
 
 def bar(state: State, request: Provision) -> None:
-    """The reports show that its id has had other terms. They will not show that for ever."""
+    """Bars these terms for good, since the reports show that their id has had others.
+
+    The reports will not show that for ever.
+    """
     _spend(state, _with_terms(request), 4)
 
 
 def predates_refusal(state: State, request: Provision) -> bool:
-    """These terms made their VM under a release that kept no request ids. Other terms under this id came later."""
+    """Returns whether these terms made their VM under a release that kept no request ids.
+
+    Other terms under this id came later.
+    """
     made, refused = state.requests.created.get(request.vm), state.requests.refused_terms.get(request.request)
     return bool(made and refused and not made.by_request and refused != made.terms == digest(request))
 
@@ -88,7 +95,7 @@ def _is_spent(state: State, id: str, kind: int) -> bool:
 
 
 def spend_vm_id(state: State, vm: str) -> None:
-    """The store forgets that it made this VM, and history may drop its rows. Its id is never given out again."""
+    """Marks a VM id so that it is never given out again, even once the store has forgotten the VM and its rows."""
     _spend(state, vm, 2)
 
 
@@ -97,13 +104,16 @@ def is_spent_vm_id(state: State, vm: str) -> bool:
 
 
 def keep(state: State, memory: dict[str, bytes], id: str, terms: bytes, limit: int) -> None:
-    """An id whose terms make room leaves a mark for good, so that a late repeat never counts as new."""
+    """Remembers this id's terms.
+
+    An id whose terms make room leaves a mark for good, so that a late repeat never counts as new.
+    """
     for old in remember(memory, id, terms, limit):
         _spend(state, old, memory is state.operator.decided_terms)
 
 
 def is_forgotten(state: State, request: Provision | Decision) -> bool:
-    """It has had its outcome, which is no longer kept."""
+    """Returns whether the id has had its outcome, which is no longer kept."""
     if isinstance(request, Decision):
         id, is_known = request.id, request.id in state.operator.decided_terms
         if id in state.operator.decided or state.operator.has_in_hand(id):
@@ -137,6 +147,7 @@ def lacks_an_era(id: str) -> BadInput:
 
 
 def check(state: State, request: Provision | Decision) -> None:
+    """Raises `BadInput` if the id was first sent with other terms, or its outcome is no longer kept."""
     id = request.id if isinstance(request, Decision) else request.request
     if is_reused(state, request) and not (isinstance(request, Provision) and is_contested(state, request)):
         raise reused(id)

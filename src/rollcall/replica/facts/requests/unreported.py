@@ -13,16 +13,17 @@ MAX_BROKEN = 100_000
 
 
 def ordered(job: Job) -> list[Pending]:
-    """What its create adds, if that has been sent."""
+    """Returns the rows that the job's create adds, if that has been sent."""
     return [each for _, order in job.orders[:1] if order.action == "create" for each in of_create(order.rows)]
 
 
 def keep(facts: Facts, rows: Iterable[Pending]) -> None:
+    """Holds those of these rows that no report has named."""
     facts.state.requests.unreported += ((facts.state.index, each) for each in rows if not is_named(facts, each))
 
 
 def note_broken(facts: Facts, notes: Iterable[Pending]) -> None:
-    """The creates among these add nothing more, but were never seen to finish."""
+    """Notes that the creates among these add nothing more, but were never seen to finish."""
     for each in notes:
         if each.action == "create":
             remember(facts.state.requests.broken, each.owner, None, MAX_BROKEN)
@@ -33,11 +34,12 @@ def parts(facts: Facts) -> list[Pending]:
 
 
 def note_proof(state: State, round: int) -> None:
+    """Lets go of the parts whose jobs ended before this call, which every hypervisor has answered."""
     state.requests.unreported = [(index, each) for index, each in state.requests.unreported if index >= round]
 
 
 def is_named(facts: Facts, part: Pending) -> bool:
-    """By any host's row, ended or not. A binding is not its VM's word."""
+    """Returns whether any host's row names this part, ended or not. A binding is not its VM's word."""
     claims, row = facts.claims, part.row
     if part.table == "ips":
         return any(each.row.ip == row[1] and each.role != "binding" for each in claims.children_of("ips", row[2]))

@@ -18,12 +18,12 @@ _MAC, _ATTRIBUTES = COLUMNS["ports"].index("mac"), len(COLUMNS["ips"])
 
 
 def named(attributes: str) -> str:
-    """The MAC in a binding's attributes, if any."""
+    """Returns the MAC in a binding's attributes, if any."""
     return unpack_attributes(attributes).get("mac", "").lower()
 
 
 def strange(claims: Claims, rows: list[Claim[IpRow]]) -> list[Claim[IpRow]]:
-    """Of an address's rows, the bindings to a card that is known to be none of its holders'."""
+    """Returns, of an address's rows, the bindings to a card that is known to be none of its holders'."""
     current = [claim for claim in rows if not claim.ending]
     if not (bound := [c for c in current if c.role == "binding" and not c.row.port and named(c.row.attributes)]):
         return []
@@ -37,7 +37,10 @@ def _macs(claims: Claims, holder: Claim[IpRow]) -> list[str]:
 
 
 def may_be_strange(claims: Claims, bindings: Numbers, holders: Numbers) -> Flags:
-    """For rows of bindings with no port, each with the row of a claim on its address. False only if `strange` is."""
+    """Returns which of these bindings with no port may name another card than their holder's.
+
+    `holders` has the row of a claim on each one's address. A flag is false only if `strange` would find nothing.
+    """
     columns = claims.columns
     texts, places = columns.values("ips", _ATTRIBUTES, bindings)
     bound = np.array([*map(named, texts)], object)[places]
@@ -52,7 +55,10 @@ def may_be_strange(claims: Claims, bindings: Numbers, holders: Numbers) -> Flags
 
 
 def changed(claims: Claims, source: Source, ports: Iterable[str], known: int) -> None:
-    """These ports' rows have come or gone. The source's first `known` addresses may now be on another card."""
+    """Has the source's addresses on these ports judged again, if they are among the first `known` rows.
+
+    The ports' rows have come or gone, so the addresses may now be on another card.
+    """
     rows = claims.children["ips"].find_all(hash_keys(list(zip(ports))))
     rows = rows[(rows < known) & (view(claims.source["ips"])[rows] == source.id)]
     rows = rows[(view(claims.status["ips"])[rows] == CURRENT) & (view(claims.role)[rows] < BINDING)]

@@ -21,7 +21,10 @@ class Layer(NamedTuple):
 
 
 def layers(index: Index, keys: Hashes, status: NDArray[np.uint8] | None = None) -> tuple[list[Layer], Numbers]:
-    """Also returns the places of the keys that have too many rows. Forgotten rows are left out."""
+    """Returns the rows of these keys in layers, newest first, and the places of the keys that have too many.
+
+    Forgotten rows are left out.
+    """
     found, crowded = list[Layer](), list[Numbers]()
     at, rows = np.arange(len(keys)), index.newest(keys)
     for _ in range(_MOST_ROWS + 1):
@@ -42,15 +45,16 @@ def layers(index: Index, keys: Hashes, status: NDArray[np.uint8] | None = None) 
 
 
 def under(index: Index, keys: Hashes) -> Layer:
-    """Every row of each key, in no order."""
+    """Returns every row of each key, in no order."""
     return Layer(*index.gather(keys))
 
 
 def distinct(keys: Hashes) -> Hashes:
-    """Ascending. `np.unique` takes twenty times as long, since it hashes them."""
+    """Returns each of the keys once, ascending. `np.unique` takes twenty times as long, since it hashes them."""
     keys = np.sort(keys)
     return keys[np.append(True, keys[1:] != keys[:-1])] if len(keys) else keys
 
 
 def within(keys: Hashes, wanted: Hashes) -> Flags:
+    """Returns which of `keys` are among `wanted`."""
     return Index.of(wanted).newest(keys) >= 0 if len(wanted) and len(keys) else np.zeros(len(keys), np.bool_)

@@ -31,6 +31,7 @@ class _Endings(dict[str, Ending]):
 
 
 def change_rows(facts: Facts, saved: SavedReport) -> None:
+    """Ends the rows that the report removes, adds its new ones, and keeps as history those that came and went."""
     source, report = facts.state.fleet.sources[saved.origin.source], saved.report
     known = facts.claims.length("ips")
     with second_hand.following(facts, source):

@@ -28,7 +28,7 @@ class Claim(NamedTuple, Generic[R]):
 
 
 def last_mention(rows: list[Claim]) -> int:
-    """The log position at which the last of these ended or ceased to be held, or 0."""
+    """Returns the log position at which the last of these ended or ceased to be held, or 0."""
     return max((claim.ending.held or claim.ending.log_index for claim in rows if claim.ending), default=0)
 
 

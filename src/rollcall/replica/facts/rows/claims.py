@@ -79,7 +79,7 @@ class Claims(Reported):
         self._revealer = Revealer(self.columns, self._subnets, sieves)
 
     def expect(self, blocks: Sequence[bytes]) -> Parcel:
-        """This very list may be added next, after those that are expected already."""
+        """Starts indexing these blocks. This very list may be added next, after those that are expected already."""
         self._expected.append(parcel := self._intake.expect(blocks))
         return parcel
 
@@ -91,7 +91,7 @@ class Claims(Reported):
         self._revealer.rest()
 
     def add(self, blocks: Sequence[bytes], origin: Provenance, ending: Ending | None = None) -> None:
-        """With `ending`, as history."""
+        """Adds the rows of these blocks as current, or with `ending` as history."""
         if ending:
             self.add_history(blocks, origin, ending)
         elif blocks:
@@ -136,7 +136,10 @@ class Claims(Reported):
         only: Tables | None = None,
         as_claims: bool = False,
     ) -> None:
-        """Of their rows, all but `only` are forgotten at once. With `as_claims`, no address is a binding."""
+        """Adds the rows of these blocks as ended.
+
+        If `only` is given, all others are forgotten at once. With `as_claims`, no address is a binding.
+        """
         if not blocks:
             return
         self._drop_expected(until=blocks)
@@ -167,12 +170,15 @@ class Claims(Reported):
                 self._not_current[table] += end - first
 
     def note_rows(self, table: str, rows: np.ndarray) -> None:
-        """As `touch_rows`, without spelling their keys."""
+        """Has these rows' keys judged again, as `touch_rows` does but without spelling them."""
         self.changed = True
         self._noted += (rows.astype(np.int64) << 8 | _TO_JUDGE << 4 | _TABLES.index(table)).tobytes()
 
     def take_noted(self) -> dict[str, Numbers]:
-        """The new rows whose keys must be judged. Many reports' at once cost less than each one's by themselves."""
+        """Returns the new rows whose keys must be judged, and clears that list.
+
+        Many reports' at once cost less than each one's by themselves.
+        """
         if not self._noted:
             return {}
         notes, self._noted = np.frombuffer(self._noted, np.int64), bytearray()
@@ -206,7 +212,7 @@ class Claims(Reported):
         return numbers
 
     def note_claims(self, rows: Numbers) -> None:
-        """These addresses are current claims."""
+        """Tells `Claimants` that these rows of addresses are current claims."""
         pairs = view(self.subnet)[rows].astype(np.uint64) << np.uint64(32) | view(self.source["ips"])[rows]
         self.claimed += pairs.tobytes()
 
@@ -232,12 +238,13 @@ class Claims(Reported):
                 (self.newly_registered if now else self.deregistered).add(subnet)
 
     def own(self, owners: list[Source], table: str, rows: Iterable[Row]) -> list[Claim]:
-        """Their current and ended rows with the same first column as any of these, or the same address."""
+        """Returns these sources' current and ended rows that share a first column or an address with any of these."""
         ids, width = {owner.id for owner in owners}, len(INDEXED[table])
         keys = dict.fromkeys(row[:width] for row in rows)  # Each is looked up once, however many rows share it.
         return [claim for key in keys for claim in self._find(table, key) if claim.source.id in ids]
 
     def end(self, table: str, claim: Claim, ending: Ending) -> None:
+        """Ends one current row, which stays as history."""
         self.changed = True
         self.status[table].cells[claim.number] = ENDED
         self._not_current[table] += 1
@@ -253,7 +260,7 @@ class Claims(Reported):
             self.unclaimed.add((self.subnet[claim.number], source.id))
 
     def end_all(self, table: str, source: Source, rows: Numbers, ending: Ending) -> None:
-        """Current rows of this source. Those of the largest tables end with no Python for each."""
+        """Ends these current rows of this source. Those of the largest tables end with no Python for each."""
         if table in ("subnets", "vms", "links"):
             for claim in self.at(table, rows.tolist()):
                 self.end(table, claim, ending)
@@ -270,6 +277,7 @@ class Claims(Reported):
             self._after(table, ending).update(self.columns.rows(table, rows, len(INDEXED[table])))
 
     def retire(self, source: Source, ending: Ending) -> None:
+        """Ends all the current rows of a retired source."""
         for table in COLUMNS:
             if len(rows := self.numbers_of(table, source)):
                 if table in JUDGED:  # A claim may have hidden another's migration.
@@ -293,6 +301,7 @@ class Claims(Reported):
         return self.calmed[table] if calms else self.touched[table]
 
     def forget(self, table: str, claim: Claim) -> None:
+        """Drops an ended row from history."""
         self.status[table][claim.number] = FORGOTTEN
         del self.notes.endings[table][claim.number]
         if table in (*self.calmed, "attachments"):  # Some replicas would judge it again anyway, so all must.
@@ -301,7 +310,7 @@ class Claims(Reported):
         self.notes.forgotten += 1
 
     def withdraw(self, table: str, rows: Numbers) -> None:
-        """Forget these rows, current or not, as if they had never been told."""
+        """Forgets these rows, current or not, as if they had never been told."""
         current = rows[view(self.status[table])[rows] == CURRENT]
         sources = view(self.source[table])[current]
         order, endings = np.argsort(sources, kind="stable"), self.notes.endings[table]
@@ -315,11 +324,12 @@ class Claims(Reported):
         self.notes.forgotten += len(rows)
 
     def sort_endings(self) -> None:
-        """They are kept in the log's order. Call after old ones have been added again."""
+        """Puts the endings back in the log's order. Call it after old ones have been added again."""
         for table, endings in self.notes.endings.items():
             self.notes.endings[table] = dict(sorted(endings.items(), key=lambda each: each[1].log_index))
 
     def touch(self, table: str, row: Row) -> None:
+        """Has this row's key judged again."""
         if table in self.touched:
             self.changed = True
             self.touched[table].add(row[: len(INDEXED[table])])
@@ -338,12 +348,15 @@ class Claims(Reported):
             self.watched_keys.sift(("volumes", "attachments"), hash_text(volume))
 
     def await_registrar(self, claims: list[Claim[IpRow]], waiting: bool) -> None:
-        """Only a claim that still waits for its registrar's report may be matched with a binding unseen."""
+        """Marks whether these claims still wait for their registrar's report.
+
+        Only one that does may be matched with a binding unseen.
+        """
         for claim in claims:
             self.role[claim.number] = UNBOUND if waiting else CLAIM
 
     def recast(self, source: Source, subnet: str) -> None:
-        """The source has become, or stopped being, the subnet's registrar: its rows there change their role."""
+        """Changes the role of the source's rows in a subnet whose registrar it has become, or has stopped being."""
         registrar = self._topology.binds(source.id, subnet)
         rows = self.addresses_in([subnet], roles=(CLAIM, UNBOUND) if registrar else (BINDING,))
         rows = rows[(view(self.source["ips"])[rows] == source.id) & (view(self.status["ips"])[rows] == CURRENT)]
@@ -356,7 +369,7 @@ class Claims(Reported):
             self.touch_rows("ips", rows)
 
     def recast_claim(self, claim: Claim, role: int) -> None:
-        """A current claim on an address becomes a hold, or a claim again."""
+        """Gives a current row of an address this role, which makes it a witness's hold or a claim again."""
         rows = np.array([claim.number])
         self.recast_ports.append(claim.row.port)
         view(self.role)[rows] = role
@@ -369,11 +382,14 @@ class Claims(Reported):
         self.touch_rows("ips", rows)
 
     def may_bind(self, source: Source) -> bool:
+        """Returns whether the source is or was a registrar."""
         return source.id in self._registrars
 
     def recast_guests(self, source: Source) -> None:
-        """A registrar that runs VMs has one row for a binding and for its own VM's claim. It is a claim while that VM's
-        port is there."""
+        """Sets the role of each address of a registrar that runs VMs.
+
+        Such a host has one row for a binding and for its own VM's claim. It is a claim while that VM's port is there.
+        """
         if source.id not in self._registrars or source.id not in self._state.map.usage:
             return
         ports, rows = self.numbers_of("ports", source), self.numbers_of("ips", source)
@@ -394,7 +410,10 @@ class Claims(Reported):
         self.note_claims(claimed)
 
     def take_unbound(self, subnets: Set[str], most: int | None) -> Numbers:
-        """The claims in these subnets that lack a binding although their registrar has reported."""
+        """Returns up to `most` claims in these subnets that lack a binding although their registrar has reported.
+
+        It returns each only once.
+        """
         known = self.notes.subnet_numbers
         names = [name for name in subnets if name in known and self._topology.registrars.get(name)]
         if len(names) * _SCANNED_PER_WALKED < len(known):
@@ -409,11 +428,12 @@ class Claims(Reported):
         return rows
 
     def touch_rows(self, table: str, rows: Numbers | list[int]) -> None:
+        """Has these rows' keys judged again."""
         self.changed = True
         self.touched[table].update(self.columns.rows(table, rows, len(INDEXED[table])))
 
     def restore(self, columns: Columns, telling: Numbers) -> None:
-        """From a snapshot."""
+        """Takes over a snapshot's columns, and rebuilds what is derived from them."""
         self.numbering, self.changed = self.numbering + 1, True
         self._point(columns)
         self._subnets, self.subnet_names = Column("I"), []
@@ -429,14 +449,14 @@ class Claims(Reported):
         self._topology.replug(self.columns.rows("links", np.flatnonzero(view(self.status["links"]) == CURRENT)))
 
     def compact(self) -> None:
-        """All at once. See `Compaction`."""
+        """Frees the forgotten rows all at once. See `Compaction`."""
         compaction = Compaction(self)
         while compaction.step():
             pass
         self.adopt(compaction)
 
     def adopt(self, compaction: Compaction) -> None:
-        """Go on with the compacted columns. Rows that were expected are lost, so none should be."""
+        """Goes on with the compacted columns. Rows that were expected are lost, so none should be."""
         self._drop_expected()
         for table, rows in self.take_noted().items():
             self.touch_rows(table, rows)

@@ -51,7 +51,7 @@ class Compaction:
         self._subnets.grow(SUBNET_CELLS * len(self.claims.notes.subnet_numbers) - len(self._subnets))
 
     def finish(self) -> Column:
-        """Take over what has changed since it was copied. Returns the kernel's `Subnet`s for the new columns."""
+        """Takes over what has changed since it was copied. Returns the kernel's `Subnet`s for the new columns."""
         while self.step():
             pass
         self._grow_subnets()
@@ -62,15 +62,15 @@ class Compaction:
         return self._subnets
 
     def forgotten(self) -> int:
-        """Since they were copied."""
+        """Returns how many rows have been forgotten since they were copied."""
         return sum(int(np.count_nonzero(view(own["status"]) == FORGOTTEN)) for own in self.columns.stamps.values())
 
     def renumber(self, table: str, rows: list[int] | Numbers) -> Numbers:
-        """Those that were dropped are left out."""
+        """Returns the new numbers of these rows. Those that were dropped are left out."""
         old, self._dropped[table] = np.array(rows, np.int64), [np.concatenate(self._dropped[table])]
         old = old[view(self._kept[table]).view(np.bool_)[old]]
         return np.asarray(old - self._dropped[table][0].searchsorted(old))
 
     def reports(self) -> NDArray[np.uint32]:
-        """Those that the new rows name."""
+        """Returns the numbers of the reports that the new rows name."""
         return np.concatenate(self._reports)

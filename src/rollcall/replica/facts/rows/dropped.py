@@ -32,14 +32,17 @@ def _seen(claims: Reported, table: str, claim: Claim) -> int:
 
 
 def mark(claims: Reported, table: str, claim: Claim) -> int:
-    """Names an ended row in the log, since replicas do not share its number. Only its exact twins have the same."""
+    """Returns the hash that names an ended row in the log, since replicas do not share its number.
+
+    Only its exact twins have the same.
+    """
     end = claim.ending and (claim.ending.log_index, claim.ending.why, claim.ending.after)
     told = claim.source.id, claims.provenance(table, claim).log_index
     return xxh3_64_intdigest(msgpack.encode((claim.row, claim.role, told, end)))
 
 
 def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
-    """These were the last claims on one resource."""
+    """Notes when a resource was last seen, as history drops these last claims on it."""
     notes, key = claims.notes, _key(claims, table, rows[0])
     name, ended = _name(table, key), last_mention(rows)
     notes.dropped[name] = max(ended, notes.dropped.get(name, 0))
@@ -48,7 +51,10 @@ def remember(claims: Reported, table: str, rows: list[Claim]) -> None:
 
 
 def screen(claims: Reported, source: Source, firsts: Sequence[int], has_departures: bool) -> None:
-    """Call when a report is saved. `firsts` are the tables' lengths before it."""
+    """Notes which of a report's rows may be older than ones that history has dropped.
+
+    Call it when the report is saved. `firsts` are the tables' lengths before it.
+    """
     notes = claims.notes
     is_late = max(source.round, source.session) <= notes.dropped_to
     if not (is_late or has_departures):
@@ -69,6 +75,9 @@ def _is_new(claims: Reported, table: str, key: Key, first: int) -> bool:
 
 
 def is_outdated(claims: Reported, table: str, claim: Claim) -> bool:
-    """Whether it may be older than a row that reads have shown. Its host's next answer clears a current one."""
+    """Returns whether the claim may be older than a row that reads have shown.
+
+    Its host's next answer clears a current one.
+    """
     ended = claims.notes.outdated.get(table, {}).get(_key(claims, table, claim))
     return ended is not None and claim.role == "claim" and _seen(claims, table, claim) <= ended

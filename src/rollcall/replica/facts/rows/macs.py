@@ -19,7 +19,10 @@ _SEEN = f"{ATTRIBUTE_SEPARATOR}seen{VALUE_SEPARATOR}"
 
 
 def leased_to(attributes: str) -> str:
-    """Of a row of ips with no port: the MAC, if it is an entry of DHCP's. What a host has only `seen` is none."""
+    """Returns the MAC in the attributes of an address with no port, if that is an entry of DHCP's.
+
+    What a host has only `seen` is none.
+    """
     found = _NAMED.search(ATTRIBUTE_SEPARATOR + attributes)
     return found[1] if found and _SEEN not in attributes else ""
 
@@ -36,7 +39,10 @@ class Macs:
         self._tables: dict[str, _Table] = {}
 
     def of(self, table: str, rows: Numbers) -> Hashes:
-        """Those of these ports or addresses. BLANK for an address that is no entry."""
+        """Returns the hash of the MAC of each of these ports or addresses.
+
+        That is BLANK for an address that is no entry.
+        """
         columns = self._claims.columns
         if table == "ports":
             return columns.hashes(table, _MAC, rows)
@@ -47,7 +53,7 @@ class Macs:
         return macs
 
     def find(self, table: str, macs: Hashes) -> Layer:
-        """The current ports, or entries, of each."""
+        """Returns the current ports, or DHCP's entries, that have each of these MACs."""
         own = self._caught_up(table)
         at, places = under(own.index, macs)
         rows = view(own.rows)[places].astype(np.int64)

@@ -16,7 +16,10 @@ class Marks:
         self._ids: dict[str, tuple[str, ...]] = {}
 
     def find(self, request_id: str) -> list[str]:
-        """Ids of VMs and ports. Some may have no row left, and not on every replica alike, so look each one up."""
+        """Returns the ids of the VMs and ports that this request has made.
+
+        Some may have no row left, and not on every replica alike, so look each one up.
+        """
         if self._numbering != self._claims.numbering:
             self._numbering, self._known, self._ids = self._claims.numbering, dict.fromkeys(_COLUMN, 0), {}
         for table in _COLUMN:

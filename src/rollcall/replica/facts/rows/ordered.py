@@ -17,19 +17,22 @@ def is_ordered(address: IpRow) -> bool:
 
 
 def stands(facts: Facts, table: str, row: Row) -> bool:
-    """It is still a claim. So its port is true, and the backup's row for the address is an earlier holder's."""
+    """Returns whether the row is such an address, and still a claim.
+
+    If so, its port is true, and the backup's row for the address is an earlier holder's.
+    """
     if table != "ips" or not is_ordered(IpRow._make(row)):
         return False
     return any(each.role == "claim" and each.row == row for each in facts.claims.current(table, row[:2]))
 
 
 def standing(facts: Facts) -> list[int]:
-    """The numbers of those rows."""
+    """Returns the numbers of the rows for which `stands` holds."""
     return [each.number for each in addresses(facts) if each.role == "claim"]
 
 
 def addresses(facts: Facts, source: int = 0) -> list[Claim[IpRow]]:
-    """The current ones of this source, or of all."""
+    """Returns the current rows of such addresses, of this source or of all."""
     claims, tellers, known = facts.claims, facts.claims.notes.tell_orders, facts.state.fleet.sources
     found: list[Claim[IpRow]] = []
     for id in sorted(tellers & ({source} if source else known.keys())):
@@ -39,6 +42,7 @@ def addresses(facts: Facts, source: int = 0) -> list[Claim[IpRow]]:
 
 
 def yield_to_the_backup(facts: Facts, source: int = 0) -> None:
+    """Makes a hold of each such claim whose port or VM the backup has."""
     for address in addresses(facts, source):
         if address.role == "claim" and _is_listed(facts, address.row.port):
             facts.claims.recast_claim(address, WITNESS)

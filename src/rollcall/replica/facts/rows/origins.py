@@ -56,7 +56,7 @@ class Origins:
         return np.frombuffer(self._by_source.get(source, b""), np.uint32)
 
     def last_by(self, index: int) -> int:
-        """The number of the last report up to this index, which must not be older than the last renaming."""
+        """Returns the number of the last report up to this index, which must not be older than the last renaming."""
         place = bisect_left(range(len(self)), True, key=lambda at: self._at(at).log_index > index)
         return self._numbers[place - 1] if place else 0
 
@@ -75,7 +75,10 @@ class Origins:
         return self._numbers[-1]
 
     def keep(self, used: NDArray[np.uint32], references: Sequence[Column]) -> None:
-        """Drop all others. The rest, and the columns that name them, are renumbered before numbers could run out."""
+        """Drops all reports but the `used` ones.
+
+        The rest, and the columns that name them, are renumbered before numbers could run out.
+        """
         kept = np.isin(np.frombuffer(self._numbers, np.uint32), used)
         numbers = np.frombuffer(self._numbers, np.uint32)[kept]
         if self.last > RENUMBER_AT:

@@ -21,7 +21,10 @@ _WHOLE_ADDRESS = list(range(blocks.width("ips")))
 
 
 def is_bulk(report: Report) -> bool:
-    """As when a registrar loses its table. A departure is of one guest, and has few rows."""
+    """Returns whether the report removes very many rows and has no departure, as when a registrar loses its table.
+
+    A departure is of one guest, and has few rows.
+    """
     return not report.departures and sum(map(blocks.stated_size, report.removed)) > BULK_BYTES
 
 
@@ -52,7 +55,7 @@ def end_rows(
 def end_addresses(
     claims: Claims, source: Source, report: Report, ending: Callable[[str], Ending]
 ) -> tuple[bool, list[str]]:
-    """As `end_rows`, for the addresses of a bulk report. It also returns their subnets."""
+    """Ends the addresses that a bulk report removes. Returns whether any has left the host, and their subnets."""
     removed, added, own = _opened(report.removed), _opened(report.added), claims.numbers_of("ips", source)
     places = Index.of(removed.hashes("ips", _WHOLE_ADDRESS)).newest(claims.columns.hashes("ips", _WHOLE_ADDRESS, own))
     own, places = own[places >= 0], places[places >= 0]

@@ -57,7 +57,10 @@ def rows_renamed(facts: Facts, report: Report) -> Report:
 
 
 def to_save(facts: Facts, source: Source, report: Report) -> Report:
-    """With its holds renamed as well. The rows that it builds on must have been."""
+    """Returns the report with its rows and holds under the backup's ids.
+
+    It first renames the rows that the report builds on.
+    """
     if source.id in facts.state.backup.unrenamed:
         rename_some(facts, [str(source.id)])
     if not report.made_up:
@@ -86,7 +89,10 @@ def _with_ids(told: Holding, ids: dict[str, str]) -> Holding:
 
 
 def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
-    """Call when the backup or the operator's matches have changed. Returns the items of a chore for `rename_some`."""
+    """Makes new joins, and marks these sources' rows as due to be renamed.
+
+    Call it when the backup or the operator's matches have changed. Returns the items of a chore for `rename_some`.
+    """
     backup = facts.state.backup
     facts.joins = facts.new_joins()
     due = sorted(set(sources) - backup.unrenamed) if backup.meets_made_up_ids else []
@@ -95,7 +101,10 @@ def rejoin(facts: Facts, sources: Iterable[int]) -> list[str]:
 
 
 def rejoin_vms(facts: Facts, vms: list[str]) -> None:
-    """Call when what reservations say of these VMs has changed. Their rows mostly come later, so few need renaming."""
+    """Renames these VMs' rows where needed.
+
+    Call it when what reservations say of them has changed. Their rows mostly come later, so few need renaming.
+    """
     claims, joins = facts.claims, facts.joins
     joins.port.cache_clear()
     facts.renamed_reports.clear()
@@ -107,13 +116,16 @@ def rejoin_vms(facts: Facts, vms: list[str]) -> None:
 
 
 def rejoin_subnets(facts: Facts) -> None:
-    """Call when the added subnets have changed."""
+    """Makes new joins, and renames the addresses that they move. Call it when the added subnets have changed."""
     before, facts.joins = facts.joins, facts.new_joins()
     _rename_addresses(facts, before.shared_ids() | facts.joins.shared_ids())
 
 
 def rejoin_described(facts: Facts) -> None:
-    """Call after each entry, since it may have changed what agents say of a subnet."""
+    """Renames the addresses that a new description of a subnet moves.
+
+    Call it after each entry, since it may have changed what agents say of a subnet.
+    """
     names, facts.topology.unjoined = facts.topology.unjoined, set()
     if changed := facts.described.follow(facts.state.map, sorted(names)):
         known = facts.renamed_reports.items()
@@ -130,7 +142,10 @@ def _rename_addresses(facts: Facts, subnets: set[str]) -> None:
 
 
 def rejoin_old_snapshot(facts: Facts) -> None:
-    """0.5.0 kept addresses under their network's first subnet."""
+    """Moves an old snapshot's addresses to their own subnets.
+
+    0.5.0 kept addresses under their network's first subnet.
+    """
     with _as_no_news(facts):
         _rename_addresses(facts, facts.joins.shared_ids() | facts.described.shared_ids())
 
@@ -152,7 +167,10 @@ def _rename_stale(facts: Facts, found: list[tuple[str, Claim]]) -> None:
 
 
 def rename_some(facts: Facts, items: list[str]) -> None:
-    """These sources' rows. Other rows of the same things go with them, since their order counts."""
+    """Puts these sources' rows under the ids that the present joins give.
+
+    Other rows of the same things go with them, since their order counts.
+    """
     state, claims = facts.state, facts.claims
     if not (due := sorted(state.backup.unrenamed.intersection(map(int, items)))):
         return
@@ -181,7 +199,7 @@ def rename_some(facts: Facts, items: list[str]) -> None:
 
 
 def marked(claims: Claims, table: str, rows: Numbers) -> Numbers:
-    """Those that say that an id of theirs is made up, and are not forgotten."""
+    """Returns those of these rows that say that an id of theirs is made up, and are not forgotten."""
     rows = rows[view(claims.status[table])[rows] != FORGOTTEN]
     texts, places = claims.columns.values(table, len(COLUMNS[table]), rows)
     return np.asarray(rows[np.array([MADE_UP in text for text in texts], np.bool_)[places]])
@@ -223,7 +241,7 @@ def _rekey(values: dict[K, Any], keys: dict[K, K]) -> None:
 
 
 def as_agent_has_them(facts: Facts, source: Source) -> list[bytes]:
-    """The blocks of its current rows."""
+    """Returns the blocks of the source's current rows, under the ids that its agent gave them."""
     claims = facts.claims
     if facts.state.backup.meets_made_up_ids:
         return blocks.encode(all_as_reported(claims.rows_of(source)))

@@ -68,7 +68,10 @@ class Reported:
 
     @claims_by_table
     def find(self, table: str, key: Key) -> list[Claim]:
-        """Current and ended rows that begin with `key`, oldest first. For a volume, those under any of its ids."""
+        """Returns the current and ended rows that begin with `key`, oldest first.
+
+        For a volume, those under any of its ids.
+        """
         if key[0] in self.names.groups and table in BY_VOLUME:
             found = (claim for name in self.names.all(key[0]) for claim in self._find(table, (name, *key[1:])))
             return sorted(found, key=lambda claim: claim.number)
@@ -82,7 +85,7 @@ class Reported:
         ]
 
     def exactly(self, table: str, key: Key) -> list[Claim]:
-        """Like `find`, but only under this one id of a volume."""
+        """Returns what `find` does, but only under this one id of a volume."""
         return self._find(table, key)
 
     @claims_by_table
@@ -91,24 +94,27 @@ class Reported:
 
     @claims_by_table
     def children_of(self, table: str, parent: str) -> list[Claim]:
-        """A VM's ports or attachments, or a port's claims on addresses; ended ones too."""
+        """Returns a VM's ports or attachments, or a port's claims on addresses; ended ones too."""
         return [claim for claim in self._find(table, (parent,), by_parent=True) if claim.role == "claim"]
 
     def held_for(self, port: str) -> list[Claim[IpRow]]:
-        """The addresses that it may have, by a witness's word; ended ones too."""
+        """Returns the addresses that the port may have, by a witness's word, ended ones too."""
         return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "witness"]
 
     def claimed_or_held_for(self, port: str) -> list[Claim[IpRow]]:
         return [claim for claim in self._find("ips", (port,), by_parent=True) if claim.role != "binding"]
 
     def bindings_to(self, port: str, since: float = inf, *, changed: bool = False) -> list[Claim[IpRow]]:
-        """The current ones, and those that were removed after this log position, or on request `changed` after it."""
+        """Returns the port's current bindings, and those that were removed after the log position `since`.
+
+        With `changed`, it also returns those that were only changed after it.
+        """
         rows = (claim for claim in self._find("ips", (port,), by_parent=True) if claim.role == "binding")
         recent = (c for c in rows if not c.ending or c.ending.log_index > since)
         return [c for c in recent if changed or not c.ending or c.ending.why != "changed"]
 
     def unused_exports(self) -> list[Claim[ExportRow]]:
-        """Current ones whose client reports no attachment of the volume. This scans both tables."""
+        """Returns the current exports whose client reports no attachment of the volume. This scans both tables."""
         attached, exports = (
             np.flatnonzero(view(self.status[table]) == CURRENT) for table in ("attachments", "exports")
         )
@@ -117,7 +123,7 @@ class Reported:
 
     @claims_by_table
     def at(self, table: str, numbers: Iterable[int]) -> list[Claim]:
-        """Forgotten rows are left out."""
+        """Returns the rows with these numbers. Forgotten rows are left out."""
         status, endings, sources = self.status[table].cells, self.notes.endings[table], self._state.fleet.sources
         source, role, cast = self.source[table].cells, self.role.cells, table == "ips"
         kept = [number for number in numbers if status[number] != FORGOTTEN]
@@ -128,18 +134,24 @@ class Reported:
 
     @claims_by_table
     def alike(self, table: str, numbers: Iterable[int]) -> list[Claim]:
-        """These rows and all others with the same first column or address, and perhaps more. Oldest first for each."""
+        """Returns these rows and all others with the same first column or address, and perhaps more.
+
+        Each key's oldest row comes first.
+        """
         index = self.columns.index[table]
         return self.at(
             table, chain.from_iterable(map(index.find, dict.fromkeys(map(index.keys.cells.__getitem__, numbers))))
         )
 
     def provenance(self, table: str, claim: Claim) -> Provenance:
+        """Returns the report that brought this row."""
         return self.notes.reports[self.report[table][claim.number]]
 
     def numbers_of(self, table: str, source: Source, *, ended: bool = False) -> Numbers:
-        """The source's current rows, or its `ended` ones too. Reports' numbers ascend with rows', so it looks only at
-        the source's own."""
+        """Returns the numbers of the source's current rows, or of its `ended` ones too.
+
+        Reports' numbers ascend with rows', so it looks only at the source's own.
+        """
         reports, own = view(self.report[table]), self.notes.reports.of_source(source.id)
         firsts = reports.searchsorted(own)
         counts = reports.searchsorted(own, "right") - firsts
@@ -147,7 +159,7 @@ class Reported:
         return np.asarray(numbers[view(self.status[table])[numbers] <= (ENDED if ended else CURRENT)])
 
     def addresses_in(self, subnets: Iterable[str], first: int = 0, roles: Iterable[int] = range(4)) -> Numbers:
-        """The rows of ips in these subnets that have one of these roles, from row `first` on, in no order."""
+        """Returns the rows of ips in these subnets that have one of these roles, from row `first` on, in no order."""
         known, room = self.notes.subnet_numbers, len(self.role) - first
         if not room or not (numbers := [known[name] for name in subnets if name in known]):
             return np.zeros(0, np.int64)
@@ -164,9 +176,9 @@ class Reported:
         return sum(map(len, self.status.values()))
 
     def length(self, table: str) -> int:
-        """The number that the next row will get."""
+        """Returns the number that the next row will get."""
         return len(self.status[table])
 
     def count(self, table: str) -> int:
-        """Of current rows."""
+        """Returns how many current rows the table has."""
         return len(self.status[table]) - self._not_current[table]

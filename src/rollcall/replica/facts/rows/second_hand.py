@@ -27,14 +27,14 @@ _EUI_64 = b"\xff\xfe"
 
 
 def is_outdated(claim: Claim[IpRow]) -> bool:
-    """Whether its host claims the address, though by DHCP's word the row counts only as a hold."""
+    """Returns whether its host claims the address, though by DHCP's word the row counts only as a hold."""
     return claim.role == "witness" and not (
         "witness" in unpack_attributes(claim.row.attributes) or is_ordered(claim.row)
     )
 
 
 def lessees(facts: Facts, entry: Claim[IpRow]) -> list[Claim[PortRow]]:
-    """The ports for which this row counts, if it is an entry of DHCP's: its host has no better word on them."""
+    """Returns the ports for which this row counts, if it is an entry of DHCP's: its host has no better word on them."""
     if entry.ending or entry.row.port or not (servers(facts) and (mac := leased_to(entry.row.attributes))):
         return []
     claims = facts.claims
@@ -44,7 +44,7 @@ def lessees(facts: Facts, entry: Claim[IpRow]) -> list[Claim[PortRow]]:
 
 
 def may_have_lessees(facts: Facts, rows: Numbers) -> Numbers:
-    """The places of all of these rows for which `lessees` finds a port, and perhaps of more."""
+    """Returns the places of all of these rows for which `lessees` finds a port, and perhaps of more."""
     if not servers(facts):
         return rows[:0]
     named = np.flatnonzero((macs := facts.macs.of("ips", rows)) != np.uint64(BLANK))
@@ -53,7 +53,7 @@ def may_have_lessees(facts: Facts, rows: Numbers) -> Numbers:
 
 @contextlib.contextmanager
 def following(facts: Facts, source: Source) -> Iterator[None]:
-    """Around every change of this source's rows."""
+    """Updates the roles of second-hand addresses after the block. Put it around every change of this source's rows."""
     claims, was_needed = facts.claims, bool(servers(facts))
     before = _served(facts, source)
     yield
@@ -70,7 +70,7 @@ def following(facts: Facts, source: Source) -> Iterator[None]:
 
 
 def servers(facts: Facts) -> Mapping[str, int]:
-    """The hosts with a DHCP server that knows ports only by their MACs."""
+    """Returns the hosts with a DHCP server that knows ports only by their MACs."""
     return facts.topology.omitting["service-ports"]
 
 

@@ -12,7 +12,7 @@ BY_VOLUME = ("volumes", "attachments", "exports")
 
 
 def backend_ids(backup: Columns) -> list[tuple[str, str]]:
-    """Each volume of the backup that has one, and that id."""
+    """Returns each volume of the backup that has a `backend_id`, with that id."""
     texts, places = backup.values("volumes", len(COLUMNS["volumes"]))
     rows = np.flatnonzero(np.array(["backend_id" in text for text in texts], np.bool_)[places])
     pairs = ((row[0], unpack_attributes(row[-1]).get("backend_id", "")) for row in backup.rows("volumes", rows))
@@ -38,5 +38,5 @@ class VolumeNames:
         return self.groups.get(volume, (volume,))
 
     def own(self, table: str, key: Key) -> Key:
-        """The one key under which a row with this key is judged."""
+        """Returns the one key under which a row with this key is judged."""
         return (self.groups[key[0]][0], *key[1:]) if key[0] in self.groups and table in BY_VOLUME else key

@@ -21,19 +21,19 @@ _COLON_WITHIN = 5  # Characters of an IPv6 address. An IPv4 address is longer th
 
 
 def named_subnets(claims: Reported, known: int) -> list[str]:
-    """The subnets that rows of ips have named, after the first `known`."""
+    """Returns the subnets that rows of ips have named, after the first `known`."""
     numbers = claims.notes.subnet_numbers
     return list(islice(reversed(numbers), len(numbers) - known))
 
 
 def rows_in(claims: Reported, subnets: Iterable[str], first: int = 0) -> Numbers:
-    """The current rows of ips in these subnets, from row `first` on."""
+    """Returns the current rows of ips in these subnets, from row `first` on."""
     rows = claims.addresses_in(subnets, first)
     return np.asarray(rows[view(claims.status["ips"])[rows] == CURRENT])
 
 
 def addresses_of(claims: Reported, changed: Iterable[Key], ended: Iterable[Key]) -> Numbers:
-    """All rows of ips of the ports that have changed, and the current ones of those that have ended."""
+    """Returns all rows of ips of the ports that have changed, and the current ones of those that have ended."""
     hashes = (hash_keys(list(ports)) for ports in (changed, ended))
     every, left = map(claims.children["ips"].find_all, hashes)
     return np.append(every, left[view(claims.status["ips"])[left] == CURRENT])
@@ -46,7 +46,7 @@ def subnets_of(claims: Reported, rows: Numbers) -> Iterator[str]:
 
 
 def among(claims: Reported, rows: Numbers, subnets: Iterable[str]) -> Numbers:
-    """Those of these rows of ips that are in these subnets."""
+    """Returns those of these rows of ips that are in these subnets."""
     numbers = claims.notes.subnet_numbers
     chosen = [numbers[name] for name in subnets if name in numbers]
     return np.asarray(rows[np.isin(view(claims.subnet)[rows], chosen)])
@@ -59,7 +59,7 @@ def _prefixes(subnets: tuple[str, ...]) -> Hashes:
 
 
 def subnets_with(sides: Iterable[Columns], subnets: tuple[str, ...], ip: str) -> list[str]:
-    """Those of `subnets` that may have a row for this address."""
+    """Returns those of `subnets` that may have a row for this address."""
     keys, found = _prefixes(subnets) + np.uint64(hash_text(ip)), np.zeros(len(subnets), np.bool_)
     for columns in sides:
         found |= columns.index["ips"].newest(keys) >= 0
@@ -74,7 +74,7 @@ class Holders(NamedTuple):
     networks: Hashes  # Of the ports of those.
 
     def on(self, networks: tuple[str, ...]) -> set[int]:
-        """With no network, it is any."""
+        """Returns the places of the subnets whose holder may be on one of these networks. No network means any."""
         found = [self.placed[self.networks == np.uint64(hash_text(network))] for network in ("", *networks)]
         return set(np.concatenate([self.portless, *(found if networks else [self.placed])]).tolist())
 
@@ -98,7 +98,7 @@ def holders(claims: Reported, subnets: tuple[str, ...], ip: str) -> Holders:
 
 
 def meetings(claims: Reported, rows: Numbers, partners: Mapping[str, Collection[str]]) -> Iterator[Key]:
-    """The keys of those rows whose address has a row in a partner of their subnet as well."""
+    """Yields the keys of those rows whose address has a row in a partner of their subnet as well."""
     columns = claims.columns
     names, places = columns.values("ips", 0, rows)
     ends = np.bincount(places, minlength=len(names)).cumsum()
@@ -110,8 +110,11 @@ def meetings(claims: Reported, rows: Numbers, partners: Mapping[str, Collection[
 
 
 def places(claims: Reported, rows: Numbers, ended: bool = False) -> tuple[dict[tuple[str, Place], Key], set[int]]:
-    """Where the ports of the claims among these rows are, by subnet, with one address as an example of each.
-    And the hashes of the ports that nobody reports. With `ended`, addresses and ports that have ended count too."""
+    """Returns where the ports of the claims among these rows are, by subnet, with one address as an example of each.
+
+    It also returns the hashes of the ports that nobody reports. With `ended`, addresses and ports that have ended count
+    too.
+    """
     columns, parent = claims.columns, view(claims.parent["ips"])
     oldest = ENDED if ended else CURRENT
     counted = view(claims.status["ips"])[rows] <= oldest
@@ -125,7 +128,7 @@ def places(claims: Reported, rows: Numbers, ended: bool = False) -> tuple[dict[t
 
 
 def held_on(claims: Reported, subnet: str, place: Place) -> Key | None:
-    """An address that a current witness in this subnet gives to a current port in that place, if there is one."""
+    """Returns an address that a current witness in this subnet gives to a current port in that place, or None."""
     parent, status, rows = view(claims.parent["ips"]), view(claims.status["ports"]), rows_in(claims, [subnet])
     if not len(rows := rows[(view(claims.role)[rows] == WITNESS) & (parent[rows] != np.uint64(BLANK))]):
         return None
@@ -136,12 +139,12 @@ def held_on(claims: Reported, subnet: str, place: Place) -> Key | None:
 
 
 def has_witnesses(claims: Reported, first: int) -> bool:
-    """Among the rows of ips from this one on."""
+    """Returns whether a row of ips from this one on has the role of a witness."""
     return bool((view(claims.role)[first:] == WITNESS).any())
 
 
 def held_places(claims: Reported, addresses: int, ports: int) -> Iterable[tuple[str, Place]]:
-    """Where the ports of witnesses are, by subnet. All that the rows after so many addresses and ports show."""
+    """Returns each subnet and place of a witness's port that the rows after so many addresses and ports show."""
     columns, role, parent = claims.columns, view(claims.role), view(claims.parent["ips"])
     new = claims.length("ports") - ports
     first = 0 if new * _SCANNED_PER_PORT > addresses else addresses
@@ -176,7 +179,7 @@ def _ports_of(columns: Columns, wanted: Hashes, status: NDArray[np.uint8] | None
 
 
 def listed_places(backup: Columns, rows: Numbers) -> tuple[list[str], dict[str, set[tuple[str, int]]]]:
-    """The subnets that these addresses name. And by network, those with a port on it, and their IP versions."""
+    """Returns the subnets that these addresses name. And by network, those with a port on it, and their IP versions."""
     found: dict[str, set[tuple[str, int]]] = {}
     if not len(rows):
         return [], found

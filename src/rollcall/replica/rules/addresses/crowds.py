@@ -78,7 +78,7 @@ class Crowds:
         self._stirred.update(names)
 
     def stir_rows(self, rows: Numbers) -> None:
-        """Does the same for the subnets of these addresses."""
+        """Stirs the subnets of these addresses."""
         self._stir_for_versions(rows)
         self.stir(self._loose.intersection(crossings.subnets_of(self._claims, rows)))
 

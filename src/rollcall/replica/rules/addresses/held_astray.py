@@ -26,7 +26,13 @@ class HeldAstray:
         self._described_at = -1
 
     def find(self, networks: Iterable[str], ip: str) -> list[Claim[IpRow]]:
-        """Ended ones too. It is exact, although what is kept only grows: replicas ask at different times."""
+        """Returns the witnesses' rows that give this address to a port on these networks, under another network's
+        subnet.
+
+        Ended ones count too.
+
+        It is exact, although what is kept only grows: replicas ask at different times.
+        """
         claims, found = self._claims, list[Claim]()
         self._refresh()
         for network in filter(None, networks):
@@ -37,12 +43,12 @@ class HeldAstray:
         return found
 
     def candidates(self, network: str) -> set[str]:
-        """Every subnet that may pass `holds_on`."""
+        """Returns every subnet that may pass `holds_on`."""
         self._refresh()
         return self._under.get(network, set()) - {ANY_SUBNET}
 
     def holds_on(self, name: str, place: crossings.Place) -> bool:
-        """Whether a port there holds an address under this subnet now. It is exact as well."""
+        """Returns whether a port there holds an address under this subnet now. It is exact as well."""
         claims, example = self._claims, self._examples.pop((name, place), None)
         held = (each.row[2:3] for each in claims.current("ips", example) if each.role == "witness") if example else ()
         if not any(port.row.network == place[0] for key in held if key[0] for port in claims.current("ports", key)):

@@ -14,7 +14,7 @@ from rollcall.replica.rules.world import World
 
 
 def addresses(world: World, vm: str, index: int, counts: Callable[[str, Claim], bool]) -> Iterator[Address]:
-    """At that log position."""
+    """Yields the VM's addresses at that log position. `counts` says which rows stood then."""
     claims = world.claims
     for port in claims.children_of("ports", vm):
         if not counts("ports", port):
@@ -43,6 +43,8 @@ def _is_anothers(world: World, address: Address, index: int) -> bool:
 
 
 def left_with(world: World, gap: Gap) -> list[Address]:
+    """Returns the addresses that the VM had when it left, or the backup's if no host has reported it."""
+
     def left(_: str, claim: Claim) -> bool:
         return bool(claim.ending and claim.ending.log_index == gap.since)
 

@@ -5,7 +5,7 @@ from rollcall.replica.rules.world import World
 
 
 def may_be_unseen(world: World, registrar: str) -> bool:
-    """Whether the registrar leaves those out, and a host that may have one has never answered or is unsure of it."""
+    """Returns whether the registrar leaves such ports out, and a host that may have one is unheard or unsure of it."""
     if not _runs_dnsmasq(world, registrar):
         return False
     unsure = (name for name, tables in world.topology.unsure.items() if "ips" in tables)

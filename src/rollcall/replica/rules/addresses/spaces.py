@@ -84,9 +84,10 @@ class Spaces:
         self._named = 0  # How many subnets have been looked at.
 
     def refresh(self, piled: dict[str, Numbers]) -> None:
-        """Before `Troubles` judges: touch each address that may have gained or lost a rival.
+        """Touches each address that may have gained or lost a rival.
 
-        The `piled` rows count as touched."""
+        Call it before `Troubles` judges. The `piled` rows count as touched.
+        """
         claims, state = self._claims, self._state
         names, changed = claims.redescribed, set[str]()
         if self._numbering != claims.numbering:
@@ -245,18 +246,18 @@ class Spaces:
         } - {""}
 
     def named(self) -> set[str]:
-        """Every subnet that a row of ips has, in a report or in the backup."""
+        """Returns every subnet that a row of ips has, in a report or in the backup."""
         return {*self._claims.notes.subnet_numbers, *self._listed_names}
 
     def has_unplaced(self) -> bool:
         return ANY_SUBNET in self._claims.notes.subnet_numbers or ANY_SUBNET in self._listed_names
 
     def paired(self) -> Iterable[str]:
-        """The subnets that have a partner."""
+        """Returns the subnets that have a partner."""
         return self._partners.keys()
 
     def may_have_rivals(self, keys: set[Key]) -> set[Key]:
-        """Those that may have some now, or had some."""
+        """Returns those of these addresses that may have rivals now, or had some."""
         return (
             (keys & self._met).union(key for key in keys if key[0] in self._partners)
             if self._partners or self._met
@@ -264,11 +265,11 @@ class Spaces:
         )
 
     def rivals(self, key: Key) -> list[Claim[IpRow]]:
-        """The current claims and bindings of this same address, on its network, under other subnets' ids."""
+        """Returns the current claims and bindings of this same address, on its network, under other subnets' ids."""
         return [claim for claim in self._in_partners(key) if claim.role != "witness"]
 
     def elsewhere(self, key: Key) -> list[Claim[IpRow]]:
-        """Every current row that may be of this same address under another id: witnesses and `ANY_SUBNET` too."""
+        """Returns every current row that may be of this address under another id, with witnesses and `ANY_SUBNET`."""
         return self._in_partners(key) + self._claims.current("ips", (ANY_SUBNET, key[1]))
 
     def _in_partners(self, key: Key) -> list[Claim[IpRow]]:
@@ -286,7 +287,7 @@ class Spaces:
         ]
 
     def clash(self, key: Key, claims: list[Claim[IpRow]]) -> Key | None:
-        """The root of the conflict, if a rival gives the address of these current claims to another port."""
+        """Returns the root of the conflict, if a rival gives the address of these current claims to another port."""
         rivals = self.rivals(key)
         (self._met.add if rivals else self._met.discard)(key)
         if not (rivals and claims):
@@ -300,7 +301,10 @@ class Spaces:
         return min(claim.row[:2] for claim in holders)
 
     def networks(self, subnet: Subnet) -> tuple[str, ...]:
-        """The one that its row states, or else those that its ports and its other rows show. With none, it is any."""
+        """Returns the network that the subnet's row states, or else those that its ports and its other rows show.
+
+        With none, it is any.
+        """
         if subnet.row.network:
             return (subnet.row.network,)
         return self._shown_networks(subnet.name, ranges.version(subnet.row.cidr))
@@ -313,7 +317,7 @@ class Spaces:
         return tuple(sorted(found - {""}))
 
     def neighbours(self, subnet: Subnet) -> list[Neighbour]:
-        """The subnets that overlap this one on its network. One that nobody describes may have any range."""
+        """Returns the subnets that overlap this one on its network. One that nobody describes may have any range."""
         return self._with_witnesses(subnet, self._by_claims(subnet))
 
     def _with_witnesses(self, subnet: Subnet, found: list[Neighbour]) -> list[Neighbour]:
@@ -350,8 +354,10 @@ class Spaces:
         return [found[name] for name in sorted(found)]
 
     def possible_neighbours(self, subnet: Subnet, sample: Sample | None = None, ip: str = "") -> list[Neighbour]:
-        """Also those that may be neighbours, since one of the two states no network. Thousands may have one range,
-        so whoever asks for each subnet takes a `sample`."""
+        """Returns the neighbours, and the subnets that may be because one of the two states no network.
+
+        Thousands may have one range, so whoever asks for each subnet takes a `sample`.
+        """
         found = [each for each in self.neighbours(subnet) if not ip or ranges.holds(each.spans, ip)]
         others: dict[str, Extent] = {}
         for group, extent, names in self._crowds_of(subnet, ip):
@@ -411,7 +417,7 @@ class Spaces:
         return bool(placed[entry])
 
     def mates(self, subnet: Subnet) -> tuple[str, ...]:
-        """Every subnet that is stated to be on this one's network, or is loose, whatever its range. Itself too."""
+        """Returns this subnet, and every other that is stated to be on its network or is loose, whatever its range."""
         networks = self.networks(subnet)
         if networks not in self._mates:
             stated = [name for network in networks for name in self._on.get(network, ())] if networks else self._rows
@@ -419,7 +425,7 @@ class Spaces:
         return self._mates[networks]
 
     def namers(self, subnet: Subnet, ip: str) -> list[str]:
-        """The other subnets under whose ids a report or the backup may name this address on this network."""
+        """Returns the other subnets under whose ids a report or the backup may name this address on this network."""
         names = self.mates(subnet)
         for network in self.networks(subnet):
             placed = (*self._placed.get(network, ()), *self._listed.get(network, ()))
@@ -433,7 +439,8 @@ class Spaces:
         return [name for name in found if name != subnet.name]
 
     def likely_holders(self, subnet: Subnet, ip: str) -> list[str]:
-        """Its `namers`, less loose ones in which no reported claim or witness of the address can pass `may_share`."""
+        """Returns the address's `namers`, less loose ones in which no reported claim or witness of the address can pass
+        `may_share`."""
         if len(self._loose) <= _FEW_NAMERS:
             return self.namers(subnet, ip)
         if _ALL_LOOSE not in self._mates:
@@ -452,7 +459,7 @@ class Spaces:
 
     @contextmanager
     def unchanging(self) -> Iterator[None]:
-        """For a listing, during which no row changes: each address's holders are looked up once."""
+        """Has each address's holders looked up only once. It is for a listing, during which no row changes."""
         self._holders = {}
         try:
             yield
@@ -460,7 +467,7 @@ class Spaces:
             self._holders = None
 
     def may_share(self, subnet: Subnet, name: str, reported: list[Claim[IpRow]], listed: list[IpRow]) -> bool:
-        """For one address's rows under the id of one of the subnet's `namers`."""
+        """Returns whether an address's rows under `name`, one of its `namers`, may be on this subnet's network."""
         networks = self.networks(subnet)
         return not networks or any(self._may_be_on(network, name, reported, listed) for network in networks)
 
@@ -484,14 +491,16 @@ class Spaces:
         return any(not ports or any(port.network in ("", network) for port in ports) for ports in found)
 
     def descriptions(self, name: str) -> list[list[SubnetRow]]:
-        """Every row of the subnet, by kind of source, the most trusted first."""
+        """Returns every row of the subnet, by kind of source, the most trusted first."""
         known = self._state.map
         others = (known.former_subnets, known.added_subnets, known.backup_subnets)
         return [sorted(known.reported_subnets.get(name, ())), *([table[name]] for table in others if name in table)]
 
     def allocatable(self, subnet: Subnet) -> list[range]:
-        """Its range, within its allocation pools if any source states some. Most agents cannot see those.
-        What a registrar or the backup keeps back on its network is left out."""
+        """Returns the subnet's range, within its allocation pools if any source states some.
+
+        Most agents cannot see those. What a registrar or the backup keeps back on its network is left out.
+        """
         spans = [ranges.usable(subnet.row.cidr)]
         if ranges.version(subnet.row.cidr) == 6:
             spans = ranges.without(spans, [ranges.MAPPED])
@@ -509,7 +518,7 @@ class Spaces:
         return spans
 
     def gateways(self, name: str) -> frozenset[str]:
-        """All that any source has named as a gateway on this subnet's network."""
+        """Returns every address that any source has named as a gateway on this subnet's network."""
         stated = self._rows.get(name)
         key = (stated.network, "") if stated else ("", name)
         if (found := self._gateways.get(key)) is None:
@@ -524,9 +533,10 @@ class Spaces:
         return key[1] in self.gateways(key[0])
 
     def may_be_gateway(self, subnet: Subnet, ip: str) -> bool:
-        """Also of a subnet that shares its network, or may, although one of the two does not state that.
+        """Returns whether the address may be a gateway on this subnet's network.
 
-        So may any host's own address, since its device may lead to this network.
+        That includes the gateway of a subnet that shares the network, or may, although one of the two does not state
+        that. It also includes any host's own address, since its device may lead to this network.
         """
         if self.is_gateway((subnet.name, ip)) or self._topology.hosts_named(ip):
             return True
@@ -539,7 +549,7 @@ class Spaces:
         return False
 
     def gateway_keys(self) -> list[Key]:
-        """Each gateway, under every subnet that has a row for it."""
+        """Returns each gateway, under every subnet that has a row for it."""
         keys: list[Key] = []
         for names in [*filter(None, self._on.values()), *({name} for name in self._loose)]:
             group, sides = tuple(names), (self._claims.columns, self._backup.columns)

@@ -15,12 +15,12 @@ from rollcall.replica.rules.world import World
 
 
 def against_leftover(world: World, binding: IpRow) -> str:
-    """Why the binding must stay, if it must."""
+    """Returns why this leftover binding must stay, or an empty text."""
     return _objection(world, binding, mentions(world, binding))
 
 
 def must_stay(world: World, binding: IpRow) -> bool:
-    """Whether there is anything `against_leftover`. One holder of thousands is enough."""
+    """Returns whether there is anything `against_leftover`. One holder of thousands is enough."""
     rows = []
     for claim in _mentioned(world, binding):
         if claim.role != "binding":
@@ -33,7 +33,10 @@ def must_stay(world: World, binding: IpRow) -> bool:
 def against_duplicate(
     world: World, binding: IpRow, kept: Iterable[IpRow], unassigned: Iterable[Claim[IpRow]] = ()
 ) -> str:
-    """The same in a conflict. The side that is `kept` has the address, and earlier steps take it from the others."""
+    """Returns why a binding in a conflict must stay, or an empty text.
+
+    The side that is `kept` has the address, and earlier steps take it from the others.
+    """
     staying = {row.port for row in kept} - {binding.port}
     going = {(claim.source.id, claim.row[:3]) for claim in unassigned}
 
@@ -45,7 +48,10 @@ def against_duplicate(
 
 
 def mentions(world: World, binding: IpRow) -> list[Claim[IpRow]]:
-    """The claims and witnesses that may be of its address, ended ones too. Its own port's count on any network."""
+    """Returns the claims and witnesses that may be of the binding's address, ended ones too.
+
+    Its own port's count on any network.
+    """
     return _in_order(claim for claim in _mentioned(world, binding) if claim.role != "binding")
 
 
@@ -84,7 +90,7 @@ def _objection(world: World, binding: IpRow, rows: list[Claim[IpRow]]) -> str:
 
 
 def subnet_of(world: World, binding: IpRow) -> Subnet:
-    """One that nobody describes may be on any network."""
+    """Returns the binding's subnet. One that nobody describes may be on any network."""
     name, anything = binding.subnet, "::/0" if ":" in binding.ip else "0.0.0.0/0"
     return world.topology.subnet(name) or Subnet(SubnetRow(name, "", anything, "", "", ""), "", (), "", False)
 

@@ -11,7 +11,7 @@ from rollcall.replica.rules.world import World
 
 
 def host_of_one(world: World, subnet: Subnet) -> str:
-    """A host that has such a port where the subnet's addresses work, unless the operator has sealed it."""
+    """Returns a host with an unfiltered port where the subnet's addresses work, unless the subnet is sealed."""
     by_network = world.topology.unfiltered
     if not (by_network.by_owner and subnet.name) or subnet.name in world.state.operator.sealed:
         return ""

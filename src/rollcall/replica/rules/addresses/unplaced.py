@@ -14,6 +14,7 @@ from rollcall.replica.rules.world import World
 
 
 def is_unplaced(world: World, key: Key, backup: list[IpRow]) -> bool:
+    """Returns whether the backup's port for this address still has it, on a network that its host cannot name."""
     if not backup or ANY_SUBNET not in world.claims.notes.subnet_numbers:
         return False
     ports = {claim.row.port for claim in world.claims.current("ips", (ANY_SUBNET, key[1]))}
@@ -21,7 +22,7 @@ def is_unplaced(world: World, key: Key, backup: list[IpRow]) -> bool:
 
 
 def addresses(world: World) -> Hashes:
-    """All that have a row under `ANY_SUBNET`, in a report or in the backup."""
+    """Returns the hashes of all addresses that have a row under `ANY_SUBNET`, in a report or in the backup."""
     claims, listed = world.claims, world.backup.columns
     if not world.spaces.has_unplaced():
         return np.zeros(0, np.uint64)
@@ -30,7 +31,10 @@ def addresses(world: World) -> Hashes:
 
 
 def shadowed_keys(world: World) -> set[Key]:
-    """The same addresses in other subnets, while a host reports them under `ANY_SUBNET`. No release frees those."""
+    """Returns the keys, in any subnet, of the addresses that a host reports under `ANY_SUBNET`.
+
+    No release frees those.
+    """
     claims = world.claims
     rows = claims.addresses_in([ANY_SUBNET])
     if not len(held := claims.columns.hashes("ips", 1, rows[view(claims.status["ips"])[rows] == CURRENT])):

@@ -29,7 +29,10 @@ def hides_addresses(port: Row) -> bool:
 
 
 def kept_until(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> int:
-    """When such a port that had this address last left a host: STILL if it is there, and 0 if there is none."""
+    """Returns when a port that hides its addresses, and had this one, last left a host.
+
+    That is `STILL` if it is there, and 0 if there is none.
+    """
     owners = {row.port for row in backup} | {claim.row.port for claim in rows if claim.ending}
     ports = (claim for port in owners if port for claim in facts.claims.find("ports", (port,)))
     return max((_until(facts, claim) for claim in ports if hides_addresses(claim.row)), default=0)
@@ -40,14 +43,17 @@ def _until(facts: Facts, port: Claim[PortRow]) -> int:
 
 
 def under_other_ids(facts: Facts, port: Claim[PortRow]) -> list[Claim[PortRow]]:
-    """The card of a port that has left, by its VM and MAC. libvirt may make up another id for it at each start."""
+    """Returns the other rows of the card of a port that has left, found by its VM and MAC.
+
+    libvirt may make up another id for it at each start.
+    """
     name, _, vm, _, mac, *_ = port.row
     others = facts.claims.children_of("ports", vm) if port.ending and vm and mac else ()
     return [each for each in others if each.row.port != name and each.row.mac == mac and hides_addresses(each.row)]
 
 
 def ties(facts: Facts, rows: list[Claim[PortRow]]) -> list[Claim[PortRow]]:
-    """Of one port's rows, those by which its addresses belong to a card that is still there."""
+    """Returns those of one port's rows by which its addresses belong to a card that is still there."""
     last = {(claim.row.vm, claim.row.mac): claim for claim in rows if hides_addresses(claim.row)}
     found = [claim for claim in last.values() if claim.ending and _until(facts, claim) == STILL]
     return found if found and _had_addresses(facts, found[0].row.port) else []
@@ -64,6 +70,7 @@ def is_still_kept(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -
 
 
 def is_kept(facts: Facts, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
+    """Returns whether a port that hides its addresses keeps this one: it is there, or no release covers its leaving."""
     if not (until := kept_until(facts, rows, backup)):
         return False
     release = facts.state.operator.releases.get(key[0])
@@ -71,7 +78,7 @@ def is_kept(facts: Facts, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow
 
 
 def each_kept_until(facts: Facts, ports: Hashes) -> Numbers:
-    """`kept_until` for addresses that these ports had."""
+    """Returns `kept_until` for the addresses of each of these ports."""
     claims, named = facts.claims, distinct(ports)
     at, rows = under(claims.columns.index["ports"], named)
     texts, places = claims.columns.values("ports", len(COLUMNS["ports"]), rows)
@@ -87,7 +94,7 @@ def each_kept_until(facts: Facts, ports: Hashes) -> Numbers:
 
 
 def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
-    """The same as `is_still_kept`, for many addresses."""
+    """Returns `is_still_kept` for each of these addresses."""
     claims, found = facts.claims, np.zeros(len(keys), np.bool_)
     told, numbers = under(claims.columns.index["ips"], keys)
     ended = view(claims.status["ips"])[numbers] == ENDED
@@ -101,7 +108,10 @@ def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
 
 
 def hosts_that_may_use(facts: Facts, binding: IpRow, networks: Collection[str]) -> set[str]:
-    """Nothing else names the binding's port. It may be a card there whose id is made up and that shows no address."""
+    """Returns the hosts that may use a binding whose port nothing else names.
+
+    That port may be a card there whose id is made up and that shows no address.
+    """
     port = (binding.port,)
     if not facts.state.backup.meets_made_up_ids or OUR_PORT.fullmatch(binding.port):
         return set()

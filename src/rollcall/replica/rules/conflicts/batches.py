@@ -38,18 +38,18 @@ class Rows:
         self.claim = self.role < BINDING
 
     def any(self, chosen: Flags | Numbers) -> Flags:
-        """For each key, whether one of its rows is among these."""
+        """Returns, for each key, whether one of its rows is among these."""
         found = np.zeros(self.count, np.bool_)
         found[self.at[chosen]] = True
         return found
 
     def unheld(self) -> Flags:
-        """The keys that have a current claim, and no binding, not even one that has ended."""
+        """Returns which keys have a current claim, and no binding, not even one that has ended."""
         return self.any(self.claim & self.current) & ~self.any(self.role == BINDING)
 
 
 def unheld(claims: Claims, keys: Hashes) -> Flags:
-    """The addresses that their registrar may never have held."""
+    """Returns which of these addresses their registrar may never have held."""
     rows = Rows(claims, "ips", keys)
     return np.asarray(rows.unheld() | rows.crowded)
 
@@ -62,7 +62,10 @@ class Batch:
         self._parents = view(claims.parent[table])[rows.rows]
 
     def sort(self, noted: set[Key], registrars: Mapping[str, Collection[int]]) -> tuple[list[list[Key]], list[Key]]:
-        """The kinds of all but the plain keys, and the keys that must be judged alone. No `noted` key is plain."""
+        """Returns the kinds of all but the plain keys, and the keys that must be judged alone.
+
+        No `noted` key is plain.
+        """
         rows, keys = self._rows, self._keys
         wanted, alone = self._suspect(), rows.crowded
         if noted:

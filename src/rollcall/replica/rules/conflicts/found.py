@@ -96,7 +96,7 @@ class Found(Mapping[Key, Trouble]):
         return chain(self.named, chain.from_iterable(self.spell(some.keys) for some in self._slices()))
 
     def each(self) -> Iterator[tuple[Key, Trouble]]:
-        """As `items`, without a look-up for each."""
+        """Yields each key with its trouble, as `items` does but without a look-up for each."""
         yield from self.named.items()
         for some in self._slices():
             roots: list[Name] = [("", ())] * len(some.keys)
@@ -119,20 +119,20 @@ class Found(Mapping[Key, Trouble]):
         return kept if len(kept.keys) == self._count else kept.only(kept.root_tables > 0)
 
     def own_roots(self) -> list[Key]:
-        """The keys whose trouble stems from nothing else."""
+        """Returns the keys whose trouble stems from nothing else."""
         named = [key for key, trouble in self.named.items() if trouble.root == (self._table, key)]
         kept = self.in_columns()
         return named + self.spell(kept.keys[kept.root_tables == JUDGED.index(self._table) + 1])
 
     def hashes(self) -> Hashes:
-        """Of every whole key, the named ones first."""
+        """Returns the hash of every whole key, the named ones first."""
         keys = self.in_columns().keys
         if self._table == "attachments" and len(keys):
             keys = self._claims.columns.hashes(self._table, (0, 1), self.rows(keys))
         return np.append(hash_keys(list(self.named)), keys)
 
     def rows(self, keys: Hashes, table: str = "") -> Numbers:
-        """The newest of each."""
+        """Returns the number of each key's newest row that is not forgotten."""
         index, status = self._claims.columns.index[table := table or self._table], view(self._claims.status[table])
         rows, at = index.newest(keys), np.arange(len(keys))
         while len(at := at[status[rows[at]] == FORGOTTEN]):
@@ -149,7 +149,10 @@ class Found(Mapping[Key, Trouble]):
         return self._slots is not None
 
     def roots_of(self, keys: Hashes) -> tuple[NDArray[np.uint8], Hashes]:
-        """As in `Conflicts`. They are 0 for a key that is not in the columns."""
+        """Returns each key's root table and root, as `Conflicts` has them.
+
+        They are 0 for a key that is not in the columns.
+        """
         if not self._slots:
             return np.zeros(len(keys), np.uint8), np.zeros(len(keys), np.uint64)
         slots = self._slots.index.newest(keys)
@@ -169,7 +172,7 @@ class Found(Mapping[Key, Trouble]):
         return Trouble("conflict", (table, root), frozenset(each[slot] for each in self._slots.sources) - {0})
 
     def take(self, key: Key) -> Trouble | None:
-        """Out of the columns."""
+        """Takes the key's trouble out of the columns and returns it, or None if it is not there."""
         if (slot := self._slot(key)) < 0 or not self._slots:
             return None
         trouble, self._slots.root_tables[slot] = self._trouble(key, slot), 0
@@ -178,7 +181,10 @@ class Found(Mapping[Key, Trouble]):
         return trouble
 
     def put(self, new: Conflicts) -> tuple[Conflicts, Conflicts]:
-        """For distinct keys that are not named. Returns the conflicts that were replaced, and what has changed."""
+        """Stores these verdicts, whose keys must be distinct and not named.
+
+        Returns the conflicts that were replaced, and what has changed.
+        """
         store = self._slots or _Slots()
         slots, differs = store.index.newest(new.keys), new.root_tables > 0
         known = np.flatnonzero(slots >= 0)

@@ -49,6 +49,7 @@ class Judging:
 
     @property
     def backlog(self) -> int:
+        """Returns about how many keys are due."""
         parents = sum(map(len, self._troubles.changed.values()))
         due = sum(len(self._due[table]) + len(self._piles[table]) for table in _ORDER)
         return due + parents + len(self._claims.newly_registered)
@@ -59,7 +60,7 @@ class Judging:
         self._due["volumes"].update((volume,) for volume in self._troubles.shared_volumes)
 
     def collect(self) -> None:
-        """Take over the keys that have to be judged."""
+        """Takes over the keys that have to be judged."""
         claims, troubles = self._claims, self._troubles
         if claims.has_another_backup:
             claims.has_another_backup = False
@@ -119,7 +120,7 @@ class Judging:
         self._claims.calmed["ips"].update(columns.rows("ips", rows[noted], 2))
 
     def catch_up(self, table: str, key: Key) -> None:
-        """Judge this key if it is due, and first those that it belongs to."""
+        """Judges this key if it is due, and first those that it belongs to."""
         table, key = ("volumes", key[:1]) if table == "attachments" else (table, key)
         if table not in _ORDER or (table, key) in self._fresh:
             return
@@ -143,7 +144,7 @@ class Judging:
         return bool(due or (parent and self._may_inherit(parent)))
 
     def check_registrar(self, subnet: str) -> None:
-        """Enough of its addresses to tell whether any is unbound."""
+        """Checks enough of the subnet's addresses to tell whether any is unbound."""
         if subnet in self._claims.newly_registered:
             self._take_unbound({subnet}, None)
         if (pile := self._piles["ips"]) and len(news := pile.news(self._claims.notes.subnet_numbers.get(subnet, -1))):
@@ -180,7 +181,7 @@ class Judging:
             self._arrived.update(keys)
 
     def look_ahead(self, most: int) -> None:
-        """While a roll call is under way: only the work that its answers will seldom undo."""
+        """Does only the work that the answers to a roll call under way will seldom undo."""
         if self._claims.newly_registered:
             return self._take_unbound(set(self._claims.newly_registered), _UNBOUND_AT_ONCE)
         for key in list(islice(self._due["volumes"], most // _ROWS_PER_KEY)):
@@ -193,7 +194,7 @@ class Judging:
         return bool(self._claims.newly_registered or self._due["volumes"])
 
     def advance(self, most: float) -> None:
-        """The work of so many keys, and no child before every parent."""
+        """Judges about so many of the keys that are due, and no child before every parent."""
         troubles = self._troubles
         until = troubles.rows_read + _ROWS_PER_KEY * most
         self._let_go()

@@ -33,7 +33,8 @@ class _Latest:
 
 
 def overtaken(reported: Reported, table: str, rows: list[Claim]) -> list[tuple[Claim, int]]:
-    """Current claims whose host has answered no call since another host's claim ended, with the index of that."""
+    """Returns the current claims whose host has answered no call since another host's claim ended, with the index of
+    that."""
     claims = [claim for claim in rows if claim.role == "claim" and not (table == "ips" and claim.row.shared == "true")]
     ends = _Latest()
     for claim in claims:
@@ -84,7 +85,7 @@ class _Returns:
 
 
 def latest(reported: Reported, table: str, rows: list[Claim]) -> Claim | None:
-    """The claim to show. It was there after every row that a read may have shown had begun."""
+    """Returns the claim to show. It was there after every row that a read may have shown had begun."""
     claims = [claim for claim in rows if claim.role == "claim"]
     if len(claims) < 2:
         return claims[0] if claims else None
@@ -139,7 +140,8 @@ def _follows(new: _Sighting, since: _Place, rivals: list[tuple[_Sighting, bool]]
 
 
 def needed(reported: Reported, table: str, rows: list[Claim], spent: set[int]) -> set[int]:
-    """Of the rows that history would drop, those that keep an earlier one which remains from being shown."""
+    """Returns the numbers of the rows that history must keep, so that dropping the `spent` ones shows no earlier
+    row."""
     claims = [claim for claim in rows if claim.role == "claim"]
     if not spent or all(claim.number in spent for claim in claims):
         return set()

@@ -36,7 +36,7 @@ class Pile:
         self._count += len(rows)
 
     def take(self, most: int) -> Hashes:
-        """Each once."""
+        """Removes up to so many keys, and returns each of them once."""
         taken = bytearray()
         while self._groups and (room := most * _SIZE - len(taken)):
             group, hashes = self._groups.popitem()
@@ -49,12 +49,15 @@ class Pile:
         return distinct(np.frombuffer(taken, np.uint64))
 
     def news(self, subnet: int) -> Hashes:
-        """Its addresses that have come since the last call. They stay due."""
+        """Returns the subnet's addresses that have come since the last call. They stay due."""
         hashes, first = self._groups.get(subnet, b""), self._read.get(subnet, 0)
         self._read[subnet] = len(hashes)
         return np.frombuffer(hashes[first:], np.uint64)
 
     def spell(self, keys: Hashes) -> list[Key]:
-        """One whose rows history has all dropped is left out. That made it due by name."""
+        """Returns the keys that have these hashes.
+
+        One whose rows history has all dropped is left out. That made it due by name.
+        """
         rows = self._claims.columns.index[self._table].newest(keys)
         return self._claims.columns.rows(self._table, rows[rows >= 0], len(INDEXED[self._table]))

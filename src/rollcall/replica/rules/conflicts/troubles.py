@@ -40,7 +40,7 @@ _FAINT = ("", "half-moving", "overtaken")  # With these a thing may read live, s
 
 
 def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
-    """The scopes that hold this resource."""
+    """Returns the scopes that hold this resource."""
     found: list[Place] = [("rack", source) for source in trouble.sources]
     if table == "volumes":
         found += [("storage", source) for source in trouble.sources]
@@ -48,17 +48,20 @@ def places(table: str, key: Key, trouble: Trouble) -> list[Place]:
 
 
 def hides_sharing(address: Row) -> bool:
+    """Returns whether the address's source cannot see if it is shared."""
     return "unseen" in address[-1] and "shared" in blanks.unseen(address)
 
 
 def hiding_sharing(columns: Columns, addresses: Numbers) -> Flags:
-    """The same for many rows."""
+    """Returns `hides_sharing` for each of these rows."""
     texts, places = columns.values("ips", len(COLUMNS["ips"]), addresses)
     return np.array([hides_sharing((text,)) for text in texts], np.bool_)[places]
 
 
 def rows_for_holder(address: IpRow, backup: list[IpRow]) -> list[IpRow]:
-    """Those of its own port. Or else one that calls the address shared and names no port, and so speaks for any.
+    """Returns the backup's rows that speak for this holder of an address.
+
+    They are those of its own port, or else those that call the address shared and name no port.
 
     Earlier agents do not ask for that with `sharers`, so their reports in a log mean what they did.
     """
@@ -69,7 +72,10 @@ def rows_for_holder(address: IpRow, backup: list[IpRow]) -> list[IpRow]:
 
 
 def is_shared(address: IpRow, backup: list[IpRow]) -> bool:
-    """If its source cannot see that, the backup must say so."""
+    """Returns whether this holder may share the address with others.
+
+    If its source cannot see that, the backup must say so.
+    """
     listed = rows_for_holder(address, backup) if hides_sharing(address) else []
     return all(row.shared == "true" for row in listed or [address])
 
@@ -79,7 +85,10 @@ def is_leftover(attributes: str) -> bool:
 
 
 def power_of(copy: Claim[VmRow]) -> str:
-    """A definition that a finished migration left behind is a stopped copy like any other."""
+    """Returns the power state of this copy of a VM.
+
+    A definition that a finished migration left behind is a stopped copy like any other.
+    """
     return "stopped" if is_leftover(copy.row.attributes) else copy.row.power
 
 
@@ -123,11 +132,11 @@ class Troubles:
         self.rows_read = 0  # It measures the work.
 
     def calls(self) -> dict[str, int]:
-        """The hosts that have to answer a call after these indexes."""
+        """Returns the hosts that have to answer a call after these indexes."""
         return {self._state.fleet.sources[n].host: max(self.awaited[n].values()) for n in sorted(self.awaited)}
 
     def keys(self) -> dict[str, list[Key]]:
-        """Judging these again, after a restore, rebuilds all that is kept here by name."""
+        """Returns the keys whose judging, after a restore, rebuilds all that is kept here by name."""
         keys = {table: [key[: len(INDEXED[table])] for key in self.found[table].named] for table in JUDGED}
         keys["ips"] += [(subnet, ip) for subnet, addresses in self.unbound.items() for ip in addresses]
         keys["ips"] += [*self.shared_addresses, *sorted(self.shared_on_record)]
@@ -137,12 +146,14 @@ class Troubles:
         return keys
 
     def rows(self) -> dict[str, Numbers]:
-        """And judging the keys of these rows rebuilds the rest."""
+        """Returns the rows whose keys' judging rebuilds the rest, which is kept in columns."""
         return {table: found.rows(found.in_columns().keys) for table, found in self.found.items() if found.has_columns}
 
     def judge(self, table: str, keys: list[Key]) -> None:
-        """One key, or several ports or addresses whose rows differ in nothing else that matters. Their parents must
-        have been judged. Attachments are judged with their volume."""
+        """Records the trouble of one key, or of several ports or addresses whose rows are alike in all that matters.
+
+        Their parents must have been judged. Attachments are judged with their volume.
+        """
         for key in keys if self.found[table].has_columns else ():
             if trouble := self.found[table].take(key):
                 self.found[table].named[key] = trouble
@@ -164,13 +175,13 @@ class Troubles:
             named[hash_texts(key)] = key
 
     def named_among(self, table: str, keys: Hashes) -> Numbers:
-        """Their places."""
+        """Returns the places of those of these keys that are kept by name."""
         if len(named := self.named[table]) < len(keys):
             return among(keys, named.keys())
         return np.flatnonzero(np.fromiter(map(named.__contains__, keys.tolist()), np.bool_, len(keys)))
 
     def record_all(self, table: str, verdicts: Conflicts) -> Conflicts:
-        """On keys that are not named. Returns those that have changed."""
+        """Records these verdicts on keys that are not named, and returns those that have changed."""
         old, new = self.found[table].put(verdicts)
         for change, some in ((-1, old), (1, new.only(new.root_tables > 0))):
             if len(some.keys):
@@ -183,14 +194,14 @@ class Troubles:
         return new
 
     def noted(self, table: str, keys: set[Key]) -> set[Key]:
-        """Those of these VMs, ports or addresses of which anything is kept here."""
+        """Returns those of these VMs, ports or addresses of which anything is kept here."""
         noted = (found := self.found[table]).named.keys() & keys | self.otherwise_noted(table, keys)
         if found.has_columns:
             noted.update(compress(keys, found.roots_of(hash_keys(list(keys)))[0].tolist()))
         return noted
 
     def otherwise_noted(self, table: str, keys: set[Key]) -> set[Key]:
-        """Those of which more is kept than their own trouble, or that of a volume's only attachment."""
+        """Returns the keys of which more is kept than their own trouble, or that of a volume's only attachment."""
         if table == "volumes":
             return {key for key in keys if key[0] in self.shared_volumes}
         noted = self.flying.get(table, {}).keys() & keys
@@ -315,7 +326,7 @@ class Troubles:
         return []
 
     def check_registrar(self, key: Key) -> None:
-        """The one part of judging an address that does not depend on its port."""
+        """Notes whether the address is unbound. That is the one part of judging it that does not depend on its port."""
         rows = self._find("ips", key)
         claims = [claim for claim in rows if claim.role == "claim" and not claim.ending]
         self._note_unbound([key], claims, rows)

@@ -20,20 +20,26 @@ def writes(attachment: AttachmentRow) -> bool:
 
 
 def told_by_node(served: Sequence[VolumeRow]) -> Kind:
-    """RBD and tgt cannot see it, nor can a script that leaves it out."""
+    """Returns the volume's kind by its node's rows. RBD and tgt cannot see it, nor can a script that leaves it out."""
     told = {row.multiattach for row in served if "multiattach" not in blanks.unseen(row)}
     return "unknown" if not told else "multi" if told == {"true"} else "single"
 
 
 def told_by_disks(attached: Sequence[AttachmentRow]) -> set[Kind]:
-    """A disk that lacks the mark tells nothing. Nor does a base, since any volume can have several readers."""
+    """Returns the kinds that these attachments' `shareable` marks give.
+
+    A disk that lacks the mark tells nothing. Nor does a base, since any volume can have several readers.
+    """
     marks = {attribute(row, "shareable") for row in attached if not is_base(row)}
     kinds: dict[str, Kind] = {"true": "multi", "false": "single"}
     return {kinds[mark] for mark in marks & kinds.keys()}
 
 
 def disks_may_share(served: Sequence[VolumeRow], attached: Sequence[AttachmentRow]) -> bool:
-    """By their own marks. Its node outranks those, unless every disk only reads."""
+    """Returns whether these disks may share their volume, by their own marks.
+
+    Its node outranks those, unless every disk only reads.
+    """
     is_marked = all(attribute(row, "shareable") == "true" for row in attached)
     return is_marked and not (told_by_node(served) == "single" and any(map(writes, attached)))
 
@@ -43,14 +49,14 @@ def is_listed_as_multi(listed: Sequence[VolumeRow]) -> bool:
 
 
 def listed_users(listed: Sequence[AttachmentRow]) -> set[str]:
-    """The VMs that had it while the backup's flag was true. An export may have later ones."""
+    """Returns the VMs that had the volume while the backup's flag was true. An export may have later ones."""
     return {row.vm for row in listed if not attribute(row, SHARING_UNPROVEN)}
 
 
 def kind(
     served: Sequence[VolumeRow], attached: Sequence[AttachmentRow], listed: Sequence[VolumeRow], word: Kind | None
 ) -> Kind:
-    """From its node's rows, its attachments, the backup's rows and the operator's word.
+    """Returns the volume's kind, from its node's rows, its attachments, the backup's rows and the operator's word.
 
     `shareable` is also how a disk is defined by hand for some other reason, so alone it needs the backup to agree.
     """

@@ -37,6 +37,7 @@ class Mention(NamedTuple):
     record: int = 0  # The backup or a registrar named it.
 
     def settled_by(self, proof: Proof) -> bool:
+        """Returns whether the proof is later than both mentions."""
         return (not self.claim or self.claim < proof.round) and self.record <= proof.index
 
 
@@ -64,17 +65,18 @@ def _listed_at(world: World, backup: Sequence[Row]) -> int:
 
 
 def anywhere(world: World, table: str) -> Windows:
-    """Whoever could hold a row of this table."""
+    """Returns the windows of all who could hold a row of this table."""
     return world.cover.anywhere(*HOLDERS[table], table=table)
 
 
 def proof_now(world: World, windows: Windows) -> Proof:
+    """Returns the proof that these windows give now, or `NO_PROOF` unless they are whole."""
     state = world.state
     return Proof(min(windows.round, state.index), state.index, state.at) if windows.whole() else NO_PROOF
 
 
 def predates_the_backup(world: World, source: Source) -> bool:
-    """It fell silent while the store stood by, and a backup has come since."""
+    """Returns whether the source fell silent while the store stood by, and a backup has come since."""
     state, last = world.state, source.last_report
     if source.reachable or not (last and (state.backup.taken_at or state.standby.samples)):
         return False
@@ -83,13 +85,19 @@ def predates_the_backup(world: World, source: Source) -> bool:
 
 
 def has_answered(world: World, host: str) -> bool:
-    """Its own last report has then taken the place of what the backup says of it."""
+    """Returns whether the host has answered a call that still counts, or is not expected.
+
+    Its own last report has then taken the place of what the backup says of it.
+    """
     sources = world.topology.sources.get(host, ())
     return host not in world.topology.hosts or any(s.round and not predates_the_backup(world, s) for s in sources)
 
 
 def unheard_holders(world: World, table: str, backup: Sequence[Row]) -> tuple[str, ...]:
-    """The hosts on which the backup puts a thing, and which have never answered. They may lie outside its reach."""
+    """Returns the hosts on which the backup puts a thing, and which have never answered.
+
+    They may lie outside its reach.
+    """
     return tuple(host for host in whereabouts.hosts(world, table, backup) if not has_answered(world, host))
 
 
@@ -98,19 +106,25 @@ def _remembered(world: World, table: str, subnet: str = "") -> Proof:
 
 
 def last_proof(world: World, windows: Windows, table: str, subnet: str = "") -> Proof:
-    """The present one, or else the one remembered. That lapses if it turns out to have left a host out."""
+    """Returns the proof that the windows give now, or else the one remembered.
+
+    That lapses if it turns out to have left a host out.
+    """
     if windows.whole():
         return proof_now(world, windows)
     return _remembered(world, table, subnet) if all_once_answered(world, windows) else NO_PROOF
 
 
 def all_once_answered(world: World, windows: Windows) -> bool:
+    """Returns whether every unheard or attested host of these windows `has_answered`."""
     return all(has_answered(world, host) for host in chain(windows.unheard, windows.attested))
 
 
 def joint_proof(world: World, hosts: list[str], after: int) -> Proof:
-    """The last moment, later than `after`, that lies in a window of each of these few hosts. So a proof that only a
-    volume's node and clients gave needs no record of its own."""
+    """Returns the last moment, later than `after`, that lies in a window of each of these few hosts.
+
+    So a proof that only a volume's node and clients gave needs no record of its own.
+    """
     sources = [world.topology.sources.get(host, []) for host in hosts]
     if any(len(each) != 1 for each in sources) or not world.topology.unsure.keys().isdisjoint(hosts):
         return NO_PROOF
@@ -122,7 +136,8 @@ def joint_proof(world: World, hosts: list[str], after: int) -> Proof:
 
 
 def proven(world: World, proof: Proof, rows: list[Claim], backup: Sequence[Row]) -> Proof | None:
-    """This proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of since."""
+    """Returns this proof, if it showed something that is in doubt now to be nowhere, and that has not been heard of
+    since."""
     known = (rows or backup) and not any(not claim.ending and claim.row[2] for claim in rows)
     mention = _mention(rows, world.state.backup.index if backup else 0)
     return proof if known and proof.index and mention.settled_by(proof) else None
@@ -144,8 +159,10 @@ def _loose_rows(world: World, rows: list[Claim[IpRow]], backup: list[IpRow]) -> 
 
 
 def loose_ends(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> Mention:
-    """When a port that may still exist last had this address. Such a port may be on any host in the reach, whatever
-    the registrar says by now."""
+    """Returns when a port that may still exist last had this address.
+
+    Such a port may be on any host in the reach, whatever the registrar says by now.
+    """
     if not (rows or backup):
         return Mention()
     freed, (loose, listed) = world.state.operator.released.get((key[0], key[1]), 0), _loose_rows(world, rows, backup)
@@ -154,8 +171,10 @@ def loose_ends(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[Ip
 
 
 def last_left(world: World, key: Key, rows: list[Claim[IpRow]]) -> int:
-    """When the address last left a host, or 0 if it was released after a roll call since. Even a deleted port may have
-    a copy that another host has yet to report."""
+    """Returns when the address last left a host, or 0 if it was released after a roll call since.
+
+    Even a deleted port may have a copy that another host has yet to report.
+    """
     state, left = world.state, _last_claim(rows)
     release = state.operator.releases.get(key[0], _NO_RELEASE)
     unconfirmed = left >= min(release.round, release.index)  # One entry can both end a row and call the roll.
@@ -163,12 +182,18 @@ def last_left(world: World, key: Key, rows: list[Claim[IpRow]]) -> int:
 
 
 def accounted_after(world: World, host: str) -> int:
-    """No release up to this log position frees what the backup puts on the host, which was then still to answer."""
+    """Returns the last log position at which the host was retired, or was still to answer at a release.
+
+    No release up to then frees what the backup puts on it.
+    """
     return max(world.state.map.retired.get(host, 0), world.state.operator.unheard_at_release.get(host, 0))
 
 
 def is_unreleased(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
-    """A subnet's release frees just what could be released at that moment."""
+    """Returns whether no release by the operator has freed this address.
+
+    A subnet's release frees just what could be released at that moment.
+    """
     state = world.state
     if key[1] in state.operator.spared.get(key[0], ()):
         return True
@@ -194,7 +219,7 @@ def _frees(world: World, release: int, backup: Sequence[Row]) -> bool:
 
 
 def is_released(world: World, listed: Row) -> bool:
-    """Whether a release has freed this address of the backup."""
+    """Returns whether a release has freed this address of the backup."""
     return _frees(world, _freed(world, listed), [listed])
 
 
@@ -205,7 +230,10 @@ def _displaces_the_backup(world: World, table: str, device: Claim) -> bool:
 
 
 def needed(world: World, table: str, key: Key, rows: list[Claim]) -> list[Claim]:
-    """The ended rows that these rules cannot do without, however old. They are a few for each resource at most."""
+    """Returns the ended rows that these rules cannot do without, however old.
+
+    They are a few for each resource at most.
+    """
     ended = sorted((claim for claim in rows if claim.ending), key=_end)
     backup, unclaimed = world.backup.find(table, key), all(claim.ending or claim.role != "claim" for claim in rows)
     proof = _remembered(world, table, key[0] if table == "ips" else "")

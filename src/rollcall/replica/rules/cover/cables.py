@@ -33,7 +33,10 @@ _ELSEWHERE = "another rack"
 
 
 def roster_counts(state: State) -> bool:
-    """While one is suspended, cables must account for each rack, as if there were none."""
+    """Returns whether a roster is confirmed and not in doubt.
+
+    While one is suspended, cables must account for each rack, as if there were none.
+    """
     return state.operator.roster and not state.gaps.list_in_doubt
 
 
@@ -60,7 +63,7 @@ class Cables:
         self._untraced: set[str] = set()  # Racks whose entries in `_gaps` and `_lost` may be out of date.
 
     def refresh(self) -> bool:
-        """Call before asking. Returns whether an answer may have changed."""
+        """Brings the answers up to date, and returns whether one may have changed. Call it before asking."""
         topology = self._topology
         if self._roster != roster_counts(self._state):  # That places only hosts that are silent.
             self._roster = roster_counts(self._state)
@@ -83,23 +86,26 @@ class Cables:
         return True
 
     def switches(self, rack: str) -> Mapping[str, int]:
-        """Those on whose word the rack's cables rest. A rack of storage nodes may have only its uplinks."""
+        """Returns the switches on whose word the rack's cables rest.
+
+        A rack of storage nodes may have only its uplinks.
+        """
         return self._serving[rack] or self._uplinks[rack]
 
     def gaps(self, racks: Iterable[str] | None = None) -> list[str]:
-        """What keeps these racks, or any rack, from being accounted for."""
+        """Returns what keeps these racks, or any rack, from being accounted for."""
         if self._roster:
             return []
         gaps = self._gaps.values() if racks is None else (self._gaps.get(rack, ()) for rack in racks)
         return sorted(set(chain.from_iterable(gaps)), key=lambda gap: (gap == UNLISTED, gap))
 
     def unlisted(self) -> dict[str, str]:
-        """The racks that more than a silent switch keeps from being accounted for, each with the reason."""
+        """Returns the racks that more than a silent switch keeps from being accounted for, each with the reason."""
         racks = [] if self._roster else [rack for rack, gaps in self._gaps.items() if UNLISTED in gaps]
         return {rack: self._why_unlisted(rack) for rack in sorted(racks)}
 
     def strangers(self, racks: tuple[str, ...]) -> list[str]:
-        """Silent hosts that are on record elsewhere, but may be in one of these racks."""
+        """Returns silent hosts that are on record elsewhere, but may be in one of these racks."""
         named, hosts = [rack for rack in racks if rack], self._topology.hosts
         found = {host for rack in named for host in self._sent_here[rack]}
         for switch in {switch for rack in named for switch in self._serving[rack]}:
@@ -109,7 +115,10 @@ class Cables:
         return sorted(host for host in found if hosts[host].rack not in named)
 
     def visitors(self, racks: tuple[str, ...]) -> list[str]:
-        """Likewise those that answer. Each has its own word to give, so none is left out."""
+        """Returns the hosts that answer and are on record elsewhere, but may be in one of these racks.
+
+        Each has its own word to give, so none is left out.
+        """
         named, hosts = [rack for rack in racks if rack], self._topology.hosts
         found = {host for rack in named for host in self._rostered[rack] if hosts[host].answers}
         for switch in {switch for rack in named for switch in self._serving[rack]}:
@@ -125,10 +134,11 @@ class Cables:
         return self._roster and any(rack in self._gaps for rack in racks)
 
     def rival_racks(self, name: str) -> dict[str, str]:
-        """Where a roster or a cable puts a host, if not in its rack on record, each with the witness.
+        """Returns the other racks in which a roster or a cable puts the host, each with who says so.
 
         A host that borrows another rack's switch looks just like one that has moved there with a stale setting. So such
-        a cable is a dispute until a roster row answers it, and even then if its rack's own switch leads to others."""
+        a cable is a dispute until a roster row answers it, and even then if its rack's own switch leads to others.
+        """
         topology = self._topology
         host, rostered = topology.hosts[name], (row := topology.map.roster_hosts.get(name)) and row.rack
         if rostered and rostered != host.rack:
@@ -154,14 +164,14 @@ class Cables:
         return min((switch for switch in own if is_known and self._serving[rack][switch] > 1), default="")
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
-        """The silent hosts that are on record in the rack but seem to have left, each with where to, if known."""
+        """Returns the rack's silent hosts that seem to have left it, each with where to, if that is known."""
         topology, lost = self._topology, set(self._lost.get(rack, ()))
         silent = (host for host in topology.records(topology.racks.get(rack, ())) if rack and not host.answers)
         found = {host.name: list(self.rival_racks(host.name)) for host in silent}
         return {name: racks for name, racks in found.items() if racks or name in lost}
 
     def disputed(self) -> list[str]:
-        """The hypervisors that answer, and have rival racks."""
+        """Returns the hypervisors that answer, and have rival racks."""
         if "disputed" not in self._few:
             hosts, found = self._topology.hosts, set[str]()
             for rack, names in self._rostered.by_owner.items():
@@ -184,20 +194,24 @@ class Cables:
         return [switch for switch in self._serving[rack] if self._rack_of(switch) == rack]
 
     def is_beside_hypervisors(self, name: str) -> bool:
-        """Whether cables place a silent host that has no rack. What only a core switch names may serve any rack."""
+        """Returns whether cables place a silent host that has no rack.
+
+        What only a core switch names may serve any rack.
+        """
         racks = {switch: self._rack_of(switch) or "" for switch in self._topology.cables(name)}
         placing = (rack and name in self._behind[s] and self._serving[rack].get(s, 0) > 1 for s, rack in racks.items())
         return bool(racks) and all(placing)
 
     def lost(self) -> list[str]:
+        """Returns some of the silent hosts whose own rack is accounted for without them."""
         return self._some("lost", self._lost.values())
 
     def unbounded(self) -> list[str]:
-        """Hosts that may be in any rack: the lost, and those of which nothing but the name is known."""
+        """Returns some of the hosts that may be in any rack: the lost, and those that are known only by name."""
         return self._some("unbounded", [self._missed[""], *self._lost.values()])
 
     def describe(self, name: str) -> str:
-        """Why a silent host counts outside its rack, if it does."""
+        """Returns why a silent host counts outside its rack, if it does."""
         host = self._topology.hosts[name]
         if not host.rack:
             return ""
@@ -236,14 +250,18 @@ class Cables:
         return self._topology.own_rack(host) if self._roster and not self._topology.was_unplugged(name) else ""
 
     def resume(self) -> None:
+        """Has the hosts that a storm put off counted again."""
         self._topology.rewired |= self._put_off
         self._put_off = {}
 
     def recount(self, most: int, storm: bool = False) -> None:
-        """Take in this many of the hosts that were rewired. In a `storm` those that are silent or await their
-        cable are put off, since each would be counted afresh for every word on it.
+        """Takes in this many of the hosts that were rewired.
 
-        Nothing may then be asked until after `resume`."""
+        In a `storm` those that are silent or await their cable are put off, since each would be counted afresh for
+        every word on it.
+
+        Nothing may then be asked until after `resume`.
+        """
         topology, racks, put_off = self._topology, self._untraced, self._put_off
         for host in take_first(topology.rewired, most):
             cables = () if storm and not host.answers else topology.cables_of(host)

@@ -34,7 +34,7 @@ class Claimants:
         self._unjudged: set[int] = set()  # Their entries in those two may be out of date.
 
     def stray(self, subnet: Subnet) -> Source | None:
-        """The first source that claims one of the subnet's addresses from outside its reach."""
+        """Returns the first source that claims one of the subnet's addresses from outside its reach."""
         self.catch_up()
         if (number := self._claims.notes.subnet_numbers.get(subnet.name)) is None:
             return None
@@ -43,7 +43,7 @@ class Claimants:
         return self._state.fleet.sources.get(self._strays.get(number, 0))
 
     def strays(self) -> list[tuple[str, Source]]:
-        """Every subnet with such a claim."""
+        """Returns every subnet that is claimed from outside its reach, with the first source that does so."""
         self.catch_up()
         names = self._claims.subnet_names
         for number in list(self._unjudged):
@@ -55,7 +55,7 @@ class Claimants:
         return len(self._claims.claimed) // 8 + len(self._claims.unclaimed)
 
     def catch_up(self, most: int = 0) -> None:
-        """With what has changed, and with so many of the new claims."""
+        """Takes in what has changed, and so many of the new claims. With 0, it takes them all."""
         topology, claims = self._topology, self._claims
         if topology.unlocated:
             topology.catch_up()

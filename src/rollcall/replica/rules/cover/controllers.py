@@ -5,7 +5,10 @@ from rollcall.replica.rules.world import World
 
 
 def free_controllers(world: World) -> list[str]:
-    """The backup's that are silent, and any host that is seen to run it. Without OVN, the backup names none."""
+    """Returns the hosts that may run neutron's server: the backup's silent ones, and any that is seen to.
+
+    Without OVN, the backup names none.
+    """
     topology, attested = world.topology, world.state.operator.attested
     if not (listed := topology.listed_servers()):
         return []

@@ -37,13 +37,15 @@ class Windows(NamedTuple):
     round: int = NEVER  # The earliest among the reachable.
 
     def answered(self, after: int = 0) -> bool:
+        """Returns whether all who are reachable have answered a call later than every baseline, and than `after`."""
         return self.round > max(self.baseline, after)
 
     def covered(self, after: int = 0) -> bool:
+        """Returns whether nobody is missing, and all have `answered`. Attested hosts are excused."""
         return not self.missing and self.answered(after)
 
     def whole(self, after: int = 0) -> bool:
-        """Covered, with nobody excused."""
+        """Returns whether they are covered, with nobody excused."""
         return self.covered(after) and not self.attested
 
 
@@ -62,6 +64,7 @@ class Progress(NamedTuple):
 
 
 def join(parts: Iterable[Windows]) -> Windows:
+    """Returns the windows of all these sets of hosts together."""
     *lists, baselines, rounds = zip(_NOBODY, *parts, strict=True)
     return Windows._make((*map(_chained, lists), max(baselines), min(rounds)))
 
@@ -108,10 +111,12 @@ def _neutron_network(subnet: Subnet | None) -> str:
 
 
 def unknown_rack(rack: str) -> str:
+    """Returns the name under which a rack with no known agent counts as a missing host."""
     return f"rack {rack} (no agent known)"
 
 
 def departed_from(host: str, wait: Wait) -> str:
+    """Returns the name under which the wait after a write-off counts as a missing host."""
     return f"whatever left {host} in its last {wait.gap_s:g} s"
 
 
@@ -129,7 +134,10 @@ class Cover:
         self._storm = False  # When the cables were last brought up to date.
 
     def in_storm(self) -> bool:
-        """While thousands of reports are about to come, nothing counts as covered, and no cable is traced."""
+        """Returns whether over `STORM_HOSTS` hosts owe a report, before the rebuild has settled.
+
+        Meanwhile nothing counts as covered, and no cable is traced.
+        """
         return not self._state.epoch.has_settled and self.roll().owing > STORM_HOSTS
 
     def _group(self, *key: Any) -> _Group:
@@ -144,7 +152,10 @@ class Cover:
         return found
 
     def host(self, name: str, table: str = "") -> Windows:
-        """Here and below, a host that is unsure of `table` counts as missing. With no table, one unsure of any."""
+        """Returns one host's windows.
+
+        Here and below, a host that is unsure of `table` counts as missing. With no table, one unsure of any.
+        """
         windows = self._own(name)
         return windows._replace(missing=(name,)) if self._is_unsure(name, table) else windows
 
@@ -163,14 +174,15 @@ class Cover:
         return Windows._make((*[named if marks & mark else () for mark in LISTED], 0, NEVER))
 
     def hosts(self, names: Iterable[str], table: str = "") -> Windows:
+        """Returns the windows of these hosts together."""
         return join(self.host(name, table) for name in names)
 
     def statuses(self) -> Counter[str]:
-        """How many hosts have each status, and how many are fenced."""
+        """Returns how many hosts have each status, and how many are fenced."""
         return self.roll().statuses()
 
     def racks(self, racks: tuple[str, ...], table: str = "") -> Windows:
-        """The hosts that are known to be in these racks, or may be."""
+        """Returns the windows of the hosts that are known to be in these racks, or may be."""
         self._refresh_cables()
         return self._windows(Cover._in_racks, racks, table)
 
@@ -195,7 +207,7 @@ class Cover:
         return found
 
     def rack(self, rack: str) -> Windows:
-        """Whoever must answer for the rack to be complete."""
+        """Returns the windows of all who must answer for the rack to be complete."""
         self._refresh_cables()
         return self._windows(Cover._whole_rack, rack)
 
@@ -224,7 +236,7 @@ class Cover:
         )
 
     def members(self, subnet: Subnet) -> tuple[str, ...] | None:
-        """Whom to call for the subnet's reach. None: everyone."""
+        """Returns the hosts to call for the subnet's reach, or None for everyone."""
         if not self.trusts_reach(subnet):
             return None
         self._refresh_cables()
@@ -234,7 +246,7 @@ class Cover:
         return tuple(dict.fromkeys((*hosts, *visitors, *self._witnesses(racks), subnet.registrar)))
 
     def remedy(self, subnet: Subnet) -> tuple[str, str]:
-        """What a refusal should add if more than silence in its own racks blocks the subnet, and the next step."""
+        """Returns what a refusal should add if more than silence in its racks blocks the subnet, and the next step."""
         missing, key = self.reach(subnet).missing, (subnet.racks, subnet.registrar, subnet.source)
         if key not in self._remedies or self._remedies[key][0] is not missing:
             self._remedies[key] = missing, self._remedy(subnet, missing)
@@ -266,17 +278,20 @@ class Cover:
         return "", ""
 
     def misplacement(self, host: str) -> str:
-        """Why the host, while it is silent, is awaited outside its rack as well. Empty if it is not."""
+        """Returns why the host, while it is silent, is awaited outside its rack as well. Empty if it is not."""
         self._refresh_cables()
         return "" if self._storm else self._cables.describe(host)
 
     def rival_racks(self, host: str) -> dict[str, str]:
-        """Where the host is said to be other than in its rack on record, each with who says so."""
+        """Returns where the host is said to be other than in its rack on record, each with who says so."""
         self._refresh_cables()
         return {} if self._storm else self._cables.rival_racks(host)
 
     def absentees(self, rack: str) -> dict[str, list[str]]:
-        """See `Cables.absentees`. A decision may rest on it, so it is exact even in a storm."""
+        """Returns what `Cables.absentees` does: the rack's silent hosts that seem to have left it.
+
+        A decision may rest on it, so it is exact even in a storm.
+        """
         self._refresh_cables()
         if self._storm:
             self._cables.resume()
@@ -284,17 +299,17 @@ class Cover:
         return self._cables.absentees(rack)
 
     def disputed(self) -> list[str]:
-        """The hypervisors that answer, and whose rack is in dispute."""
+        """Returns the hypervisors that answer, and whose rack is in dispute."""
         self._refresh_cables()
         return [] if self._storm else self._cables.disputed()
 
     def unlisted_racks(self) -> dict[str, str]:
-        """Racks that only a roster or more cables can account for, each with the reason."""
+        """Returns the racks that only a roster or more cables can account for, each with the reason."""
         self._refresh_cables()
         return {} if self._storm else self._cables.unlisted()
 
     def kinds(self, *kinds: str) -> Windows:
-        """All known hosts of these kinds. The kind "" holds those that have never said."""
+        """Returns the windows of all known hosts of these kinds. The kind "" holds those that have never said."""
         self._refresh()
         return self._windows(Cover._of_kinds, *kinds)
 
@@ -304,7 +319,10 @@ class Cover:
         return _together(*[self._group(Cover._of_kinds, kind) for kind in kinds])
 
     def hosts_whole(self) -> bool:
-        """Whether every rack is accounted for. One that is attested as off, with its switch, is only excused."""
+        """Returns whether every rack is accounted for.
+
+        One that is attested as off, with its switch, is only excused.
+        """
         self._refresh_cables()
         return not self._fleet_gaps() and (roster_counts(self._state) or not self.kinds("switch").attested)
 
@@ -315,10 +333,14 @@ class Cover:
         return gaps + [UNLISTED] * (state.gaps.retired_in_doubt or not (roster_counts(state) or state.map.backup_hosts))
 
     def everyone(self) -> Windows:
+        """Returns the windows of all known hosts."""
         return self.kinds("", *KINDS)
 
     def progress(self) -> Progress:
-        """Of everyone. Unlike `everyone`, it costs nothing more when many hosts are silent."""
+        """Returns how far all known hosts have come, in numbers.
+
+        Unlike `everyone`, it costs nothing more when many hosts are silent.
+        """
         self._refresh()
         return Progress(*self._roll.extremes(), self._roll.count(UNFENCED))
 
@@ -327,10 +349,14 @@ class Cover:
         return self._roll
 
     def awaits_reports(self) -> bool:
+        """Returns whether a connected agent still owes its baseline, or its first answer after a silence."""
         return bool(self.roll().owing)
 
     def anywhere(self, *kinds: str, table: str = "") -> Windows:
-        """Whoever could hold a thing that lives on these kinds of host, including hosts that we cannot name."""
+        """Returns the windows of all who could hold a thing that lives on these kinds of host.
+
+        That includes hosts that we cannot name.
+        """
         self._refresh_cables()
         return self._windows(Cover._anywhere, kinds, table)
 
@@ -345,7 +371,10 @@ class Cover:
         return self._finished(found, [*unsure, *(self.waits() if table != "volumes" else ()), *self._fleet_gaps()])
 
     def reach(self, subnet: Subnet | None) -> Windows:
-        """Whoever could hold one of the subnet's addresses. Subnets of one reach and registrar share the answer."""
+        """Returns the windows of all who could hold one of the subnet's addresses.
+
+        Subnets of one reach and registrar share the answer.
+        """
         self._refresh_cables()
         racks = subnet.racks if subnet and self.trusts_reach(subnet) else ()
         known = self._topology.hosts.get(registrar := subnet.registrar if subnet else "")
@@ -355,7 +384,8 @@ class Cover:
         return self._windows(Cover._reach, racks, outsider)
 
     def lacks_witness(self, subnet: Subnet | None) -> bool:
-        """No agent lists its addresses, and some host cannot see all those of a port that may be on its network.
+        """Returns whether no agent lists the subnet's addresses, while some host cannot see all those of a port that
+        may be on its network.
 
         A subnet with no name stands for all that are like it, on any network, so it lacks one only if they all do.
         """
@@ -368,7 +398,7 @@ class Cover:
         return bool(doubted[ANY_NETWORK] or (subnet.name and (not network or doubted[network])))
 
     def any_lacks_witness(self) -> bool:
-        """Return whether some subnet does. Only those that no agent lists are looked at one by one."""
+        """Returns whether some subnet `lacks_witness`. Only those that no agent lists are looked at one by one."""
         groups = self._topology.catalogue.alike() if self._topology.needs_witness else ()
         names = (name for sample, names in groups if self._is_unlisted(sample) for name in names)
         return any(map(self.lacks_witness, map(self._topology.subnet, names)))
@@ -396,7 +426,10 @@ class Cover:
         return self._finished(self._within(("", *racks), self._cables.lost, "ips"), self.waits(racks) + empty)
 
     def waits(self, racks: tuple[str, ...] = ()) -> list[str]:
-        """They count as hosts that have not answered. With no racks, all of them."""
+        """Returns the names of the waits after write-offs in these racks, or in any if none is given.
+
+        They count as hosts that have not answered.
+        """
         waits = self._state.moves.waits.items()
         return [departed_from(host, wait) for host, wait in waits if not racks or wait.rack in ("", *racks)]
 
@@ -413,7 +446,10 @@ class Cover:
         return group.lacking([*gaps, *fresh])
 
     def trusts_reach(self, subnet: Subnet) -> bool:
-        """A reach that only the backup states may have been stretched since."""
+        """Returns whether the subnet's addresses can be in use only in the racks of its reach.
+
+        A reach that only the backup states may have been stretched since.
+        """
         narrow = (
             subnet.racks
             and subnet.source != "backup"
@@ -424,13 +460,16 @@ class Cover:
 
     @property
     def behind(self) -> bool:
-        """Whether the next question would take longer than a step should."""
+        """Returns whether the next question would take longer than a step should."""
         topology = self._topology
         hosts = len(topology.dirty_hosts) + len(topology.rewired) + len(topology.catalogue.stale)
         return hosts > 2 * HOSTS_PER_STEP or bool(topology.unlocated) or self._claimants.backlog > 2 * PAIRS_PER_STEP
 
     def keep_up(self) -> None:
-        """Call after each entry, so that little is left for the question that ends a storm."""
+        """Takes in small changes, so that little is left for the question that ends a storm.
+
+        Call it after each entry.
+        """
         if not self.behind:
             self._note_storm()
         if not self.behind:
@@ -440,7 +479,7 @@ class Cover:
                 self._claimants.catch_up()
 
     def prepare(self) -> bool:
-        """Do one step of what the next question would have to wait for. Returns whether any is left."""
+        """Does one step of what the next question would have to wait for. Returns whether any is left."""
         topology = self._topology
         if topology.unlocated:
             topology.catch_up(LOCATED_AT_ONCE)

@@ -10,7 +10,9 @@ SUBNETS_PER_ENTRY = 200  # About 2 ms, which a provision pays at each of its ste
 
 
 def remember(world: World) -> None:
-    """Call after each entry. It looks for the fleet's proofs whenever a read could first show one, and for those of
+    """Saves the proofs of absence that this entry has completed.
+
+    Call it after each entry. It looks for the fleet's proofs whenever a read could first show one, and for those of
     subnets once all who can have answered a new call, and after a decision.
 
     What it waits for does not depend on how far keys are judged, so every replica looks at the same entries.
@@ -46,7 +48,7 @@ def _has_answers(world: World) -> bool:
 
 
 def is_due(world: World) -> bool:
-    """Whether `remember` has work left that waits only for another entry."""
+    """Returns whether `remember` has work left that waits only for another entry."""
     return bool(world.proofs.subnets_due[1]) and _may_prove(world)
 
 

@@ -55,7 +55,10 @@ def host_status(sources: list[Source]) -> HostStatus:
 
 
 def is_fenced(sources: list[Source]) -> bool:
-    """Given that the rebuild does more than observe."""
+    """Returns whether all these sources answer, and no old daemon runs free there.
+
+    It assumes that the rebuild does more than observe.
+    """
     return bool(sources) and all(source.reachable and not source.legacy for source in sources)
 
 
@@ -95,7 +98,7 @@ class Part:
         self._places = places
 
     def earliest(self) -> int:
-        """The last call that all of them who are reachable have answered."""
+        """Returns the last call that all of them who are reachable have answered."""
         rounds, places = self._roll.rounds, self._places
         if not len(places):
             return NEVER
@@ -125,7 +128,7 @@ class Roll:
         self._extremes: tuple[int, int, int] | None = None  # The latest baseline; the earliest round and its place.
 
     def marks(self, name: str, sources: list[Source]) -> int:
-        """Of a host that is not reachable."""
+        """Returns the marks of a host that is not reachable."""
         source = sources[0] if len(sources) == 1 else None
         if self._state.operator.attested.get(name):
             return ATTESTED
@@ -158,7 +161,7 @@ class Roll:
         return bool(topology.dirty_hosts or topology.answered or len(self.codes) < len(self.names))
 
     def refresh(self, most: int = NEVER) -> set[str]:
-        """Take in this many of the hosts that were touched. Returns the racks in which more than rounds changed."""
+        """Takes in this many of the hosts that were touched. Returns the racks in which more than rounds changed."""
         topology, counts, plain = self._topology, self._counts, self.plain
         codes, baselines, rounds = self.codes, self.baselines, self.rounds
         racks, topology.dirty_racks = topology.dirty_racks, set()
@@ -229,7 +232,7 @@ class Roll:
         return "hypervisor", vms, int(row.vcpus or 0) - vcpus, int(row.ram_mb or 0) - ram, row
 
     def part(self, hosts: Iterable[str]) -> Part:
-        """Those that are not expected count for nothing."""
+        """Returns the part of the roll that has these hosts. Those that are not expected count for nothing."""
         return Part(self, [host.place for host in self._topology.records(hosts)])
 
     def _places_of(self, kind: str) -> NDArray[np.intp]:
@@ -242,7 +245,7 @@ class Roll:
         return list(map(self.names.__getitem__, self._places_of(kind).tolist()))
 
     def has_answered(self, kind: str) -> bool:
-        """Whether all of this kind are reachable, and have answered a call since their own baselines."""
+        """Returns whether all of this kind are reachable, and have answered a call since their own baselines."""
         if kind in self._in_full:
             return True
         code, place = KIND_CODES[kind], self._laggards.get(kind)
@@ -261,7 +264,7 @@ class Roll:
         return list(map(self.names.__getitem__, np.flatnonzero(_view(self.codes) & mark).tolist()))
 
     def each_status(self) -> list[HostStatus]:
-        """By place."""
+        """Returns every host's status, by its place."""
         statuses: list[HostStatus] = np.array(_STATUSES, object)[_view(self.codes) >> _STATUS_SHIFT].tolist()
         return statuses
 
@@ -272,7 +275,7 @@ class Roll:
         return +found
 
     def extremes(self) -> tuple[int, int]:
-        """The latest baseline and the earliest round of all who are reachable."""
+        """Returns the latest baseline and the earliest round of all who are reachable."""
         if not self.names:
             return 0, NEVER
         if not self._extremes or self.rounds[self._extremes[2]] != self._extremes[1]:

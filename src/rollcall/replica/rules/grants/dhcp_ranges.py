@@ -11,7 +11,10 @@ _FEW = 256  # More addresses than this are not searched while a host is chosen.
 
 
 def narrowed(world: World, grant: Grant, request: Provision, host: str) -> Grant | Obstacle:
-    """Without the addresses that another guest could still lease if this host got the request."""
+    """Returns the grant without the addresses that another guest could still lease if this host got the request.
+
+    If that leaves none, it returns an obstacle.
+    """
     if not world.topology.leasing.by_owner:
         return grant
     supplies = []
@@ -29,7 +32,7 @@ def narrowed(world: World, grant: Grant, request: Provision, host: str) -> Grant
 
 
 def leave_none(world: World, subnets: list[Subnet], job: Job, host: str) -> bool:
-    """Whether a create on this host may find no address outside them."""
+    """Returns whether a create on this host may find no free address outside the leased ranges."""
     if job.request.reserve or not world.topology.leasing.by_owner:
         return False
     for at, (port, subnet) in enumerate(zip(job.request.all_ports, subnets, strict=False)):

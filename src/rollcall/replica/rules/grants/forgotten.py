@@ -21,12 +21,15 @@ def _creators(world: World) -> Iterator[str]:
 
 
 def creator(world: World) -> str:
-    """One that may yet create a VM."""
+    """Returns a host that may yet create a VM by a forgotten order, or an empty text."""
     return next(_creators(world), "")
 
 
 def against_volume(world: World, node: str, volume: str) -> str:
-    """Its node may yet export or unexport it. An export comes before any create, but not every node shows it."""
+    """Returns a host whose forgotten order may yet change who has the volume, or an empty text.
+
+    Its node may yet export or unexport it. An export comes before any create, but not every node shows it.
+    """
     if node in world.state.gaps.forgetful:
         return node
     rows = (claim.row for claim in world.claims.current("volumes", (volume,)))
@@ -34,7 +37,10 @@ def against_volume(world: World, node: str, volume: str) -> str:
 
 
 def against_subnet(world: World, subnet: Subnet) -> str:
-    """Its registrar may yet bind or unbind any address. With none, no binding holds the address of a create."""
+    """Returns a host whose forgotten order may yet take an address of the subnet, or an empty text.
+
+    Its registrar may yet bind or unbind any address. With none, no binding holds the address of a create.
+    """
     if subnet.registrar and subnet.registrar not in world.topology.map.retired:
         return subnet.registrar if subnet.registrar in world.state.gaps.forgetful else ""
     if not creator(world):

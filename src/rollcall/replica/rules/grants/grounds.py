@@ -59,9 +59,11 @@ class Promised:
         return {name for volume in volumes for name in self._world.claims.names.all(volume)}
 
     def binding(self, row: IpRow) -> bool:
+        """Returns whether a provision or a reservation may need this binding."""
         return row.port in self._ports or any(map(self._is_wanted, self._world.reserved.addresses.get(row[:2], ())))
 
     def volume(self, volume: str) -> bool:
+        """Returns whether a provision or a reservation may need this volume."""
         return volume in self._volumes or any(map(self._is_wanted, self._world.reserved.volumes.get(volume, ())))
 
     def _is_wanted(self, holder: Holder) -> bool:
@@ -71,17 +73,24 @@ class Promised:
 
 
 def needs_proof(step: Approval) -> bool:
+    """Returns whether other hosts must answer before this step is sent."""
     return bool(step.kept) or is_leftover(step) or step.action == "start"
 
 
 def is_open_to_all(world: World, export: ExportRow) -> bool:
-    """An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client."""
+    """Returns whether any host could use this export.
+
+    An iSCSI target that anyone may use, and nobody is logged in to, has its own node for a client.
+    """
     volumes = world.claims.current("volumes", export[:1]) if export.host == export.client else []
     return any(unpack_attributes(claim.row.attributes).get("exports") == "volatile" for claim in volumes)
 
 
 def on_multiattach(world: World, volume: str) -> Witnesses:
-    """Who can tell whether two VMs may share it: its node, or any that could have it. A backup may predate a retype."""
+    """Returns who can tell whether two VMs may share the volume: its node, or any that could have it.
+
+    A backup may predate a retype.
+    """
     key = world.claims.names.own("volumes", (volume,))
     if nodes := sorted({claim.source.host for claim in world.claims.current("volumes", key)}):
         return Witnesses(world.cover.hosts(nodes, table="hosts"), nodes)
@@ -99,7 +108,7 @@ def _is_said_to_be_shared(world: World, volume: str) -> bool:
 
 
 def is_cut_off(world: World, table: str, row: Row) -> bool:
-    """Whether the link of this port, or of this address's port, is down on the row's host."""
+    """Returns whether the link of this port, or of this address's port, is down on the row's host."""
     ports = world.claims.current("ports", (_port(table, row),))
     return any(is_link_down(port.row) for port in ports if port.source.host == _host(table, row))
 
@@ -129,6 +138,7 @@ class Grounds:
         self._tidies = is_leftover(first)  # Other plans remove the exports that their own earlier steps have freed.
 
     def witnesses(self, step: Approval) -> Witnesses:
+        """Returns the hosts that must answer before this step is sent, with their windows."""
         world, cover = self._world, self._world.cover
         if step.action == "start":
             return Witnesses(starts.windows(world, step.rows), None)
@@ -165,7 +175,7 @@ class Grounds:
         return _among(row, [claim.row for claim in claims.current(table, claims.names.own(table, row_key(table, row)))])
 
     def busy_host(self, step: Approval) -> str:
-        """One on which another step may be removing the side that stays, or starting a rival."""
+        """Returns a host on which another step may be removing the side that stays, or starting a rival."""
         if step.action == "start":
             return starts.starting_a_rival(self._world, step.rows)
         for table, row in _kept(step):
@@ -175,7 +185,10 @@ class Grounds:
         return ""
 
     def objection(self, step: Approval, witnesses: Witnesses, *, repeated: bool) -> str:
-        """Once the witnesses have answered. A step that is `repeated` may have ended its conflict already."""
+        """Returns why the step may not be sent, or an empty text.
+
+        Ask once the witnesses have answered. A step that is `repeated` may have ended its conflict already.
+        """
         if step.action == "start":
             return starts.objection(self._world, step.rows)
         if step.kept:

@@ -32,7 +32,7 @@ class Holder(NamedTuple):
 
 
 def activity(world: World, claim: Claim, vm: str) -> str:
-    """Of this VM on the claim's host. Empty only if it is known to be stopped."""
+    """Returns what this VM is doing on the claim's host, in words. That is empty only if it is known to be stopped."""
     if not claim.source.reachable:
         return "may be running, since that host does not answer"
     powers = {power_of(copy) for copy in world.claims.current("vms", (vm,)) if copy.source is claim.source}
@@ -44,7 +44,7 @@ def may_be_between_hosts(world: World, vm: str) -> bool:
 
 
 def stays_down(world: World, port: PortRow) -> bool:
-    """Its link is down, and no step that was sent may yet bring it up."""
+    """Returns whether the port's link is down, and no step that was sent may yet bring it up."""
     sources = world.topology.sources.get(port.host, ()) if is_link_down(port) else ()
     orders = (task.order for source in sources for task in source.tasks if task.order.action == "link-up")
     rising = [world.joins.row("ports", row) for order in orders for row in order.rows.get("ports", ())]
@@ -54,7 +54,10 @@ def stays_down(world: World, port: PortRow) -> bool:
 
 
 def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
-    """A silent host may have let go of the volume, which may then have been retyped."""
+    """Returns whether the volume is for a `single` VM or is `multi`-attach, or else `unknown`.
+
+    A silent host's disks do not count, since it may have let go of the volume, which may then have been retyped.
+    """
     key = world.claims.names.own("volumes", (volume,))
     served = [claim.row for claim in world.claims.current("volumes", key)]
     attached = [claim.row for claim in world.claims.current("attachments", key) if claim.source.reachable]
@@ -63,11 +66,12 @@ def volume_kind(world: World, volume: str) -> volume_kinds.Kind:
 
 
 def blind_to_guests(world: World) -> list[str]:
-    """The hosts that have a VM whose attachments they cannot all see."""
+    """Returns the hosts that have a VM whose attachments they cannot all see."""
     return sorted(host for host, tables in world.topology.unsure_guests.by_owner.items() if "attachments" in tables)
 
 
 def of_volume(world: World, volume: str, vm: str) -> Iterator[Holder]:
+    """Yields whatever may hold the volume, other than this VM."""
     key, topology = world.claims.names.own("volumes", (volume,)), world.topology
     others = [claim for claim in world.claims.find("attachments", key) if claim.row.vm != vm]
     for host in unsure.hosts_resting_on(world, key[0]):
@@ -102,14 +106,17 @@ def may_yet_be_made(vm: str) -> str:
 
 
 def may_be_kin(world: World, subnet: Subnet, name: str) -> bool:
-    """Whether what is promised in the subnet of this name is promised here too. A lost history may have added that."""
+    """Returns whether what is promised in the subnet of this name is promised here too.
+
+    A lost history may have added that.
+    """
     if name == subnet.name or not world.topology.subnet(name) or name in world.spaces.mates(subnet):
         return True
     return any(each.name == name for each in world.spaces.neighbours(subnet))
 
 
 def of_address(world: World, address: IpRow, vm: str) -> Iterator[Holder]:
-    """`address` is the row that gives it to this VM."""
+    """Yields whatever may hold the address, other than this VM. `address` is the row that gives it to this VM."""
     ip, listed, subnet = address.ip, _listed(world, address), unbinding.subnet_of(world, address)
     bindings = [claim for claim in world.claims.current("ips", address[:2]) if claim.role == "binding"]
     for claim in unbinding.mentions(world, address) + bindings:
@@ -197,7 +204,8 @@ def _through(world: World, port: Claim[PortRow], ip: str, vm: str, *, has_it: bo
 
 
 def unseen_addresses(world: World, port: PortRow) -> list[IpRow]:
-    """Those that this card may have although its host does not show them: by the backup, history, or another host."""
+    """Returns the addresses that this card may have although its host does not show them: by the backup, history, or
+    another host."""
     claims = world.claims
     if not any(_hides_addresses(world, each) for each in claims.current("ports", (port.port,))):
         return []

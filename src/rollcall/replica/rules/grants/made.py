@@ -29,12 +29,18 @@ def _marked(world: World, job: Job) -> list[Claim[VmRow]]:
 
 
 def has_trace(world: World, job: Job) -> bool:
-    """Only its request makes these ports, or a VM with them, wherever they have gone since."""
+    """Returns whether a report has named one of the job's ports, or its VM as made with the first.
+
+    Only its request makes these ports, or a VM with them, wherever they have gone since.
+    """
     return any(world.claims.find("ports", (port,)) for port in job.ports) or bool(_marked(world, job))
 
 
 def is_in_backup(world: World, job: Job) -> bool:
-    """As when that is the export of a store which has served it."""
+    """Returns whether the backup has the job's port, or a VM made with it.
+
+    An export of a store that served it would.
+    """
     firsts = (made_with(row[-1])[0] for row in world.backup.find("vms", (job.request.vm,)))
     return bool(world.backup.find("ports", (job.port,))) or job.port in firsts
 
@@ -46,8 +52,10 @@ def _made_nothing_before(world: World, job: Job) -> int:
 
 
 def is_anothers(world: World, job: Job) -> bool:
-    """The VM with its id is older than the request, or was made with another request's port. That it shows no such
-    port proves nothing: its own may have been replaced, and its definition written anew."""
+    """Returns whether the VM with the job's id is older than the request, or was made with another request's port.
+
+    That it shows no such port proves nothing: its own may have been replaced, and its definition written anew.
+    """
     vm, claims = job.request.vm, world.claims
     ports, copies = claims.children_of("ports", vm), claims.find("vms", (vm,))
     had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
@@ -63,7 +71,8 @@ def is_anothers(world: World, job: Job) -> bool:
 
 
 def has_half_made(world: World, job: Job) -> bool:
-    """The VM under its id is from its own create, and no lost history can have handed it to a caller."""
+    """Returns whether the VM under the job's id is from its own create, and no lost history can have handed it to a
+    caller."""
     was_ordered = job.had_leave or job.create_unheard or (job.orders and job.orders[0][1].action == "create")
     here = world.claims.current("vms", (job.request.vm,)) if was_ordered else []
     if job.phase is Phase.ENDED:
@@ -73,7 +82,10 @@ def has_half_made(world: World, job: Job) -> bool:
 
 
 def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "requeue"]:
-    """For a job in doubt. A create that may have been begun goes only to the same host, which may know that it ran."""
+    """Returns what to do next with a job in doubt, or an empty text if it must wait.
+
+    A create that may have been begun goes only to the same host, which may know that it ran.
+    """
     if whole(world, job):
         return "confirm"
     if job.phase is not Phase.UNHEARD:
@@ -90,6 +102,7 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
 
 
 def may_begin(world: World, job: Job) -> bool:
+    """Returns whether the job's create may be given leave to begin."""
     is_again = job.orders[0][1].again
     return proofs.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
 
@@ -110,23 +123,28 @@ def _awaits_start(world: World, job: Job) -> bool:
 
 
 def all_have_answered(world: World, after: int = 0) -> bool:
+    """Returns whether every hypervisor has answered a call later than `after`, with none excused."""
     return world.cover.anywhere("hypervisor", table="vms").whole(after)
 
 
 def is_nowhere(world: World, job: Job) -> bool:
+    """Returns whether no report names the job's VM or ports, although every hypervisor has answered."""
     if has_trace(world, job) or not world.state.reports_count or world.claims.find("vms", (job.request.vm,)):
         return False
     return all_have_answered(world)
 
 
 def would_show(world: World, source: Source) -> bool:
-    """A VM that was made on this host is on some host throughout a migration, so a roll call finds it."""
+    """Returns whether a VM made on this host stays on some host throughout a migration, so a roll call finds it."""
     return _says(world, source, "migrations", "overlap")
 
 
 def misspelt(world: World, request: Provision, host: str) -> proofs.Obstacle | None:
-    """libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another.
-    A host's `node` is libvirt's name for it."""
+    """Returns an obstacle if the host would report the reserved VM's id in another spelling.
+
+    libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another. A
+    host's `node` is libvirt's name for it.
+    """
     agent, digits = world.topology.agent(host), request.vm.replace("-", "")
     row = world.state.map.reported_hosts.get(agent.id) if agent and request.reserve else None
     if not (row and ranges.listed(row, "node") and re.fullmatch("[0-9a-fA-F]{32}", digits)):
@@ -142,7 +160,10 @@ def _says(world: World, source: Source, name: str, word: str) -> bool:
 
 
 def with_leftovers(world: World, job: Job, problem: Problem) -> Problem:
-    """Adds its bindings, those that may yet be made, and the order whose outcome an ended era never heard."""
+    """Returns the problem with what the job leaves behind.
+
+    That is its bindings, those that may yet be made, and the order whose outcome an ended era never heard.
+    """
     bound = (each for port in job.ports for each in world.claims.bindings_to(port))
     surely = [outcomes.leftover("bind", each.row.ip, each.source.host) for each in bound]
     sent = job.orders[:1] if job.phase is Phase.ENDED else []
@@ -161,7 +182,7 @@ def unsaved(world: World, request: Provision) -> tuple[str, list[str]] | None:
 
 
 def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
-    """Its host and addresses, if it has had its ports, addresses and volumes, and has run.
+    """Returns the host and addresses of the job's VM, if it has had its ports, addresses and volumes, and has run.
 
     One that a restarted agent finds stopped has been stopped since, if its machine would say that it never started.
     Where a create starts its VM last, one that has run has had all its parts, even if no report of them is left. That

@@ -34,11 +34,12 @@ def _unvouched(world: World, hosts: tuple[str, ...]) -> Doubt | None:
 
 
 def searched(world: World) -> int:
-    """The last roll call that every hypervisor has answered."""
+    """Returns the last roll call that every hypervisor has answered."""
     return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round
 
 
 def of_random_uuids(world: World) -> Doubt | None:
+    """Returns why a lost history may have used a caller's random UUID, or None if none can have."""
     gaps, evidence = world.state.gaps, world.state.evidence
     if (evidence.lost > evidence.given_up or gaps.unsearched) and searched(world) <= gaps.unsearched:
         return Doubt()
@@ -62,7 +63,7 @@ def _unknown_to_the_rest(world: World) -> Doubt | None:
 
 
 def unwitnessed(world: World, request: Provision, host: str) -> int:
-    """When this host came back, if it may not have the request's VM until a witness has synced that."""
+    """Returns when this host came back, if a witness must sync that before it gets the request's VM, or else 0."""
     known, source = world.state.gaps.witnesses, world.topology.agent(host)
     if not (known and source) or host in known:
         return 0
@@ -73,10 +74,14 @@ def unwitnessed(world: World, request: Provision, host: str) -> int:
 
 
 def untold_return(world: World, host: str) -> int:
-    """When the operator's word on this host was undone, if no witness has synced that. See `history.suspension`."""
+    """Returns when the operator's word on this host was undone, if no witness has synced that.
+
+    See `history.suspension`.
+    """
     since = world.state.gaps.returned.get(host, 0)
     return since if since and not witnesses.has_synced(world, since) else 0
 
 
 def to_call(world: World) -> tuple[str, ...]:
+    """Returns a few reachable witnesses, of which one must answer."""
     return tuple(islice((each.host for each in witnesses.agents(world) if each.reachable), _CALLED))

@@ -41,9 +41,12 @@ def _last_use(facts: Facts, attachments: list[Claim]) -> Claim | None:
 
 
 def of_volume(facts: Facts, volume: str, but_for: str = "") -> list[str]:
-    """Several if its records disagree. One that names no project is that of the VM which had it last.
+    """Returns the volume's project, or several if its records disagree.
 
-    `but_for` is a VM whose own use does not count."""
+    One that names no project is that of the VM which had it last.
+
+    `but_for` is a VM whose own use does not count.
+    """
     key = facts.claims.names.own("volumes", (volume,))
     if named := _project_of(facts, "volumes", key[0]):
         return sorted(named)
@@ -61,7 +64,10 @@ def _by_its_users(facts: Facts, key: Key, but_for: str) -> list[str]:
 
 
 def for_grant(facts: Facts, volume: str, but_for: str = "") -> list[str]:
-    """One with no owner is that of the VMs to which it is promised, since no report shows those yet."""
+    """Returns the projects that a grant must take for the volume's owners.
+
+    One with no owner is that of the VMs to which it is promised, since no report shows those yet.
+    """
     if found := of_volume(facts, volume, but_for):
         return found
     names = facts.claims.names.all(volume)
@@ -72,7 +78,7 @@ def for_grant(facts: Facts, volume: str, but_for: str = "") -> list[str]:
 
 
 def granted(holder: Holder) -> str:
-    """Its VM's project. A request that named none was granted its volume's."""
+    """Returns the project of the holder's VM. A request that named none was granted its volume's."""
     if isinstance(holder, Reservation):
         return holder.project or holder.request.project
     ordered = (VmRow._make(row).project for _, order in holder.orders for row in order.rows.get("vms", ()))
@@ -84,9 +90,10 @@ def spell(projects: list[str]) -> str:
 
 
 def grounds(facts: Facts, volume: str) -> set[tuple[str, int]]:
-    """The rows, by table and number, that history must keep for `of_volume` while the volume exists.
+    """Returns the rows, by table and number, that history must keep for `of_volume` while the volume exists.
 
-    With each goes the last row of the same thing, which tells how that ended."""
+    With each goes the last row of the same thing, which tells how that ended.
+    """
     claims, key = facts.claims, facts.claims.names.own("volumes", (volume,))
     exists = claims.current("volumes", key) or facts.backup.find("volumes", key)
     if not exists or _project_of(facts, "volumes", key[0]):
@@ -98,11 +105,12 @@ def grounds(facts: Facts, volume: str) -> set[tuple[str, int]]:
 
 
 def may_have(request: Provision, owners: list[str]) -> bool:
+    """Returns whether the request may have a volume that these projects own."""
     if request.volume_project:
         return not owners or request.volume_project in owners
     return not owners or owners == [request.project or owners[0]]
 
 
 def project_for(request: Provision, owners: list[str]) -> str:
-    """The new VM's."""
+    """Returns the new VM's project."""
     return request.project or request.volume_project or next(iter(owners), "")

@@ -54,6 +54,7 @@ class Obstacle(NamedTuple):
 
 
 def open_for_business(world: World) -> Obstacle | None:
+    """Returns an obstacle unless reports count, which every provision needs."""
     state = world.state
     if state.reports_count:
         return None
@@ -69,7 +70,10 @@ def _closed(world: World) -> Obstacle | None:
 
 
 def foreign_backup(world: World) -> Obstacle | None:
-    """Not for `apply`: the VMs that it samples depend on when a replica compacted."""
+    """Returns an obstacle if the backup seems to be another cloud's.
+
+    It is not for `apply`: the VMs that it samples depend on when a replica compacted.
+    """
     if not foreign.once_reported(world):
         return None
     message = "Provisioning is closed: the backup seems to be of another cloud"
@@ -77,6 +81,7 @@ def foreign_backup(world: World) -> Obstacle | None:
 
 
 def commandable(world: World, host: str, role: str) -> Source | Obstacle:
+    """Returns the host's source if it can be given orders, or else the obstacle. `role` is only for the message."""
     source, state = world.topology.agent(host), world.state
     if len(world.topology.sources.get(host, ())) > 1:
         return Obstacle("host-cloned", f"Two machines report as {role} {host}", "See `rollcall queue`.")
@@ -100,7 +105,7 @@ def commandable(world: World, host: str, role: str) -> Source | Obstacle:
 
 
 def answering(world: World, host: str, role: str, after: int) -> Obstacle | None:
-    """The host takes commands, and has answered a call later than `after`."""
+    """Returns an obstacle unless the host takes commands, and has answered a call later than `after`."""
     source = commandable(world, host, role)
     if isinstance(source, Obstacle):
         return source
@@ -119,7 +124,8 @@ def answering(world: World, host: str, role: str, after: int) -> Obstacle | None
 
 
 def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
-    """The hypervisor has answered since the request came, and no restore could hide that it was in service."""
+    """Returns an obstacle unless the hypervisor has answered since the request came, and no restore could hide that it
+    was in service."""
     if obstacle := answering(world, host, "hypervisor", job.asked):
         return obstacle
     if not (since := novelty.unwitnessed(world, job.request, host)):
@@ -148,7 +154,7 @@ class Supply(NamedTuple):
 
 
 def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
-    """Why some of this subnet's addresses are free if nothing names them."""
+    """Returns the proof by which some of this subnet's addresses are free if nothing names them, or the obstacle."""
     if not world.spaces.may_have_neighbours(subnet):
         return _own_proof(world, subnet, after)
     found = supply(world, subnet, after)
@@ -156,9 +162,12 @@ def address_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacl
 
 
 def supply(world: World, subnet: Subnet, after: int, ip: str = "") -> Supply | Obstacle:
-    """An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do.
+    """Returns the subnet's addresses that are free if nothing names them, with their proof, or else the obstacle.
 
-    That goes for those that may be on its network too. They may be other tenants', so none binds it."""
+    An address needs the proof of every subnet that has it. Where one is lacking, the rest of the range may do.
+
+    That goes for those that may be on its network too. They may be other tenants', so none binds it.
+    """
     if isinstance(proof := _own_proof(world, subnet, after), Obstacle) and proof.call == ():
         return proof
     spans, registrars = world.spaces.allocatable(subnet), []
@@ -254,7 +263,7 @@ def _answered_since(world: World, host: str, index: int) -> bool:
 
 
 def was_added_unused(world: World, subnet: Subnet) -> bool:
-    """By the operator's word, only this store has ever given out its addresses."""
+    """Returns whether, by the operator's word, only this store has ever given out the subnet's addresses."""
     row = world.state.map.added_subnets.get(subnet.name)
     return row is not None and not (ranges.listed(row, USED_BEFORE) or subnet.name in world.state.map.outdated_subnets)
 
@@ -293,6 +302,7 @@ def _only_stores(world: World, host: str) -> bool:
 
 
 def cover_proof(world: World, subnet: Subnet, after: int = 0) -> str | Obstacle:
+    """Returns `roll-call` or `attested` if the reach is fenced and has answered since `after`, or else the obstacle."""
     state, name, reach = world.state, subnet.name, world.cover.reach(subnet)
     if not all(_only_stores(world, host) for host in reach.missing):
         suspended = (world.has_unbound(name) and name not in state.evidence.untrusted_registrars) or (
@@ -356,7 +366,10 @@ def _namer(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> str:
 
 
 def is_unnamed(world: World, subnet: Subnet, ip: str, job: Job, place: int = 0) -> bool:
-    """Nothing names the address, but for the job's port at this place. That it is free takes a `supply` as well."""
+    """Returns whether nothing names the address, but for the job's port at this place.
+
+    That it is free takes a `supply` as well.
+    """
     is_named = ip in job.taken or world.spaces.may_be_gateway(subnet, ip) or _namer(world, subnet, ip, job, place)
     return not (is_named or _may_yet_take(world, subnet, ip, job, place))
 
@@ -368,6 +381,7 @@ def _promised(code: str, what: str, promised: list[Holder], next_step: str) -> O
 
 
 def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -> Obstacle | None:
+    """Returns why the job's port at this place may not have the address that it asks for, or None."""
     another = "Choose another address"
     if not ranges.holds([ranges.usable(subnet.row.cidr)], ip):
         return Obstacle("ip-invalid", f"{ip} is not a usable address of {subnet.row.cidr}", f"{another}.")
@@ -397,6 +411,7 @@ def check_address(world: World, subnet: Subnet, ip: str, job: Job, place: int) -
 
 
 def check_vm_id(world: World, job: Job) -> Obstacle | None:
+    """Returns an obstacle if the job's VM id is reserved, is or was in use, or may yet be made by another request."""
     vm = job.request.vm
     if held := world.reserved.for_vm.get(vm):
         return Obstacle(
@@ -444,7 +459,7 @@ def _prove_vm_id(world: World, job: Job) -> Obstacle | None:
 
 
 def storage_node(world: World, job: Job, volume: str) -> str | Obstacle:
-    """The node that serves the volume, if that is free for the job."""
+    """Returns the node that serves the volume if the volume is free for the job, or else the obstacle."""
     (volume,) = world.claims.names.own("volumes", (volume,))
     next_step = _another_volume(volume)
     verdict = verdicts.judge(world, "volumes", (volume,))
@@ -484,7 +499,10 @@ def _check_owner(request: Provision, volume: str, owning: list[str]) -> Obstacle
 
 
 def check_owners(world: World, request: Provision) -> Obstacle | None:
-    """Beside a volume of the owner that it names, a request may have its own project's."""
+    """Returns an obstacle if one of the request's volumes may be another project's.
+
+    Beside a volume of the owner that it names, a request may have its own project's.
+    """
     owning = {volume: owners.for_grant(world, volume, request.vm) for volume in request.all_volumes}
     unowned = [volume for volume, found in owning.items() if not found]
     if unowned and not request.volume_project and (request.project or any(owning.values())):
@@ -578,6 +596,7 @@ def _check_reach(world: World, subnet: Subnet, host: str, rack: str) -> Obstacle
 
 
 def check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obstacle | None:
+    """Returns why this host may not have the job's VM, or None."""
     known = world.topology.hosts.get(host)
     if not known or known.kind not in ("hypervisor", ""):
         return Obstacle("host-invalid", f"{host} is not a known hypervisor", "See `rollcall hosts`.")
@@ -606,13 +625,16 @@ def check_fit(world: World, subnets: list[Subnet], source: Source, job: Job) -> 
 
 
 def subnets_of(world: World, request: Provision) -> list[Subnet]:
-    """One for each port. Empty unless all are known."""
+    """Returns the subnet of each of the request's ports, or an empty list unless all are known."""
     found = [subnet for port in request.all_ports if (subnet := world.topology.subnet(port.subnet))]
     return found if len(found) == len(request.all_ports) else []
 
 
 def lost_proof(world: World, subnet: Subnet, ip: str, proof: str, asked: int = 0) -> Obstacle | None:
-    """Why a granted address is no longer known to be free. A host that has answered may fall silent."""
+    """Returns why a granted address is no longer known to be free, or None.
+
+    A host that has answered may fall silent.
+    """
     if not isinstance(found := supply(world, subnet, asked, ip), Obstacle):
         return None
     if found.call != ():
@@ -626,7 +648,10 @@ def lost_proof(world: World, subnet: Subnet, ip: str, proof: str, asked: int = 0
 
 
 def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool:
-    """Before each further order, and as a create begins: nothing heard since the grant stands against it."""
+    """Returns whether nothing heard since the job's grant stands against it.
+
+    It is asked before each further order, and as a create begins.
+    """
     subnets = subnets_of(world, job.request)
     if not (subnets and all(is_unnamed(world, subnets[at], ip, job, at) for at, ip in enumerate(job.ips))):
         return False
@@ -655,7 +680,7 @@ class Grant(NamedTuple):
 
 
 def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
-    """All that does not depend on the choice of host and address."""
+    """Returns the job's grant or its obstacles, by all checks that do not depend on the choice of host and address."""
     request = job.request
     if unopened := open_for_business(world):  # The refusal is saved, and outlasts its cause.
         unopened = unopened._replace(next_step=f"{unopened.next_step} Once that is done, ask under a new request id.")
@@ -689,6 +714,7 @@ def check_request(world: World, job: Job) -> Grant | list[Obstacle]:
 
 
 def forgotten_volume(world: World, grant: Grant) -> Obstacle | None:
+    """Returns an obstacle if a forgotten order may yet change who has one of the grant's volumes."""
     for node, volume, _ in grant.volumes:
         if host := forgotten.against_volume(world, node, volume):
             message = forgotten.doubt(host, f"change who has volume {volume}")

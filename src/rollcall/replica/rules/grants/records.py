@@ -9,7 +9,7 @@ from rollcall.replica.rules.world import World
 
 
 def against_address(world: World, subnet: Subnet, ip: str, port: str) -> Pending | None:
-    """One that would bind it to another port, or take it from this one."""
+    """Returns a pending action that would bind the address to another port, or take it from this one."""
     for each in pending.on_records(world, "ips"):
         is_harmless = each.action == "bind" and each.row[2] == port
         if each.resource == ip and not is_harmless and holders.may_be_kin(world, subnet, each.row[0]):
@@ -18,7 +18,10 @@ def against_address(world: World, subnet: Subnet, ip: str, port: str) -> Pending
 
 
 def against_volume(world: World, volume: str, host: str, actions: tuple[str, ...]) -> Pending | None:
-    """One that would serve it to another client, or no longer to this host. With no host, any may be chosen."""
+    """Returns a pending action that would serve the volume to another client, or no longer to this host.
+
+    With no host, any may be chosen.
+    """
     for each in pending.on_records(world, "exports"):
         if each.action in actions and each.resource in world.claims.names.all(volume):
             _, node, client, _ = each.row
@@ -49,6 +52,6 @@ def remedy(action: Pending) -> str:
 
 
 def uncertain(world: World) -> list[str]:
-    """Every change that may yet come of any action but a create."""
+    """Returns, in words, every change that may yet come of any action but a create."""
     found = ((each, source.host) for source in pending.sources(world) for each in pending.of(world, source))
     return sorted({describe(each, host) for each, host in found if each.action != "create"})

@@ -39,13 +39,16 @@ def _may_live(verdict: verdicts.Verdict) -> bool:
 
 
 def is_reused(world: World, job: Job) -> bool:
-    """A history that is lost has served its id with other terms, and what that made is not shown to be gone."""
+    """Returns whether a lost history has served the job's id with other terms, and what that made may still exist."""
     parts = ((table, (name,)) for name in _of_other_terms(world, job) for table in ("ports", "vms"))
     return any(world.claims.find(*part) and _may_live(verdicts.judge(world, *part)) for part in parts)
 
 
 def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
-    """None once the reports prove that it has none. An order of an ended era makes none after that."""
+    """Returns why the job may have a VM, or None once the reports prove that it has none.
+
+    An order of an ended era makes none after that.
+    """
     if closed := proofs.open_for_business(world):
         return closed._replace(code=CODE)
     vm = job.request.vm
@@ -82,7 +85,10 @@ def _may_be_forgotten(world: World, job: Job) -> Obstacle | None:
 
 
 def unheard_keepers(world: World) -> tuple[str, ...]:
-    """Any host may keep a copy of a lost reservation, which comes with its first report after the cold start."""
+    """Returns the awaited hosts that have not reported since the cold start.
+
+    Any host may keep a copy of a lost reservation, which comes with that report.
+    """
 
     def has_reported(host: str) -> bool:
         reports = (source.last_report for source in world.topology.sources.get(host, ()))

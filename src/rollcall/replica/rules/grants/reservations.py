@@ -55,8 +55,10 @@ def _has_a_card(world: World, request: Provision) -> bool:
 
 
 def host_of_vm(world: World, held: Reservation) -> str:
-    """Where its VM has run, or still is at the roll call after a cancel: until then its builder may remove it, and try
-    again elsewhere. After a restore, two may have one VM id."""
+    """Returns the host where the reservation's VM has run, or still is at the roll call after a cancel.
+
+    Until then its builder may remove it, and try again elsewhere. After a restore, two may have one VM id.
+    """
     vm, known = held.request.vm, world.state.requests
     copies = world.claims.find("vms", (vm,))
     is_final = bool(copies and held.cancelled) and not cancel_waits(world, held)
@@ -68,7 +70,7 @@ def host_of_vm(world: World, held: Reservation) -> str:
 
 
 def taken(world: World, held: Reservation) -> tuple[list[str], list[str]]:
-    """The addresses and volumes that its VM is reported with, or was if it has gone."""
+    """Returns the reserved addresses and volumes that the VM is reported with, or was if it has gone."""
     vm, claims = held.request.vm, world.claims
     has_gone = not claims.current("vms", (vm,))
     had = [each.row for each in _claimed(world, claims.children_of("ports", vm)) if has_gone or not each.ending]
@@ -78,12 +80,13 @@ def taken(world: World, held: Reservation) -> tuple[list[str], list[str]]:
 
 
 def mates(world: World, name: str) -> set[str]:
+    """Returns this subnet, and every other that may be on its network."""
     subnet = world.topology.subnet(name)
     return {name, *(world.spaces.mates(subnet) if subnet else ())}
 
 
 def unseen_users(world: World, held: Reservation, name: str) -> list[PortRow]:
-    """The ports that may have its address in this subnet, though no report can show that."""
+    """Returns the ports that may have the reservation's address in this subnet, though no report can show that."""
     ports = [each for each in world.claims.children_of("ports", held.request.vm) if not each.ending]
     ports += [card for port in port_ids(held.request) for card in _cards(world, port)]
     networks = list(world.spaces.networks(subnet)) if (subnet := world.topology.subnet(name)) else []
@@ -92,7 +95,7 @@ def unseen_users(world: World, held: Reservation, name: str) -> list[PortRow]:
 
 
 def port_with(world: World, held: Reservation, name: str, ip: str) -> str:
-    """Of those, the one that it was meant for, or else the first. Empty if there is none."""
+    """Returns the one of `unseen_users` that the address was meant for, or else the first, or an empty text."""
     meant = {port for port, own in zip(port_ids(held.request), held.ips, strict=True) if own == ip}
     users = sorted(unseen_users(world, held, name))
     own = [row for row in users if row.port in meant or row.mac.lower() in map(mac_for, meant)]
@@ -100,7 +103,7 @@ def port_with(world: World, held: Reservation, name: str, ip: str) -> str:
 
 
 def used_unseen(world: World, held: Reservation) -> dict[str, str]:
-    """Its addresses that a guest may have although no report can show them, each with that VM."""
+    """Returns the reserved addresses that a guest may have although no report can show them, each with that VM."""
     vm, found = held.request.vm, {}
     for name, ip in held.addresses:
         if users := [row.vm for row in unseen_users(world, held, name)] + [vm] * (vm in world.state.map.unsure_vms):
@@ -116,7 +119,7 @@ def _is_unknown(world: World, port: PortRow) -> bool:
 
 
 def cancel_waits(world: World, held: Reservation) -> Wait | None:
-    """None once a roll call that began after the cancel has shown all there is of its VM."""
+    """Returns what a cancel waits for, or None once a later roll call has shown all there is of the VM."""
     if not world.state.reports_count:
         return Wait(verdicts.why_not_counting(world))
     tables = ["vms", "ports", "ips"] + ["attachments"] * bool(held.volume_ids)
@@ -134,7 +137,10 @@ def cancel_waits(world: World, held: Reservation) -> Wait | None:
 
 
 def objection(world: World, held: Reservation) -> str:
-    """Why its grant no longer stands. To be told `reserved` is a leave to build, so it needs a create's checks."""
+    """Returns why the reservation's grant no longer stands, or an empty text.
+
+    To be told `reserved` is a leave to build, so it needs a create's checks.
+    """
     request, subnets = held.request, proofs.subnets_of(world, held.request)
     job = outcomes.new_job(world.state, request, held.index)
     job.host, job.ips, job.exported, job.phase = held.host, held.ips, held.volume_ids, Phase.ORDERED
@@ -181,8 +187,11 @@ def _rival(world: World, held: Reservation) -> str:
 
 
 def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] | None:
-    """The host and addresses of a VM that took its whole reservation in a lost history, so that no copy is left.
-    Until every hypervisor has answered, one may be."""
+    """Returns the host and addresses of a VM that took its whole reservation in a lost history, so that no copy is
+    left.
+
+    Until every hypervisor has answered, one may be.
+    """
     ran = [each for each in world.claims.find("vms", (request.vm,)) if has_run(each.row) or not each.ending]
     if not (ran and (has_derived_vm(request) or _has_a_card(world, request))):
         return None

@@ -40,7 +40,7 @@ _sizeless = WeakKeyDictionary[Columns, _Sizeless]()
 
 
 def capacity(facts: Facts, row: HostRow) -> list[str]:
-    """For each size, empty if nothing gives it. A roster may, if the backup does not."""
+    """Returns the host's vcpus and RAM, each empty if nothing gives it. A roster may, if the backup does not."""
     known = facts.state.map
     listed = known.backup_hosts.get(row.host), known.roster_hosts.get(row.host)
     given = blanks.supplied("hosts", row, listed[1]) | blanks.supplied("hosts", row, listed[0])
@@ -54,7 +54,7 @@ def is_disabled(facts: Facts, host: str) -> bool:
 
 
 def sizeless(facts: Facts) -> Mapping[int, list[int]]:
-    """By source, the rows of VMs that lack a size. Some may have ended."""
+    """Returns, by source, the numbers of the rows of VMs that lack a size. Some may have ended."""
     if (found := _sizeless.get(facts.claims.columns)) is None:
         found = _sizeless[facts.claims.columns] = _Sizeless()
     found.follow(facts)
@@ -79,7 +79,7 @@ def _used_by_lost_creates(facts: Facts, source: Source, own: str) -> list[dict[s
 
 
 def free(facts: Facts, source: Source, vm: str = "") -> tuple[int, int]:
-    """Free vcpus and RAM, less open reservations but that for `vm`."""
+    """Returns the host's free vcpus and RAM. What is promised counts as used, unless it is promised to `vm`."""
     row = facts.state.map.reported_hosts.get(source.id)
     if not row or row.kind != "hypervisor":
         return 0, 0

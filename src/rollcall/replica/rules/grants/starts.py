@@ -34,13 +34,13 @@ def _connected(world: World, rows: Tables) -> list[IpRow]:
 
 
 def at_stake(world: World, rows: Tables) -> set[str]:
-    """The names that two starts under way may not share."""
+    """Returns the VM, volumes and addresses of this start, which no other start under way may share."""
     volumes = (name for row in _written(rows) for name in world.claims.names.all(row.volume))
     return {*volumes, *(address.ip for address in _connected(world, rows)), *(row[0] for row in rows.get("vms", ()))}
 
 
 def windows(world: World, rows: Tables) -> Windows:
-    """Who must answer first."""
+    """Returns the windows of all who must answer before this start."""
     volumes = [row.volume for row in _written(rows)]
     tables = ["vms", *["attachments"] * bool(volumes), *["ports", "ips"] * bool(_connected(world, rows))]
     fleet, nodes = [world.cover.anywhere("hypervisor", table=table) for table in tables], set[str]()
@@ -53,7 +53,10 @@ def windows(world: World, rows: Tables) -> Windows:
 
 
 def starting_a_rival(world: World, rows: Tables) -> str:
-    """A host that has another start in hand. Its outcome will show."""
+    """Returns a host that has in hand another start with the same things at stake, or an empty text.
+
+    Its outcome will show.
+    """
     names = at_stake(world, rows)
     for source in world.state.fleet.sources.values():
         starting = (pending.renamed(world, task.order.rows) for task in source.tasks if task.order.action == "start")
@@ -63,7 +66,7 @@ def starting_a_rival(world: World, rows: Tables) -> str:
 
 
 def objection(world: World, rows: Tables) -> str:
-    """`rows` are those of the copy that is to start."""
+    """Returns why the VM may not be started, or an empty text. `rows` are those of the copy that is to start."""
     return next(_objections(world, rows), "")
 
 

@@ -6,8 +6,10 @@ from rollcall.replica.rules.world import World
 
 
 def check(world: World, host: str) -> Obstacle | None:
-    """Such a host gets no VM until enough others remember this history. Only the last word on each host is kept, so
-    one that was attested may have been retired before."""
+    """Returns an obstacle for a host that was said to be off or gone, until enough others remember this history.
+
+    Only the last word on each host is kept, so one that was attested may have been retired before.
+    """
     known = world.state.map
     if host not in known.excused and world.topology.hosts[host].rack not in known.retired_racks:
         return None

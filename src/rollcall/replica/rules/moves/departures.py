@@ -91,7 +91,7 @@ class Travels:
         self._visits += left.values()  # History has dropped the definition.
 
     def in_the_air(self) -> list[Leaving]:
-        """Why it may be on its way to a host: its holds, and the migrations after which it was never seen."""
+        """Returns why it may be on its way to a host: its holds, and the migrations after which it was never seen."""
         moves, sources = self._state.moves, self._state.fleet.sources
         found = [Leaving(each.after, 0, sources[each.source].host) for each in moves.holds.get(self._thing, ())]
         if self._thing in moves.missing:
@@ -181,7 +181,8 @@ class Travels:
         return (were_two or visit.power == "migrating-in") and not left.is_surely_before(visit)
 
     def vanished(self) -> list[Leaving]:
-        """Its ends that may be unseen moves: it was not seen deleted since, and no host that has it saw it come."""
+        """Returns its ends that may be unseen moves: it was not seen deleted since, and no host that has it saw it
+        come."""
         return self._vanished_under_a_release() + [
             left.leaving
             for left in self._ended()
@@ -202,7 +203,7 @@ class Travels:
         return self._claims.provenance(self._table, visit.first).first
 
     def needed(self) -> list[Claim]:
-        """Of its rows, those that must stay for as long as any other does: a few for each host."""
+        """Returns the rows of its own that must stay for as long as any other does. They are a few for each host."""
         last = {visit.last.source.id: visit for visit in self._migrations()}.values()
         arrivals = [each.last for left in last if not left.has_id for each in self._at_destination(left)[-1:]]
         arrivals += [each.last for left in last for each in self._deleted_on_return(left)[-1:]]
@@ -215,7 +216,8 @@ class Travels:
         return list({(visit.last.source.id, visit.why, visit.power): visit.last for visit in sightings}.values())
 
     def grounds(self, is_listed: bool) -> list[Claim]:
-        """The rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the backup."""
+        """Returns the rows without which it would no longer be `in_the_air`, or `vanished` beside a copy or the
+        backup."""
         here = any(visit.why is None for visit in self._visits)
         awaited = (visit.leaving for visit in self._migrations() if here and self._is_awaited(visit))
         if not (left := {*self.in_the_air(), *awaited, *(self.vanished() if is_listed or here else ())}):
@@ -225,7 +227,7 @@ class Travels:
 
 
 def went_along(rows: list[Claim], departures: Callable[[Claim], list[Leaving]] = lambda _: []) -> list[Claim]:
-    """Of a port's, address's or attachment's rows, those that may have left with their parent.
+    """Returns those of a port's, address's or attachment's rows that may have left with their parent.
 
     One that was detached since did not. But while the parent has not arrived, another host can have detached it only
     from a copy. `departures` gives those of a row's traveller from which it may not have arrived.

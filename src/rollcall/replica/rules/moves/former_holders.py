@@ -11,10 +11,12 @@ _FEW = 32  # Judging each of so many costs less than the search for traces.
 
 
 def to_judge(world: World, volume: str, granted: int) -> list[str]:
-    """If their attachments are absent, all are.
+    """Returns the volume's former VMs whose attachments must be judged.
 
-    Thousands may have had it in turn. One that nothing else speaks for waits only for a roll call after its end, so
-    the last to end in each way stands for the rest.
+    If those are absent, all are.
+
+    Thousands may have had it in turn. One that nothing else speaks for waits only for a roll call after its end, so the
+    last to end in each way stands for the rest.
 
     Once a provision has exported the volume, `granted` is the call before that. Its own export looks like a trace of
     every holder that the grant found gone, so only news counts.

@@ -12,7 +12,8 @@ from rollcall.replica.rules.world import World
 
 
 def exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
-    """Those that may have been made for the VM, and whose client has the volume attached for latecomers only."""
+    """Returns the exports that may have been made for the VM, and whose client has the volume attached for latecomers
+    only."""
     found = _old_exports(world, volume, left)
     rows = world.claims.find("attachments", (volume,)) if found else []
     if not (users := {claim.row.host for claim in rows if not claim.ending}):
@@ -25,7 +26,7 @@ def exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
 
 
 def needed(world: World, volume: str, left: Leaving) -> list[Claim]:
-    """The attachments that keep an export from passing for the VM's, also once they have ended."""
+    """Returns the attachments that keep an export from passing for the VM's, also once they have ended."""
     rows = world.claims.find("attachments", (volume,)) if _old_exports(world, volume, left) else []
     return _earlier(world, volume, rows, left)
 
@@ -37,7 +38,7 @@ def _old_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportR
 
 
 def is_shared(world: World, volume: str) -> bool:
-    """Or may be."""
+    """Returns whether the volume is shared by several VMs, or may be."""
     known = [claim.row for claim in world.claims.current("volumes", (volume,))]
     shared = world.troubles_of("volumes", (volume,)).shared_volumes
     return any(volume_kinds.told_by_node([row]) != "single" for row in known) or not known or volume in shared

@@ -32,6 +32,7 @@ _planned = WeakKeyDictionary[Columns, tuple[object, dict[tuple[str, str], float]
 
 
 def is_kept(world: World, vm: str) -> bool:
+    """Returns whether this VM of the backup may be stopped with no domain, and so must not read `absent`."""
     omitting = world.topology.omitting[STOPPED]
     rows = (row for row in world.backup.find("vms", (vm,)) if row.power in AT_REST)
     if not any(not row.host or (row.host in omitting and not _keeps_domain(row.attributes)) for row in rows):
@@ -133,7 +134,7 @@ def hashes(world: World, table: str) -> Hashes:
 
 
 def backup_is_newer(world: World, index: int) -> bool:
-    """Whether the backup came to a standby, or took the place of a standby's, after that log position."""
+    """Returns whether the backup came to a standby, or took the place of a standby's, after that log position."""
     backup, standby = world.state.backup, world.state.standby
     arrivals = standby.arrivals or (standby.interrupted[2] if standby.interrupted else [])
     came = max(backup.index, arrivals[-1].index if arrivals else 0)  # The same rows may have come again.
@@ -141,5 +142,8 @@ def backup_is_newer(world: World, index: int) -> bool:
 
 
 def may_precede_the_backup(world: World, ending: Ending) -> bool:
-    """The store may have heard of it long afterwards. It knows only after which roll call the row left."""
+    """Returns whether a row that ended so may have left before the backup was taken.
+
+    The store may have heard of it long afterwards. It knows only after which roll call the row left.
+    """
     return ending.at < world.state.backup.taken_at or backup_is_newer(world, ending.after)

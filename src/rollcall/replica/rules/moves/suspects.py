@@ -1,6 +1,6 @@
 """Finding the VMs that may have a trace, without a Python call for each VM that was merely deleted.
 
-`ledger.traces` has the rule. It is asked about every suspect but the plain ones, which only the backup names.
+`traces` has the rule. It is asked about every suspect but the plain ones, which only the backup names.
 """
 
 from collections.abc import Callable
@@ -45,7 +45,10 @@ def bindings(world: World, ports: Hashes) -> Layer:
 
 
 def unexplained(world: World, volumes: Hashes) -> Hashes:
-    """Those that have such an export. The unused ones to a client that goes by its own name are all alike."""
+    """Returns those of the volumes that have an export for which `traces.is_unexplained` holds.
+
+    The unused ones to a client that goes by its own name are all alike.
+    """
     claims, columns, volumes = world.claims, world.claims.columns, distinct(volumes)
     exports = _current(world, "exports", under(columns.index["exports"], volumes)).rows
     used = _current(world, "attachments", under(columns.index["attachments"], volumes)).rows
@@ -65,7 +68,7 @@ def _are_unexplained(world: World, exports: Numbers, users: Callable[[str], set[
 
 
 def attached(world: World, volumes: Hashes) -> Hashes:
-    """Those that some VM has now. It may be a latecomer."""
+    """Returns those of the volumes that some VM has now. It may be a latecomer."""
     columns = world.claims.columns
     used = _current(world, "attachments", under(columns.index["attachments"], distinct(volumes))).rows
     return np.asarray(view(columns.keys["attachments"])[used])
@@ -89,8 +92,8 @@ def _with_traces(world: World, side: Columns, vms: Hashes) -> tuple[Flags, Flags
 
 
 def unreported(world: World, stretch: slice = ALL) -> Numbers:
-    """The backup's VMs that no agent has mentioned, or only with no port, unless it puts them on a host that is still
-    to answer."""
+    """Returns the rows of the backup's VMs that no agent has mentioned, or only with no port, unless it puts them on a
+    host that is still to answer."""
     listed, claims = world.backup.columns, world.claims
     vms = view(listed.keys["vms"])[stretch]
     rows = np.flatnonzero((claims.columns.index["vms"].newest(vms) < 0) | (claims.children["ports"].newest(vms) < 0))
@@ -101,13 +104,14 @@ def unreported(world: World, stretch: slice = ALL) -> Numbers:
 
 
 def vanished_lately(world: World) -> set[str]:
-    """The VMs that left a host with no cause after some witness last answered."""
+    """Returns the VMs that left a host with no cause after some witness last answered."""
     numbers = [number for number, ending in traces.unheard_ends(world) if ending.why in NO_CAUSE]
     return {claim.row.vm for claim in world.claims.at("vms", numbers)}
 
 
 def departed(world: World, stretch: slice = ALL) -> Numbers:
-    """The newest row of each VM, if it is not current, and the rows that ended with no cause beside a current one."""
+    """Returns the newest row of each VM, if it is not current, and the rows that ended with no cause beside a current
+    one."""
     index, status = world.claims.columns.index["vms"], view(world.claims.status["vms"])
     rows = np.flatnonzero(status[stretch] != CURRENT) + (stretch.start or 0)
     newest = index.newest(view(index.keys)[rows])
@@ -121,6 +125,7 @@ def _names(side: Columns, rows: Numbers) -> list[str]:
 
 
 def among_departed(world: World, stretch: slice) -> Suspects:
+    """Returns the suspects in this stretch of the agents' rows of VMs."""
     claims, rows = world.claims.columns, departed(world, stretch)
     vms = view(claims.keys["vms"])[rows]
     found = (flags for side in (claims, world.backup.columns) for flags in _with_traces(world, side, vms))
@@ -128,6 +133,7 @@ def among_departed(world: World, stretch: slice) -> Suspects:
 
 
 def among_unreported(world: World, stretch: slice) -> Suspects:
+    """Returns the suspects in this stretch of the backup's VMs."""
     state, listed, rows = world.state, world.backup.columns, unreported(world, stretch)
     vms = view(listed.keys["vms"])[rows]
     sure, doubtful = _with_traces(world, listed, vms)

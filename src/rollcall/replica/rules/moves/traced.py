@@ -36,13 +36,17 @@ _known: WeakKeyDictionary[World, tuple[int, Traced]] = WeakKeyDictionary()
 
 
 def find(world: World) -> Traced:
+    """Returns all that traces hold at this log position. It is worked out once for each."""
     if world not in _known or _known[world][0] != world.state.index:
         _known[world] = world.state.index, _search(world)
     return _known[world][1]
 
 
 def addresses(world: World, subnets: Set[str]) -> Iterator[Key]:
-    """All that they hold in these subnets and no host has, among others. Flights are left to `troubles`."""
+    """Yields the addresses that traced VMs hold in these subnets and no host has, and perhaps others.
+
+    Flights are left to `troubles`.
+    """
     yield from find(world).kept
     for vm in tracker.up_to_date(world).with_addresses_in(subnets):
         yield from traces.belongings(world, vm)["ips"]

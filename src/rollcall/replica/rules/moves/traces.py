@@ -26,7 +26,7 @@ _NO_VMS = ("switch", "storage")
 
 
 def holder(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> str:
-    """The VM that may yet turn up with this unclaimed resource, or that it is. Empty if there is none."""
+    """Returns the VM that may yet turn up with this unclaimed resource, or that it is, or an empty text."""
     suspects = (vm for vm in _users(world, table, key, rows, backup) if of(world, vm) or _goes_along(world, table, vm))
     return next((vm for vm in suspects if key in belongings(world, vm)[table]), "")
 
@@ -46,6 +46,7 @@ def _users(world: World, table: str, key: Key, rows: list[Claim], backup: Sequen
 
 
 def unheard_witnesses(world: World) -> set[str]:
+    """Returns the hosts that could have a trace, and have never answered or are unsure of their rows."""
     windows = world.cover.kinds("", *_NO_VMS)
     silent = {host for host in windows.unheard + windows.attested if not absences.has_answered(world, host)}
     return silent | _unsure(world)
@@ -63,7 +64,7 @@ def _is_unlisted(world: World) -> bool:
 
 
 def heard_until(world: World) -> int:
-    """Every possible witness has answered the call at this log position, or a later one."""
+    """Returns the last call that every possible witness has answered, or 0 if one is unsure or may be unknown."""
     if _unsure(world) or _is_unlisted(world):
         return 0
     windows = world.cover.kinds("", *_NO_VMS)
@@ -71,22 +72,23 @@ def heard_until(world: World) -> int:
 
 
 def unheard_ends(world: World) -> Iterator[tuple[int, Ending]]:
-    """The VMs' rows, by number, that ended or ceased to be held after some witness last answered."""
+    """Yields the VMs' rows, by number, that ended or ceased to be held after some witness last answered."""
     heard, endings = heard_until(world), world.claims.notes.endings["vms"]
     return ((number, end) for number, end in endings.items() if (end.held or end.log_index) >= heard)
 
 
 def last_call(world: World, host: str) -> int:
+    """Returns the last roll call that any source of this host has answered, or 0."""
     return max((source.round for source in world.topology.sources.get(host, ())), default=0)
 
 
 def is_in_doubt(ending: Ending) -> bool:
-    """Whether a VM whose row ended so may live on."""
+    """Returns whether a VM whose row ended so may live on."""
     return ending.why not in ("deleted", "changed", "retired")
 
 
 def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: Sequence[Row]) -> tuple[str, ...]:
-    """The hosts that may have a trace of the VM which had this unclaimed resource, and have not answered since."""
+    """Returns the hosts that may have a trace of this unclaimed resource's VM, and have not answered since it left."""
     heard = world.cover.kinds("", *_NO_VMS).whole(world.state.fleet.removed_index) and not _unsure(world)
     for vm in () if heard and not _is_unlisted(world) else _users(world, table, key, rows, backup):
         if (hosts := witnesses_of(world, vm)) and key in belongings(world, vm)[table]:
@@ -95,8 +97,10 @@ def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: Seque
 
 
 def witnesses_of(world: World, vm: str) -> tuple[str, ...]:
-    """Its addresses' registrars and its volumes' nodes, if nobody saw it deleted and they have answered no call since
-    it left. An earlier report may be older than the binding or the export."""
+    """Returns the VM's registrars and storage nodes that have answered no call since it left, if nobody saw it deleted.
+
+    An earlier report may be older than the binding or the export.
+    """
     if not _left_with_no_cause(world, vm):
         return ()
     had, claims, windows = belongings(world, vm), world.claims, world.cover.kinds("", *_NO_VMS)
@@ -129,7 +133,10 @@ def _storage(world: World, after: int) -> Collection[str]:
 
 
 def may_store(world: World, host: str) -> bool:
-    """An agent that has connected, and that nothing describes, may be a storage node's."""
+    """Returns whether the host may be a storage node.
+
+    An agent that has connected, and that nothing describes, may be a storage node's.
+    """
     known = world.topology.hosts.get(host)
     return bool(known and (known.kind == "storage" or (not known.kind and host in world.topology.sources)))
 
@@ -147,16 +154,18 @@ def travels(world: World, table: str, name: str) -> Travels:
 
 
 def is_flying(world: World, vm: str) -> bool:
+    """Returns whether the VM is in the air: it is held, or was never seen after a migration."""
     return (vm,) in world.troubles_of("vms", (vm,)).flying["vms"]
 
 
 def owners(world: World, port: str) -> set[str]:
+    """Returns every VM that a report or the backup has given this port to."""
     rows = [claim.row for claim in world.claims.find("ports", (port,))] + world.backup.find("ports", (port,))
     return {row.vm for row in rows if row.vm}
 
 
 def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | None = None) -> list[Claim]:
-    """The bindings and exports that keep a VM from being absent. `exports` may remember `exports_for`."""
+    """Returns the bindings and exports that keep a VM from being absent. `exports` may remember `exports_for`."""
     if not (left := _left_with_no_cause(world, vm)):
         return []
     claims, had = world.claims, _devices(world, vm)
@@ -168,26 +177,31 @@ def of(world: World, vm: str, exports: Callable[[str, Leaving], list[Claim]] | N
 
 
 def searched_until(world: World) -> int:
-    """The last call that the hypervisors have answered. A binding that ended later is still a trace, since its VM may
-    have arrived just before, on a host that has yet to say so."""
+    """Returns the last call that the hypervisors have answered.
+
+    A binding that ended later is still a trace, since its VM may have arrived just before, on a host that has yet to
+    say so.
+    """
     return max(world.proofs.of("vms").round, world.cover.kinds("", "hypervisor").round)
 
 
 def awaiting_exports(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
+    """Returns the volume's exports that no attachment explains, or only a latecomer's."""
     return unexplained_exports(world, volume) + latecomers.exports(world, volume, left)
 
 
 def exports_for(world: World, volume: str, left: Leaving) -> list[Claim[ExportRow]]:
+    """Returns the volume's exports that may await a VM which left at this moment."""
     return [export for export in awaiting_exports(world, volume, left) if not is_made_later(world, export, left)]
 
 
 def is_made_later(world: World, export: Claim[ExportRow], left: Leaving) -> bool:
-    """The store made it for another VM, which was asked for only after this one had left."""
+    """Returns whether the store made the export for another VM, which was asked for only after this one had left."""
     return left.told < world.state.moves.own_exports.get((export.row.volume, export.row.client), 0)
 
 
 def explaining(world: World, volume: str) -> set[int]:
-    """The numbers of the attachments without which one of the volume's former VMs could have a trace."""
+    """Returns the numbers of the attachments without which one of the volume's former VMs could have a trace."""
     rows = [claim.row for claim in world.claims.find("attachments", (volume,)) if claim.ending]
     vms = {row.vm for row in rows + world.backup.find("attachments", (volume,))}
     moments = {left for vm in vms if (left := _left_with_no_cause(world, vm))}
@@ -201,7 +215,7 @@ def unexplained_exports(world: World, volume: str) -> list[Claim[ExportRow]]:
 
 
 def is_unexplained(world: World, export: Claim[ExportRow], users: set[str] | None = None) -> bool:
-    """Whether it may await a VM: its client could hold one, and reports no attachment of the volume."""
+    """Returns whether the export may await a VM: its client could hold one, and reports no attachment of the volume."""
     (volume,), client = world.claims.names.own("volumes", export.row[:1]), export.row.client
     hosts = world.topology.hosts_named(client)
     if not hosts:  # It is retired, and what it held is written off. That is not so of a VM that it had seen leave.
@@ -217,7 +231,7 @@ def attached_on(world: World, volume: str) -> set[str]:
 
 
 def has_left(world: World, host: str) -> bool:
-    """Whether an unreported VM is known not to be on the host that the backup names, even if that is silent or
+    """Returns whether an unreported VM is known not to be on the host that the backup names, even if that is silent or
     retired now."""
     if host in world.state.map.retired:
         return has_reported(world, host)
@@ -282,7 +296,8 @@ def _keys(world: World, vm: str, table: str, rows: list[Claim]) -> list[Key]:
 
 
 def belongings(world: World, vm: str) -> dict[str, list[Key]]:
-    """Its ports and attachments, and every address that is bound to one of those ports or was on it."""
+    """Returns, by table, the keys of the VM, its ports and attachments, and every address that is bound to one of those
+    ports or was on it."""
     had, claims, addresses = _devices(world, vm), world.claims, []
     for (port,) in had["ports"]:
         reported = claims.children_of("ips", port)

@@ -78,7 +78,10 @@ class Tracker:
         )
 
     def step(self) -> bool:
-        """A few milliseconds of work. Entries may be applied between steps. Returns False once it is up to date."""
+        """Does a few milliseconds of work, and returns False once none is left.
+
+        Entries may be applied between steps.
+        """
         self._take_news()
         world = self._world
         if self._searches:

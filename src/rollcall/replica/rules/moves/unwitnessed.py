@@ -19,7 +19,7 @@ def _ids(side: Columns, table: str, rows: Numbers) -> set[str]:
 
 
 def vms(world: World) -> set[str]:
-    """The VMs on no host that may have had a volume or an address of a host that has never answered."""
+    """Returns the VMs on no host that may have had a volume or an address of a host that has never answered."""
     if not (unheard := traces.unheard_witnesses(world)):
         return set()
     claims, listed, found = world.claims.columns, world.backup.columns, set[str]()

@@ -7,7 +7,10 @@ from rollcall.replica.rules.world import World
 
 
 def needed(world: World, hosts: list[str]) -> dict[str, Wait]:
-    """One that has been attested as off has had its wait."""
+    """Returns the wait that each of these hosts needs when it is written off, if any.
+
+    One that has been attested as off has had its wait.
+    """
     topology, attested, declared = world.topology, world.state.operator.attested, declared_gaps_s(world.state)
     waits, unheard_s = {}, max(declared, default=DEFAULT_GAP_S)
     for host in (topology.hosts[name] for name in hosts if not attested.get(name)):

@@ -20,13 +20,16 @@ _renamed = WeakKeyDictionary[Facts, tuple[object, dict[str, set[Key]]]]()
 
 
 def applies(facts: Facts) -> bool:
+    """Returns whether volumes can be joined by path: the backup is in and gives paths, and agents make up ids."""
     backup = facts.state.backup
     return bool(backup.meets_made_up_ids and backup.is_in and facts.joins.backup.layout and facts.joins.paths)
 
 
 def user_of_image(facts: Facts, table: str, key: Key) -> VmRow | None:
-    """For a volume or an attachment that nobody reports: the backup's VM for it, if that still has a disk at its path.
-    An agent takes a local file for no volume."""
+    """Returns the backup's VM for an unreported volume or attachment, if that VM still has a disk at its path.
+
+    An agent takes a local file for no volume.
+    """
     if table not in ("volumes", "attachments") or not (paths := applies(facts) and facts.joins.paths.get(key[0])):
         return None
     vms = (
@@ -39,10 +42,10 @@ def user_of_image(facts: Facts, table: str, key: Key) -> VmRow | None:
 
 
 def host_not_listing(facts: Facts, backup: list[VolumeRow]) -> str:
-    """For a volume that no agent has ever reported: a hypervisor that may have it as an image, but lists none.
+    """Returns a hypervisor that lists no volumes, and so may have as an image a volume that nobody has reported.
 
-    That is the backup's host for it, or any if it names none. Where storage has agents, the backup must give a path:
-    a hypervisor's name alone may stand for the storage agent beside it.
+    That is the backup's host for it, or any if it names none. Where storage has agents, the backup must give a path: a
+    hypervisor's name alone may stand for the storage agent beside it.
     """
     omitting = facts.topology.omitting["volumes"]
     for row in backup if omitting else ():
@@ -74,7 +77,7 @@ def _has_storage(facts: Facts) -> bool:
 
 
 def nameless(vm: VmRow) -> list[str]:
-    """The sources of its disks that name no volume. A script may put anything in that attribute."""
+    """Returns the sources of the VM's disks that name no volume. A script may put anything in that attribute."""
     try:
         return [str(disk["source"]) for disk in json.loads(attribute(vm, "disks")) if not disk["volume"]]
     except (ValueError, TypeError, KeyError, RecursionError):
@@ -82,7 +85,10 @@ def nameless(vm: VmRow) -> list[str]:
 
 
 def hosts_with_serial(world: World, volume: str) -> set[str]:
-    """Where a disk has this id as its serial, but was joined by its path. It may be a newer volume at the old path."""
+    """Returns the hosts where a disk has this id as its serial, but was joined by its path.
+
+    It may be a newer volume at the old path.
+    """
     if not (is_uuid(volume) and applies(world)) or world.joins.has("volume", volume):
         return set()
     return {

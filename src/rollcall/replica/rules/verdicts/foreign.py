@@ -12,6 +12,7 @@ _SHOWN = 3
 
 
 def before_loading(world: World, order: Rebuild) -> list[str]:
+    """Returns the evidence that the order's backup is another cloud's, going by its samples of hosts and VMs."""
     return _other_hosts(world, order) or _other_vms(world, order)
 
 
@@ -45,7 +46,10 @@ def _other_hosts(world: World, order: Rebuild) -> list[str]:
 
 
 def once_reported(world: World) -> list[str]:
-    """The evidence, if the reports have no VM and no subnet in common with the backup. Hosts' names can coincide."""
+    """Returns the evidence, if the reports have no VM and no subnet in common with the backup.
+
+    Hosts' names can coincide.
+    """
     state, known, agents = world.state, world.state.map, world.topology.sources
     if not _is_in_question(world) or world.cover.awaits_reports():
         return []
@@ -65,13 +69,16 @@ def once_reported(world: World) -> list[str]:
 
 
 def is_unchecked(world: World) -> bool:
-    """Nothing ties the backup to this cloud. Reports are still to come, or it has VMs or subnets and none is here."""
+    """Returns whether nothing ties the backup to this cloud.
+
+    Reports are still to come, or it has VMs or subnets and none is here.
+    """
     is_early = world.cover.awaits_reports() or not world.topology.sources or bool(world.cover.everyone().unheard)
     return (is_early or not is_bare(world)) and _is_in_question(world) and _unlisted_vms(world) is not None
 
 
 def is_bare(world: World) -> bool:
-    """The backup has no VM and no subnet that a report could bear out, and no operator has vouched for it."""
+    """Returns whether the backup has no VM or subnet that a report could bear out, and no operator vouches for it."""
     return not (world.state.map.backup_subnets or len(world.backup.columns.keys["vms"])) and _is_in_question(world)
 
 

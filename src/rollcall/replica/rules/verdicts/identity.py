@@ -12,7 +12,10 @@ from rollcall.replica.rules.world import World
 
 
 def locate(world: World, table: str, key: Key) -> Key:
-    """The key that answers a question about this one. An address is not absent while another subnet's id has it."""
+    """Returns the key that answers a question about this one.
+
+    An address is not absent while another subnet's id has it.
+    """
     if table in ("vms", "ports") and world.state.backup.meets_made_up_ids and not world.claims.find(table, key):
         return ((world.joins.vm if table == "vms" else world.joins.port)(key[0]),)
     subnet = world.topology.subnet(key[0]) if table == "ips" else None
@@ -63,7 +66,10 @@ def _among_neighbours(world: World, subnet: Subnet, key: Key) -> Key:
 
 
 def open_pairs(world: World) -> list[Pair]:
-    """Those that the operator can decide. What the backup puts on a host that has not answered may simply be there."""
+    """Returns the pairs of lookalikes that the operator can decide.
+
+    What the backup puts on a host that has not answered may simply be there.
+    """
 
     def may_be_elsewhere(pair: Pair) -> bool:
         rows = world.backup.find(pair.table, (pair.listed,))

@@ -13,7 +13,7 @@ from rollcall.replica.rules.world import World
 
 
 def holder(world: World, listed: Sequence[Row]) -> str:
-    """A VM for which one of these rows of the backup is held."""
+    """Returns an unreported VM for which one of these rows of the backup is held, or an empty text."""
     vms = (vm for row in listed for vm in ranges.listed(row, "held_for"))
     return next((vm for vm in vms if not world.claims.current("vms", (vm,))), "")
 

@@ -6,8 +6,11 @@ from rollcall.replica.facts.backup.lookalikes import TABLES, Pair
 
 
 def one_to_one(pairs: list[Pair], never_reused: bool = False) -> list[Pair]:
-    """Those in which each side has more in common with the other than with anything else that is left, or with a newer
-    thing. `never_reused` is the operator's word that none inherits a MAC or a name."""
+    """Returns the pairs in which each side has more in common with the other than with anything else that is left, or
+    with a newer thing.
+
+    `never_reused` is the operator's word that none inherits a MAC or a name.
+    """
     found: list[Pair] = []
     while clear := [pair for pair in _clear(pairs) if never_reused or not pair.may_be_inherited]:
         found += clear

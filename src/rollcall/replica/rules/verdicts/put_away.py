@@ -18,7 +18,7 @@ from rollcall.replica.rules.world import World
 
 
 def keeps(world: World, key: Key, rows: list[Claim[AttachmentRow]], backup: Sequence[AttachmentRow]) -> bool:
-    """For an attachment that every host has been found to lack."""
+    """Returns whether an attachment that every host has been found to lack stays reserved for its VM."""
     (volume, vm), claims, operator = key, world.claims, world.state.operator
     if operator.released_attachments.get((volume, vm), -1) > last_mention(rows):
         return False
@@ -60,5 +60,5 @@ def _was_never_seen(world: World, backup: Sequence[AttachmentRow]) -> bool:
 
 
 def is_written_off(world: World, host: str) -> bool:
-    """With all that the backup puts on it."""
+    """Returns whether the host was retired without ever reporting, and so with all that the backup puts on it."""
     return host in world.state.map.retired and not has_reported(world, host)

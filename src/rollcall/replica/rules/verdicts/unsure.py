@@ -25,7 +25,7 @@ _OLD_MARK = 8  # The length of a folder's mark from an agent of 0.5.0.
 
 
 def hosts_with_folder(world: World, vm: str) -> tuple[str, ...]:
-    """For a VM that no host reports: those where nova may have died while it had no domain."""
+    """Returns the hosts that see the folder of an unreported VM. nova may have died there while it had no domain."""
     lists, mark = world.topology.folders.by_owner, folder_mark(vm)
     if not (lists and mark) or vm in world.state.operator.abandoned or world.claims.current("vms", (vm,)):
         return ()
@@ -35,7 +35,10 @@ def hosts_with_folder(world: World, vm: str) -> tuple[str, ...]:
 
 
 def stray_folders(world: World) -> list[str]:
-    """The marks that fit no VM of a host, the backup or history. Each may be that of a newer VM, in a hard reboot."""
+    """Returns the folders' marks that fit no VM of a host, the backup or history.
+
+    Each may be that of a newer VM, in a hard reboot.
+    """
     marks = {mark for text in world.topology.folders.by_owner for mark in text.split()}
     for side in (world.claims.columns, world.backup.columns):
         vms = side.values("vms", 0)[0] if marks else []
@@ -50,7 +53,7 @@ def hosts_with_strays(world: World) -> set[str]:
 
 
 def vms_with_folder(world: World) -> list[str]:
-    """Those of the backup or of history for which `hosts_with_folder` names a host."""
+    """Returns the VMs of the backup or of history for which `hosts_with_folder` names a host."""
     if not (lists := world.topology.folders.by_owner):
         return []
     claims, marks = world.claims, {mark for text in lists for mark in text.split()}
@@ -67,7 +70,7 @@ def hosts_that_lost(world: World, table: str, key: Key) -> tuple[str, ...]:
 
 
 def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
-    """The hosts that may have this VM, or a VM with this port, address or attachment, without its being reported."""
+    """Returns the hosts that may have this VM, or a VM with this port, address or attachment, and not report it."""
     if table == "ips" and world.topology.lost_rows and (registrars := hosts_that_lost(world, table, key)):
         return registrars
     if not (world.state.map.unsure_vms or world.topology.folders.by_owner) or table == "volumes":
@@ -83,7 +86,7 @@ def hosts_hiding(world: World, table: str, key: Key) -> tuple[str, ...]:
 
 
 def hidden_keys(world: World, table: str) -> Iterator[Key]:
-    """Every known key of the table for which `hosts_hiding` names a host."""
+    """Yields every known key of the table for which `hosts_hiding` names a host."""
     if table not in PARENT_COLUMN:
         yield from zip(vms_with_folder(world)) if table == "vms" else ()
         return
@@ -99,23 +102,26 @@ def hidden_keys(world: World, table: str) -> Iterator[Key]:
 
 
 def blind_to(world: World, table: str) -> list[str]:
-    """The hosts that answer, but may hold more of this table than they report."""
+    """Returns the hosts that answer, but may hold more of this table than they report."""
     topology = world.topology
     return sorted(host for host, tables in topology.unsure.items() if table in tables and topology.answers(host))
 
 
 def may_have_lost_vms(world: World) -> list[str]:
-    """The hosts that a VM may have left unseen, by their last word."""
+    """Returns the hosts that a VM may have left unseen, by their last word."""
     return [host for host, tables in world.topology.unsure.items() if "vms" in tables]
 
 
 def hides_departures(world: World) -> bool:
-    """Whether a VM may be in the air that nothing holds. What was seen deleted may then have been its copy."""
+    """Returns whether a VM may be in the air that nothing holds. What was seen deleted may then have been its copy."""
     return bool(world.state.moves.waits or may_have_lost_vms(world))
 
 
 def hosts_resting_on(world: World, volume: str) -> list[str]:
-    """Those where a VM has it as a base or a serial, with no attachment. Nothing tells where that VM may be going."""
+    """Returns the hosts where a VM has the volume as a base or a serial, with no attachment.
+
+    Nothing tells where that VM may be going.
+    """
     topology = world.topology
     hosts = {host for name in world.claims.names.all(volume) for host in topology.on_bases[quote(name)]}
     hosts |= by_path.hosts_with_serial(world, volume) | by_path.hosts_with_file(world, volume)
@@ -147,12 +153,15 @@ def _unwatched_since(world: World, host: str) -> int:
 
 
 def may_have_volume(world: World, volume: VolumeRow, own_client: str = "") -> list[str]:
-    """The hosts with a disk that could be this volume. If only a VM is in doubt, its disks are open on storage that
-    shows who has them, so that counts only against a node that lists no clients or may have forgotten them.
-    An image's watch may lapse too, but there the disk has the image's name.
+    """Returns the hosts with a disk that could be this volume.
 
-    A VM that left a host unseen can have taken only a volume that was exported meanwhile. The export to `own_client`
-    is the asking provision's."""
+    If only a VM is in doubt, its disks are open on storage that shows who has them, so that counts only against a node
+    that lists no clients or may have forgotten them. An image's watch may lapse too, but there the disk has the image's
+    name.
+
+    A VM that left a host unseen can have taken only a volume that was exported meanwhile. The export to `own_client` is
+    the asking provision's.
+    """
     topology = world.topology
     hosts = {host for host, tables in topology.unsure.items() if "attachments" in tables}
     if hosts:
@@ -168,7 +177,7 @@ def may_have_volume(world: World, volume: VolumeRow, own_client: str = "") -> li
 
 
 def unproven_serial(world: World) -> AttachmentRow | None:
-    """A disk that is named only by a serial which no node or backup has as a volume. So it could be any."""
+    """Returns a disk that is named only by a serial which no node or backup has as a volume. So it could be any."""
     for mark in sorted(each for each in world.topology.on_bases.by_owner if each.startswith(GUESSED)):
         key = (mark.removeprefix(GUESSED),)
         is_known = world.claims.current("volumes", key) or world.backup.find("volumes", key)
@@ -178,7 +187,7 @@ def unproven_serial(world: World) -> AttachmentRow | None:
 
 
 def unseen_users(world: World, table: str, row: Row) -> list[str]:
-    """The hosts that may use this export or binding without reporting it, besides those `blind_to` ports."""
+    """Returns the hosts that may use this export or binding without reporting it, besides those `blind_to` ports."""
     topology = world.topology
     if table == "ips":
         return list(hosts_hiding(world, "ports", (IpRow._make(row).port,)))

@@ -35,10 +35,12 @@ class Verdict(NamedTuple):
 
     @property
     def row(self) -> Any | None:
+        """Returns the row to show: the first shown claim's, or else the backup's, or None."""
         return self.shown[0].row if self.shown else self.backup[0] if self.backup else None
 
 
 def trouble(world: World, table: str, key: Key) -> Trouble | None:
+    """Returns the resource's conflict or move, if it has one that counts with the hosts that answer now."""
     found = world.troubles_of(table, key).found[table].get(key)
     if found and found.reason == "half-moving":
         return found._replace(reason="moving") if halves_count(world) else None
@@ -49,12 +51,12 @@ def trouble(world: World, table: str, key: Key) -> Trouble | None:
 
 
 def halves_count(world: World) -> bool:
-    """Whether a lone side of a migration may have its other side on a host that has not answered."""
+    """Returns whether a lone side of a migration may have its other side on a host that has not answered."""
     return not (world.state.reports_count and world.cover.anywhere("hypervisor", table="vms").covered())
 
 
 def judge(world: World, table: str, key: Key) -> Verdict:
-    """For a VM, port, address, volume or attachment."""
+    """Returns the verdict on a VM, port, address, volume or attachment. docs/ledger.md lists the cases for a VM."""
     key = world.claims.names.own(table, key)
     rows, backup = world.claims.find(table, key), world.backup.find(table, key)
     claims = [claim for claim in rows if not claim.ending and claim.role == "claim"]
@@ -120,7 +122,7 @@ def judge(world: World, table: str, key: Key) -> Verdict:
 
 
 def in_any_subnet(world: World, key: Key) -> Verdict | None:
-    """The verdict on the same address under `ANY_SUBNET`, if something holds it there."""
+    """Returns the verdict on the same address under `ANY_SUBNET`, if something holds it there."""
     other = ANY_SUBNET, key[1]
     if key == other or not world.spaces.has_unplaced():
         return None
@@ -129,6 +131,7 @@ def in_any_subnet(world: World, key: Key) -> Verdict | None:
 
 
 def why_not_counting(world: World) -> str:
+    """Returns, as a clause, why reports do not count towards cover. Ask only while they do not."""
     state = world.state
     if state.gaps.rolled_back == BY_AN_OPERATOR:
         return "this store was restored from a snapshot"
@@ -205,14 +208,19 @@ def _unclaimed(world: World, table: str, key: Key, rows: list[Claim], shown: lis
 
 
 def may_be_awaited(world: World, volume: str, rows: list[Claim[AttachmentRow]]) -> bool:
-    """An attachment left by migration, and an export has no user, or only a latecomer. Any silent host may yet show
-    its flight open."""
+    """Returns whether an attachment left by migration, while an export has no user or only a latecomer.
+
+    Any silent host may yet show its flight open.
+    """
     ends = {(claim.source.host, claim.ending) for claim in rows if claim.ending and claim.ending.why == "migrated"}
     return any(traces.awaiting_exports(world, volume, Leaving(end.after, end.log_index, host)) for host, end in ends)
 
 
 def former_clients(world: World, exports: list[Claim[ExportRow]]) -> list[str]:
-    """Those that have answered no call since they lost their export. Only they can tell whether a VM left with it."""
+    """Returns the hosts that have answered no call since they lost one of these exports.
+
+    Only they can tell whether a VM left with it.
+    """
     ended = sorted((export for export in exports if export.ending), key=lambda export: last_mention([export]))
     ends = {export.row.client: export.ending for export in ended if export.ending}
     return [
@@ -263,7 +271,7 @@ def _clients(world: World, parties: _Parties) -> Windows:
 
 
 def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
-    """The registrar, if it answers and nothing suggests that addresses are used without it."""
+    """Returns the registrar, if it answers and nothing suggests that addresses are used without it."""
     source = world.topology.agent(subnet.registrar)
     doubted = subnet.name in world.state.evidence.untrusted_registrars
     doubted = doubted or "ips" in world.topology.unsure.get(subnet.registrar, ())
@@ -275,7 +283,7 @@ def trusted_registrar(world: World, subnet: Subnet) -> Source | None:
 
 
 def yet_to_answer(world: World, subnet: Subnet) -> tuple[str, ...]:
-    """Agents that could still show the subnet's reach or registrar to be wrong, and are about to answer."""
+    """Returns the agents that could still show the subnet's reach or registrar to be wrong, and are about to answer."""
     if world.state.epoch.has_settled:
         return ()
     if world.cover.in_storm():
@@ -286,8 +294,10 @@ def yet_to_answer(world: World, subnet: Subnet) -> tuple[str, ...]:
 
 
 def is_held(world: World, key: Key, rows: list[Claim[IpRow]], backup: list[IpRow]) -> bool:
-    """Whether a record of the address stands, or something once had it and no operator has released it since.
-    Nothing releases a gateway."""
+    """Returns whether a record of the address stands, or something once had it and no operator has released it since.
+
+    Nothing releases a gateway.
+    """
     if (gateway := world.spaces.is_gateway(key)) or not (rows or backup):
         return gateway
     if absences.is_unreleased(world, key, rows, backup) or unplaced.is_unplaced(world, key, backup):
@@ -341,11 +351,11 @@ def _unclaimed_address(
 
 
 def awaits_seal(world: World, subnet: Subnet) -> str:
-    """A host whose guest may use any of the subnet's addresses, if no registrar vouches for them either."""
+    """Returns a host whose guest may use any of the subnet's addresses, if no registrar vouches for them either."""
     host = unfiltered.host_of_one(world, subnet)
     return "" if not host or trusted_registrar(world, subnet) else host
 
 
 def some_hosts(hosts: Collection[str]) -> str:
-    """As the subject of a sentence, with its verb."""
+    """Returns these hosts as the subject of a sentence, with its verb."""
     return f"{min(hosts)} is" if len(hosts) == 1 else f"{min(hosts)} and {len(hosts) - 1:,} more hosts are"

@@ -15,6 +15,7 @@ PARENT_TABLE = {"ips": "ports", "ports": "vms", "attachments": "vms"}
 
 
 def hosts(world: World, table: str, backup: Sequence[Row]) -> list[str]:
+    """Returns the hosts on which the backup puts these rows."""
     return [host for row in backup for host in _of_row(world, table, row) if host]
 
 
@@ -31,7 +32,7 @@ def _of_parent(world: World, table: str, row: Row) -> list[str]:
 
 
 def may_be_anywhere(world: World, attachment: AttachmentRow) -> bool:
-    """Neither the backup nor any report has said where its VM is."""
+    """Returns whether neither the backup nor any report has said where the attachment's VM is."""
     if hosts(world, "attachments", [attachment]):
         return False
     return not world.claims.find("vms", (attachment.vm,))
