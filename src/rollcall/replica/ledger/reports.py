@@ -64,7 +64,7 @@ def save(facts: Facts, connection: Connection, source: Source, report: Report) -
         waits.note_end(state)
     if is_baseline:
         losses.note_baseline(facts, source, hello, report, is_another_machine=is_another_machine)
-        source.record, source.watched_s, source.watched_by = hello.record, report.watched_s or 0, 0
+        source.record, source.watched_s, source.watched_by = hello.record, report.watched_s or 0.0, 0
     elif report.watched_s is not None:
         source.watched_s, source.watched_by = report.watched_s, state.index
     source.queue_listed_by = report.queue_listed_by[:32]

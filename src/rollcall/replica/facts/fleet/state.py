@@ -124,7 +124,7 @@ class Source(msgspec.Struct):
     record: str = ""  # as is this.
     queue_listed_by: str = ""  # By `last_report`.
     sure_round: int = 0  # While `holding` is unsure: the last call that it had answered before that.
-    watched_s: float = 0  # As its baseline had it, or the report of a later break,
+    watched_s: float = 0.0  # As its baseline had it, or the report of a later break,
     watched_by: int = 0  # which is at this index.
 
     @property
