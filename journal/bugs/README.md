@@ -736,6 +736,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [late-hand-back-makes-a-vm](late-hand-back-makes-a-vm.md)
 - [late-hand-back-refuses-a-right-database](late-hand-back-refuses-a-right-database.md)
 - [late-hand-back-wipes-drift](late-hand-back-wipes-drift.md)
+- [gate-opens-on-an-unrepaired-database](gate-opens-on-an-unrepaired-database.md)
 - [late-host-was-not-named](late-host-was-not-named.md)
 - [late-record-of-a-troubled-address](late-record-of-a-troubled-address.md)
 - [late-request-undoes-newer](late-request-undoes-newer.md)

@@ -7,13 +7,16 @@ import pytest
 import typer
 from typer.testing import CliRunner
 
+from rollcall.backup.verdict import Verdict
 from rollcall.cli import handback as command
 from rollcall.client.plans import PlanFile
+from rollcall.database import applied
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused
 from rollcall.model.views import Problem
 from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, merged, vm
+from tests.open_bugs import bug
 from tests.standby.test_cycle import Cycle
 
 RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
@@ -70,6 +73,18 @@ def test_an_option_that_the_running_release_lacks_is_refused(desk, option):
 def test_the_same_options_again_only_follow_it(desk):
     desk.hand_back(kept=["hv01"])
     assert desk.command("--backup=right", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
+
+
+@pytest.mark.parametrize("option", ["--repair=repair", bug("--why=resumed", "gate-opens-on-an-unrepaired-database")])
+def test_a_release_goes_on_only_with_the_repaired_databases(desk, monkeypatch, option):
+    """They may have been lost again, and the command would invite neutron into whatever has their names."""
+    verdict = Verdict(desk.state.epoch.generation, "", [], [], {}, stamp=applied.Stamp("placement", "stamp"))
+    monkeypatch.setattr(command, "verdict_of", lambda *_: verdict)
+    monkeypatch.setattr(applied, "_has", lambda *_: False)
+    monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)
+    monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.progress)
+    desk.hand_back(control_plane="openstack")
+    assert desk.command(option) == "database-differs"
 
 
 def test_records_that_a_killed_command_had_put_off_are_written_by_the_next(desk, tmp_path, monkeypatch):

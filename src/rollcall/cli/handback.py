@@ -96,7 +96,7 @@ def handback(
         return print_json(client.handback()) if json else say(f"Cancelled. {released} what was released.")
     has_work = _has_work(client, progress, releases, again)
     verdict = verdict_of(client, repair) if repair and (has_work or progress.stage == "releasing") else None
-    if verdict and verdict.stamp and has_work:
+    if verdict and verdict.stamp and (has_work or verdict.is_openstacks):
         from rollcall.database.applied import require_applied
 
         require_applied(verdict.stamp, database, defaults_file)
