@@ -110,3 +110,8 @@ That points at how the replicas pace each other, and then at the rules' work. We
 
 **Which replica holds up the others,** and what takes the last tenth so long? Only separate machines show that pacing, so the same fleet ran again with a profiler on each store.
 At e919c929, with seeds 90201 and 90210, it settled in 2.1 and 17.2 s, in single runs that were not checked. [The profiles' answer](the-stores-socket.md) was the store's socket to its own log.
+
+## The figures of 0.7.0
+
+Two questions are left for other machines. What does the rebuild take on separate machines, in three checked turns with 0.6.0, and with many reads or a killed leader at ten times Larkspur?
+And what does the whole night take with this release's `recover`?
