@@ -60,12 +60,11 @@ class Checklist:
     def begin_the_copy(self):
         """OVN's. It goes on beside the next steps."""
         backup = self._cloud.network.command("ovsdb-client", "backup", NORTHBOUND)
+        (self._folder / "northbound.db").touch()  # As the shell has done by the time of an operator's next command.
         self._copied = ThreadPoolExecutor(1).submit(self._run, f"{' '.join(backup)} > northbound.db")
 
     def rebuild(self):
         """Starts `rollcall recover`, and follows it until the repair is due."""
-        with self._phase("copy OVN"):
-            self._copied.result()
         arguments = ["--dump=backup.sql.gz", "--backup=backup", "--northbound=northbound.db"]
         arguments += [f"--isolated={host}" for host in sorted(self._dark)]
         arguments += [] if self._watch_s is None else [f"--watch={self._watch_s}"]
@@ -82,6 +81,7 @@ class Checklist:
 
     def save_inputs(self, folder):
         folder.mkdir(parents=True, exist_ok=True)
+        self._copied.result()
         wait_out_ovns_pause(self._client())
         self._run(shlex.join(["rollcall", "export", "--out", str(folder.resolve() / "export")]))
         self._run(shlex.join(["cp", "-r", "backup.sql.gz", "backup", "northbound.db", str(folder.resolve())]))
@@ -89,6 +89,7 @@ class Checklist:
     def repair(self):
         with self._phase("write and verify"):
             self._follow_until("Put")
+            self._copied.result()
         with self._phase("apply the repair"):
             self._follow_until("Release")
 

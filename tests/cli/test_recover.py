@@ -11,7 +11,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollcall.client import first_readings
+from rollcall.cli.recover.command import recover
+from rollcall.client import Client, first_readings
+from rollcall.model.errors import Refused
 from tests.cli.recovering import answering, due, question
 from tests.outsider import machine
 from tests.outsider.cloud import Cloud, until
@@ -90,6 +92,17 @@ def test_a_person_needs_one_command(cloud):
     assert cloud.tables("a")["legacy"] and cloud.read(0, "status")["phase"] == "standby"
 
 
+def test_the_queue_is_surveyed_once(cloud, monkeypatch, capfd):
+    calls, call = [], Client.call
+    monkeypatch.setattr(Client, "call", lambda client, each: calls.append(repr(each)) or call(client, each))
+    monkeypatch.chdir(cloud.folder)
+    monkeypatch.setattr(sys, "stdin", SimpleNamespace(isatty=bool))
+    answers = ["lost=yes", "hold=1", "hosts=1", "seal=no", "queue=0"]
+    with pytest.raises(Refused, match="Reload your database"):
+        recover(backup=[Path("backup")], watch=0, answers=answers)
+    assert sum("/v1/queue" in each for each in calls) == 1 and "Nothing to decide." in capfd.readouterr().out
+
+
 def test_tables_beside_a_dark_host_need_a_word_for_what_is_unknown(cloud):
     dark = guest("far", "b", "10.1.0.6")
     hosts = [*cloud.hosts, cloud.hosts[0] | {"host": "b"}]
@@ -128,8 +141,8 @@ def test_options_that_mean_nothing_are_refused_before_the_store_is_asked(tmp_pat
         cloud.cli("recover", *options, codes=(2,))
 
 
-@pytest.mark.parametrize(("progress", "looks"), [(100, 101), (0, 47), (10**6, 602)])
-def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progress, looks):
+@pytest.mark.parametrize(("progress", "held_up", "looks"), [(100, 0, 101), (0, 0, 47), (0, 71, 117), (10**6, 0, 602)])
+def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progress, held_up, looks):
     now, asked = [0], []
 
     def hosts():
@@ -139,7 +152,7 @@ def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progre
 
     clock = SimpleNamespace(monotonic=lambda: now[0], sleep=lambda seconds: now.append(now.pop() + seconds))
     monkeypatch.setattr(first_readings, "time", clock)
-    first_readings.wait(SimpleNamespace(hosts=hosts), print)
+    first_readings.wait(SimpleNamespace(hosts=hosts), print, lambda: now[0] < held_up)
     assert len(asked) == looks
 
 

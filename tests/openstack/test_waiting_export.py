@@ -1,6 +1,8 @@
 """`export --wait` reads its files at once, and asks nothing of the store until it is told to go on."""
 
+import os
 import sys
+import time
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -9,6 +11,7 @@ import pytest
 from rollcall.backup.openstack.dump import aside
 from rollcall.cli import export
 from rollcall.model.errors import BadInput, Refused
+from rollcall.openstack.ovn import copy
 from rollcall.openstack.repair.steps import write_repair
 from tests.openstack.tenants import DUMP, Tenants
 
@@ -48,3 +51,24 @@ def test_it_does_nothing_if_its_input_ends(site, tmp_path):
 def test_a_file_that_has_changed_meanwhile_is_read_again(site):
     with pytest.raises(BadInput, match="is no copy"):
         site.run(lambda: site.copy.write_text("another") and "\n")
+
+
+def test_a_copy_that_is_still_being_taken_is_read_only_once_it_is_whole(site, tmp_path, monkeypatch):
+    whole = site.copy.read_bytes()
+    second = whole.rindex(b"OVSDB JSON")
+    sizes = [3, 11, 14, 30, 100, second, second + 5, second + 40, second + 100, len(whole) - 1, len(whole)]
+    site.copy.write_bytes(b"")
+
+    def grow(seconds):
+        site.copy.write_bytes(whole[: sizes.pop(0)])
+
+    monkeypatch.setattr(copy, "time", SimpleNamespace(time=time.time, sleep=grow))
+    site.run(lambda: "\n")
+    assert not sizes and files(tmp_path / "waited") == files(tmp_path / "plain")
+
+
+def test_a_copy_that_has_stopped_growing_is_refused(site):
+    site.copy.write_bytes(site.copy.read_bytes()[:-1])
+    os.utime(site.copy, (0, time.time() - copy.QUIET_S))
+    with pytest.raises(BadInput, match="cut off"):
+        site.run(lambda: "\n")

@@ -250,11 +250,17 @@ def _preparing(dumps: list[Path], northbound: Path | None, verify: bool) -> Iter
 
 @contextmanager
 def _awaiting_the_word(dumps: list[Path], northbound: Path | None, verify: bool) -> Iterator[_Prepared | None]:
-    """Prepares, and waits for a line of input. It gives nothing if a file has changed meanwhile."""
+    """Prepares, and waits for a line of input. It gives nothing if a file has changed meanwhile.
+
+    OVN's copy may still be under way, so the dumps come first."""
     from rollcall.backup.openstack.dump.aside import uncollected
+    from rollcall.openstack.ovn.copy import wait_until_written
 
     with uncollected():
-        with _preparing(dumps, northbound, verify) as (inputs, rehearsal):
+        with _preparing(dumps, None, verify) as (inputs, rehearsal):
+            if northbound:
+                wait_until_written(northbound)
+                inputs.add_copy(northbound)
             inputs.prepare()
             if sys.stdin.isatty():
                 say("The files are read. Press Enter once the daemons are held.", stderr=True)

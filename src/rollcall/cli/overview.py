@@ -208,7 +208,12 @@ def queue(
     found = client.queue_page(replace(wanted, limit=QUEUE_PAGE, offset=(page - 1) * QUEUE_PAGE))
     if json:
         return print_json(found)
-    for number, item in enumerate(found.items, (page - 1) * QUEUE_PAGE + 1):
+    print_queue(current, found, page, words)
+
+
+def print_queue(current: Status, found: QueuePage, page: int = 1, words: Sequence[str] = ()) -> None:
+    """Prints a page of the queue. `words` are the options that have chosen its items."""
+    for number, item in enumerate(found.items[:QUEUE_PAGE], (page - 1) * QUEUE_PAGE + 1):
         say(f"{number}. {item.title}", bold=True)
         say(f"   {_owners(item)}")
         for line in item.evidence:

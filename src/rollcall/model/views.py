@@ -210,6 +210,7 @@ class Status(View, kw_only=True):
     notices: list[str] = []  # What needs the operator, each with the next step.
     rereading: list[str] = []  # Hosts that answer, and still have readings from before an operator's last roll call.
     handed_back_at: float = 0.0  # When the last incident ended, in Unix time.
+    needs_roster: bool = False  # The queue asks for `rollcall roster confirm`.
 
 
 Outcome = Literal["created", "refused", "lapsed", "uncertain", "reserved", "cancelled"]

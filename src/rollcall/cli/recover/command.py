@@ -88,10 +88,10 @@ def recover(
         kind, script = Mapped(*shared, option("--map", map), map), script or _speaker(map)
     elif dumps:
         of_neutron = [*option("--northbound", northbound), *option("--isolated", *isolated or ())]
-        kind = OpenStack(*shared, ["--format=openstack", *of_neutron])
+        kind = OpenStack(*shared, ["--format=openstack", *of_neutron], northbound=northbound)
         if mend or accept:
             to_verify = [*option("--northbound", northbound), *option("--mend", mend), *option("--accept", accept)]
-            kind = MendedOpenStack(*shared, kind.to_export, to_verify=to_verify)
+            kind = MendedOpenStack(*shared, kind.to_export, northbound=northbound, to_verify=to_verify)
     to_hand_back = [*option("--neutron", neutron), *option("--database", database)]
     to_hand_back += [
         *option("--defaults-file", defaults_file),

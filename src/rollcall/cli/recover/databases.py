@@ -19,6 +19,7 @@ from rollcall.client.rebuild import operator_key
 from rollcall.database.applied import require_applied
 from rollcall.model.errors import BadInput, Refused, RollcallError
 from rollcall.model.requests import DatabaseKind
+from rollcall.openstack.ovn.copy import is_being_written
 
 _LOADING = "The dump is loaded into your database server, under other names."
 _EARLY_START = (
@@ -42,6 +43,9 @@ class Database(Protocol):
 
     def preparing(self, board: Board) -> AbstractContextManager[None]:
         """Returns what is done beside the earlier steps."""
+
+    def is_copying(self) -> bool:
+        """Returns whether a copy that the repair needs is still being taken. No agent can read its server meanwhile."""
 
     def is_written(self) -> bool: ...
 
@@ -76,6 +80,9 @@ class Tables:
 
     def preparing(self, board: Board) -> AbstractContextManager[None]:
         return nullcontext()
+
+    def is_copying(self) -> bool:
+        return False
 
     def is_written(self) -> bool:
         progress = self.client.handback()
@@ -167,6 +174,9 @@ class _Repaired:
                 raise BadInput(f"cannot move the earlier repair to {aside}: {error}", code="write-failed") from error
             say(f"Moved the repair of an earlier generation to {aside}.", stderr=True)
 
+    def is_copying(self) -> bool:
+        return False
+
     def _verdict(self) -> Verdict:
         return handback.verdict_of(self.client, self.repair)
 
@@ -244,6 +254,7 @@ class Mapped(_Repaired):
 class OpenStack(_Repaired):
     name = "a repair of OpenStack's databases"
     kind: DatabaseKind = "openstack"
+    northbound: Path | None = None
     _beside: ExitStack = field(default_factory=ExitStack)  # The commands that work on the database server.
     _is_loaded: Callable[[], bool] | None = None
     _run_export: Run | None = None
@@ -254,7 +265,7 @@ class OpenStack(_Repaired):
     @contextmanager
     def preparing(self, board: Board) -> Iterator[None]:
         """Reads and loads the dump from now on. See journal/repair-from-the-loss-on.md."""
-        if any(str(word).startswith("--northbound") for word in self.to_export):
+        if self.northbound:
             say(_EARLY_START, bold=True, stderr=True)
         with self._beside:
             if self._has_a_server():
@@ -262,6 +273,9 @@ class OpenStack(_Repaired):
                 self._is_loaded = self._beside.enter_context(self.commands.beside(*self._restoring(), "--aside"))
             with self._export_ahead() as self._run_export:
                 yield
+
+    def is_copying(self) -> bool:
+        return self.northbound is not None and is_being_written(self.northbound)
 
     def _export_ahead(self) -> AbstractContextManager[Run | None]:
         return self.commands.ahead(*self._exporting())

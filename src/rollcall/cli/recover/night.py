@@ -1,12 +1,15 @@
 """The steps from the loss to standby. Whether one is due is read from the store, so any machine can go on."""
 
+import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
 
 from rollcall.cli.common import Exit, print_table, say
+from rollcall.cli.overview import print_queue
 from rollcall.cli.recover.board import Board
 from rollcall.cli.recover.databases import Database, option
 from rollcall.cli.recover.operator import Answers, Commands, Word
@@ -15,10 +18,15 @@ from rollcall.client.calls import SURVEY_S
 from rollcall.client.plans import PlanFile
 from rollcall.client.standby import written_at
 from rollcall.model.errors import Refused, RollcallError
-from rollcall.model.requests import Goal, StepName
-from rollcall.model.views import QueueItem, Status
+from rollcall.model.requests import Goal, QueueQuery, StepName
+from rollcall.model.views import QueuePage, Status
+from rollcall.openstack.ovn.copy import QUIET_S
 
 HOLD_PLAN = Path("hold.json")
+_COPYING = (
+    "Waiting for the copy of OVN's database to end. If `ovsdb-client backup` has failed, run it again now. "
+    f"After {QUIET_S / 60:.0f} minutes in which the file does not grow, it is refused."
+)
 _RELEASE_STAGES = ("releasing", "stopped", "released")
 
 
@@ -42,21 +50,25 @@ class Night:
     to_hand_back: list[Word]  # Further options of that command.
     control_plane: str
     offers_seal: bool
-    _queue: list[QueueItem] | None = None  # As of the last step.
+    _queue: QueuePage | None = None  # As of the last step. A large cloud's takes seconds to survey.
     _held: set[str] = field(default_factory=set)  # The hosts of this run's plans.
     _vouched_for: set[str] = field(default_factory=set)  # The hosts that the operator has said are all.
     _answered: set[str] = field(default_factory=set)  # The steps that leave no trace in the store.
 
     def steps(self) -> list[Step]:
-        database, early = self.database, self._unless_written
+        is_written = cache(self._is_written)
+
+        def early(waits_for: Callable[[], str]) -> Callable[[], str]:
+            return lambda: "" if is_written() else waits_for()
+
         return [
             Step("fence", self._unfenced, self._fence),
             Step("hold", self._unheld, self._hold),  # A dark host may return at any time before the release.
             Step("hosts", early(self._unlisted), self._confirm_hosts),
             Step("seal", early(self._unsealed), self._seal),
             Step("queue", early(self._undecided), self._work_the_queue),
-            Step("write", early(lambda: "It has yet to be written."), database.write),
-            Step("place", self._unplaced, database.put_in_place),
+            Step("write", early(lambda: "It has yet to be written."), self._write),
+            Step("place", self._unplaced, self.database.put_in_place),
             Step("release", self._unreleased, self._release),
         ]
 
@@ -80,6 +92,7 @@ class Night:
 
         if not (self.client.handback().in_incident or self._is_released()):
             self._require_the_loss()
+        self.client.timeout_s = SURVEY_S  # There is a quorum, so a long wait means a large cloud.
         self.database.resume()
         with nullcontext() if self._is_written() else self.database.preparing(self.board):
             take_until("place")
@@ -93,14 +106,14 @@ class Night:
     def _is_written(self) -> bool:
         return self._is_released() or (self.client.handback().in_incident and self.database.is_written())
 
-    def _unless_written(self, waits_for: Callable[[], str]) -> Callable[[], str]:
-        return lambda: "" if self._is_written() else waits_for()
-
-    def _items(self, *causes: str) -> list[QueueItem]:
+    def _surveyed(self) -> QueuePage:
         if self._queue is None:
-            self.client.timeout_s = SURVEY_S
-            self._queue = self.client.queue()
-        return [item for item in self._queue if item.cause in causes or not causes]
+            self._queue = self.client.queue_page(QueueQuery(limit=100_000))
+        return self._queue
+
+    def _items(self, *causes: str) -> int:
+        """Returns how many the queue has, of these causes or of any. Each conflict of a group counts."""
+        return sum(item.count for item in self._surveyed().items if item.cause in causes or not causes)
 
     def _require_the_loss(self) -> None:
         question = (
@@ -135,12 +148,12 @@ class Night:
         elif self.backups and written_at(self.backups, takes_any_dump=bool(self.map)) > status.backup_taken_at:
             self.commands.run("standby", *reading)  # Which checks it against last night's.
         self.commands.run("rebuild", *options)
-        first_readings.wait(self.client, self.board.doing)
+        first_readings.wait(self.client, self.board.doing, self.database.is_copying)
         self._answered.add("fence")
         return None
 
     def _unlisted(self) -> str:
-        return "".join(f"{item.title}." for item in self._items("no-roster"))
+        return "Nothing says that the list of hosts is whole." * self.client.status(allow_stale=False).needs_roster
 
     def _confirm_hosts(self) -> None:
         self._once("hosts")
@@ -210,15 +223,24 @@ class Night:
         if "queue" in self._answered or self.client.handback().stage != "open":
             return ""
         is_due = self._items() or self.database.asks_before_closing
-        return f"Items in the queue: {len(self._items()):,}." * bool(is_due)
+        return f"Items in the queue: {self._items():,}." * bool(is_due)
 
     def _work_the_queue(self) -> None:
-        self.commands.run("queue")
+        status = self.client.status(allow_stale=False)
+        self.commands.show("queue", printing=lambda: print_queue(status, self._surveyed()))
         question = "What is still in doubt stays `unknown`. Close provisioning now, and go on with the queue as it is?"
-        if not self.answers.agrees("queue", question, str(len(self._items()))):
+        if not self.answers.agrees("queue", question, str(self._items())):
             next_step = "Provision and work through `rollcall queue` for as long as you like. Then run this again."
             raise Refused("Provisioning stays open.", code="not-confirmed", next_step=next_step)
         self._answered.add("queue")
+
+    def _write(self) -> None:
+        if self.database.is_copying():
+            self.board.doing(_COPYING)
+            while self.database.is_copying():
+                time.sleep(0.1)
+            self.board.doing("The copy has ended.")
+        self.database.write()
 
     def _unplaced(self) -> str:
         return "" if self._is_released() or self.database.is_in_place() else "The database does not show it yet."

@@ -6,7 +6,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, redirect_stdout, suppress
 from pathlib import Path
 from typing import IO, Literal, get_args
 
@@ -61,6 +61,10 @@ class Answers:
             return str(typer.prompt(plain(question), err=True))
 
 
+def _announce(words: Sequence[Word]) -> None:
+    say(f"$ {for_shell('rollcall', *map(str, words))}", color="cyan", stderr=True)
+
+
 class Commands:
     """Runs Rollcall's own commands, and shows each as it would be typed."""
 
@@ -98,6 +102,12 @@ class Commands:
 
         with self._started([*words, "--wait", *self._config], stdin=subprocess.PIPE) as early:
             yield run
+
+    def show(self, *words: Word, printing: Callable[[], None]) -> None:
+        """Shows a command, and has `printing` give its output from an answer that is at hand."""
+        _announce([*words, *self._config])
+        with redirect_stdout(self._output or sys.stdout):
+            printing()
 
     def run_locally(self, *words: Word) -> None:
         """Does the same for a command that needs no store."""
@@ -154,7 +164,7 @@ class Commands:
     def _started(
         self, words: Sequence[Word], output: IO[str] | None = None, stdin: int | None = None
     ) -> Iterator["subprocess.Popen[bytes]"]:
-        say(f"$ {for_shell('rollcall', *map(str, words))}", color="cyan", stderr=True)
+        _announce(words)
         command, stdin = [sys.executable, "-m", "rollcall", *words], subprocess.DEVNULL if output else stdin
         with subprocess.Popen(command, stdin=stdin, stdout=output or self._output, stderr=output) as process:
             try:

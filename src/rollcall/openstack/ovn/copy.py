@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+import time
 from collections import defaultdict
 from pathlib import Path
 from typing import BinaryIO
@@ -15,7 +16,36 @@ from rollcall.model.northbound import Record, plain_row
 Tables = dict[str, dict[str, Record]]  # By table, then by the row's UUID.
 
 HOW_TO_COPY = "Copy it with `ovsdb-client backup unix:/run/ovn/ovnnb_db.sock > northbound.db`."
+QUIET_S = 300.0  # `ovsdb-client` writes nothing until the server has answered, which has taken 75 s.
 _HEADER = re.compile(rb"OVSDB JSON (\d{1,10}) ([0-9a-f]{40})\n")
+_HEADER_BEGUN = re.compile(rb"OVSDB JSON \d{1,10}( [0-9a-f]{0,40})?")
+
+
+def is_being_written(path: Path) -> bool:
+    """Returns whether the file is only the beginning of a copy, and was written to lately."""
+    try:
+        if not path.is_file():
+            return False
+        with path.open("rb") as file:
+            about = os.fstat(file.fileno())
+            return abs(time.time() - about.st_mtime) < QUIET_S and _ends_early(file, about.st_size)
+    except OSError:  # Its reader says what is wrong.
+        return False
+
+
+def wait_until_written(path: Path) -> None:
+    """Returns once the copy is whole, or is no longer written to. `read_copy` refuses any that is not whole."""
+    while is_being_written(path):
+        time.sleep(0.1)
+
+
+def _ends_early(file: BinaryIO, size: int) -> bool:
+    for _ in ("schema", "transaction"):
+        if not (header := _HEADER.fullmatch(line := file.readline(100))):
+            return b"OVSDB JSON ".startswith(line) or bool(_HEADER_BEGUN.fullmatch(line))
+        if file.seek(int(header[1]), os.SEEK_CUR) > size:
+            return True
+    return False
 
 
 def read_copy(path: Path) -> Tables:

@@ -23,11 +23,17 @@ class Inputs:
     """Serves one repair, and then its verification."""
 
     def __init__(self, dumps: list[Path], northbound: Path | None, stack: ExitStack) -> None:
-        self._files = [*dumps, *filter(None, [northbound])]
-        self._versions = self._current_versions()
+        self._stack, self._versions = stack, {path: _version(path) for path in dumps}
         self._reading = stack.enter_context(aside(partial(Databases, dumps, TABLES), size_of(*dumps)))
         self._databases: Databases | None = None
-        self.northbound = stack.enter_context(ovn.reading(northbound))
+        self.northbound: ovn.Copy | None = None
+        if northbound:
+            self.add_copy(northbound)
+
+    def add_copy(self, northbound: Path) -> None:
+        """Begins to read OVN's copy. This comes before `prepare`."""
+        self._versions[northbound] = _version(northbound)
+        self.northbound = self._stack.enter_context(ovn.reading(northbound))
 
     @uncollected()
     def prepare(self) -> Databases:
@@ -50,11 +56,14 @@ class Inputs:
 
     def have_changed(self) -> bool:
         """Returns whether a file has been written or replaced since its reading began."""
-        return self._current_versions() != self._versions
+        return any(_version(path) != version for path, version in self._versions.items())
 
-    def _current_versions(self) -> list[tuple[int, ...]]:
-        found = (path.stat() for path in self._files if path.is_file())
-        return [(each.st_ino, each.st_size, each.st_mtime_ns) for each in found]
+
+def _version(path: Path) -> tuple[int, ...]:
+    if not path.is_file():
+        return ()
+    about = path.stat()
+    return about.st_ino, about.st_size, about.st_mtime_ns
 
 
 @contextmanager

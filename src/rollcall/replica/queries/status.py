@@ -302,6 +302,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         awaiting_renewal=_awaiting_renewal(world),
         rereading=_rereading(world),
         handed_back_at=state.operator.handed_back_at,
+        needs_roster=_phase(world) not in ("empty", "rolled-back", "standby") and not misfit and needs_roster(world),
         notices=["The backup seems to be of another cloud. See `rollcall queue`."] * bool(misfit)
         + ["Conflicts are still being counted. Ask again in a few seconds."] * (not exact and is_settled(world))
         + handback.notices(world)
