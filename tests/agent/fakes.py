@@ -26,7 +26,7 @@ from rollcall.model.protocol.gateway import (
     Said,
     Standing,
 )
-from rollcall.model.signed import Generation, sign
+from rollcall.model.signed import Generation, Signed, sign
 from rollcall.model.tables import make_row
 
 OPERATOR = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
@@ -120,6 +120,7 @@ class Connection:
     ended: str = ""
     barred: bool = False
     quiet: bool = False
+    warrant: Signed | None = None
 
 
 class Store:
@@ -265,6 +266,7 @@ class Store:
                 each.barred,
                 heard=self.heard.get((each.hello.host, each.hello.boot)),
                 quiet=each.quiet,
+                warrant=each.warrant,
             )
             for each in connections
             if each.gateway == gateway

@@ -4,7 +4,8 @@ from itertools import count
 
 from rollcall.model import requests
 from rollcall.model.protocol import agent
-from rollcall.model.signed import Generation, Permit, sign
+from rollcall.model.signed import Generation, Permit, Warrant, sign
+from rollcall.replica.facts.fleet import sessions
 from rollcall.replica.queries import handback
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 
@@ -49,6 +50,14 @@ class Incident(Desk):
                     self.tell(host)
                 for task in [task for task in source.tasks if task.session == source.session]:
                     self._obey(host, task.order)
+                if host in self.daemons.keys() - self.held - self.dead and self.warrant_of(host):
+                    self.held.add(host)
+                    self.tell(host)
+
+    def warrant_of(self, host):
+        """As its gateway is told."""
+        connection = sessions.connection_of(self.state, self.source(host))
+        return connection and sessions.standing(self.state, connection).warrant
 
     def _obey(self, host, order):
         self.acts.append((order.action, host))
@@ -74,7 +83,8 @@ class Incident(Desk):
     def release(self, kept=(), watch_s=5, **terms):
         state = self.state
         permit = Permit(f"p{next(self._permits)}", state.store, state.epoch.generation, "restart", 1e12, list(kept))
-        return self.decide(requests.HandBack(permit=sign(permit, KEY), watch_s=watch_s, **terms))
+        warrant = sign(Warrant(state.store, state.epoch.generation, sorted(self.world.topology.hosts)), KEY)
+        return self.decide(requests.HandBack(permit=sign(permit, KEY), warrants=[warrant], watch_s=watch_s, **terms))
 
     def hand_back(self, **terms):
         self.decide(requests.Close())

@@ -95,7 +95,6 @@ def test_so_is_one_whose_daemon_runs_free_and_the_scheduler_leaves_it_out():
     assert "late" in desk.progress.duties.to_close
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/returning-host-is-not-held.md")
 def test_a_dark_host_that_returns_during_the_release_has_its_daemon_held():
     desk = Incident(2, dark=["late"])
     desk.daemons["late"] = DAEMON
@@ -105,3 +104,91 @@ def test_a_dark_host_that_returns_during_the_release_has_its_daemon_held():
     desk.tell("late")
     assert "late" in desk.finish().left
     assert "late" in desk.held
+
+
+@pytest.fixture
+def dark():
+    desk = Incident(2, dark=["late"])
+    desk.daemons["late"] = DAEMON
+    desk.decide(requests.Close())
+    return desk
+
+
+def returns(desk):
+    desk.connect("late")
+    desk.tell("late")
+
+
+def test_so_has_one_that_returns_just_before_it(dark):
+    compared = dark.state.index
+    returns(dark)
+    dark.release(compared=compared)
+    assert "late" in dark.finish().left and dark.held == {"late"}
+
+
+@pytest.mark.parametrize("then", ["standby", "--stay", "a restart of the store", "--cancel", "the next rebuild"])
+def test_so_has_one_that_returns_at_any_later_time(dark, then):
+    dark.release(compared=dark.state.index, stay=then in ("--stay", "--cancel"))
+    dark.finish()
+    if then == "a restart of the store":
+        dark.restart()
+    elif then == "--cancel":
+        dark.decide(requests.Reopen())
+    elif then == "the next rebuild":
+        dark.decide(requests.Close(generation=dark.next_generation()))
+    returns(dark)
+    dark.work(2)
+    assert dark.held == {"late"}
+
+
+def test_a_later_hand_back_releases_it_for_good(dark):
+    dark.release(compared=dark.state.index)
+    dark.finish()
+    returns(dark)
+    dark.work(2)
+    dark.decide(requests.Close(generation=dark.next_generation()))
+    dark.work(3)
+    dark.release(compared=dark.state.index)
+    assert dark.finish().left == {} and not dark.held and not dark.state.handback.warrants
+
+
+def test_one_whose_daemon_has_yet_to_start_is_still_left_for_later(dark):
+    dark.release()
+    dark.dead.add("late")
+    returns(dark)
+    assert "late" in dark.finish().left
+    dark.dead.clear()
+    dark.work(2)
+    assert dark.held == {"late"}
+
+
+@pytest.mark.parametrize("why", ["--except", "it has changed", "it fell silent"])
+def test_a_held_host_that_is_left_is_held_again_if_its_daemon_starts_anew(why):
+    desk = Incident(2)
+    desk.decide(requests.Close())
+    compared = desk.state.index
+    if why == "it has changed":
+        desk.stop_vm("hv01")
+    desk.release(kept=["hv01"] * (why == "--except"), compared=compared)
+    if why == "it fell silent":
+        desk.cut("hv01")
+    assert list(desk.finish().left) == ["hv01"]
+    desk.held.clear()
+    desk.connect("hv01")
+    desk.work(2)
+    assert desk.held == {"hv01"}
+
+
+def test_neutrons_server_may_be_started_on_a_host_that_is_left_out():
+    desk = Incident(1, others={"control": "neutron-server"})
+    desk.hand_back(kept=["control"])
+    assert "control" in desk.finish().left and not desk.warrant_of("control")
+
+
+def test_the_queue_begins_with_a_daemon_that_its_agent_cannot_hold(dark):
+    dark.release(compared=dark.state.index)
+    dark.finish()
+    returns(dark)
+    assert (first := queue(dark.world)[0]).cause == "not-held" and f"late: {DAEMON}." in first.evidence
+    dark.work(2)
+    assert "not-held" not in [item.cause for item in queue(dark.world)]

@@ -328,7 +328,9 @@ def _conclude(progress: HandBack, releases: bool, *, stderr: bool) -> None:
         lines.append("Next: reload your database and back it up, then `rollcall handback --backup BACKUP`.")
     lines += [f"Left for later: {host}, as {why}." for host, why in progress.left.items()]
     if progress.left:
-        lines.append("Keep their daemons from your control plane: one that was never held acts once it reaches that.")
+        lines.append(
+            "Their agents hold their daemons once they reach the store. Until then, keep those from your control plane."
+        )
         lines.append("Once `rollcall queue` says that they answer, a second repair releases them: see docs/recover.md.")
         lines.append("With tables, mend your database instead, and run `rollcall handback --backup BACKUP`.")
     for line in lines:

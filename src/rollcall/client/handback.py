@@ -12,10 +12,11 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.handback import HandBack
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE
-from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, sign
+from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, Warrant, sign
 
 POLL_S = 0.2
 PERMIT_S = 86_400
+HOSTS_PER_WARRANT = 16  # One is sent with each ping, and each takes a signature.
 OnProgress = Callable[[HandBack], None]
 
 
@@ -90,7 +91,7 @@ def release(
     control_plane: Literal["", "openstack", "script"] = "",
     by_evidence: bool = False,
 ) -> None:
-    """Sign the release. The store carries it out.
+    """Signs the release, and the hold of any host that it leaves for later. The store carries it out.
 
     It is refused if anyone has cancelled the hand-back since the log position `compared_at`. A host that has changed
     since `matched_at` stays held. With a `control_plane`, the release goes on only while a `Liaison` serves it.
@@ -100,9 +101,11 @@ def release(
     permit = Permit(
         secrets.token_hex(16), status.store, status.generation, "unhold" if resume else "restart", expires_at, [*kept]
     )
-    signed = sign(permit, operator_key(client.config))
+    key, hosts = operator_key(client.config), [each.host for each in client.hosts()]
+    shares = (hosts[first : first + HOSTS_PER_WARRANT] for first in range(0, len(hosts), HOSTS_PER_WARRANT))
     what = requests.HandBack(
-        permit=signed,
+        permit=sign(permit, key),
+        warrants=[sign(Warrant(status.store, status.generation, share), key) for share in shares],
         watch_s=watch_s,
         despite=despite,
         stay=stay,

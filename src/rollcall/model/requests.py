@@ -337,6 +337,8 @@ class HandBack(Act, frozen=True, kw_only=True):
     control_plane: Literal["", "openstack", "script"] | msgspec.UnsetType = msgspec.UNSET
     # With a control plane: roles go side by side, and its evidence may end a watch before `watch_s`.
     by_evidence: bool | msgspec.UnsetType = msgspec.UNSET
+    # Each of a `Warrant`. The store uses those of the hosts that it leaves for later.
+    warrants: list[Signed] | msgspec.UnsetType = msgspec.UNSET
 
 
 class ControlPlaneSays(Act, frozen=True, kw_only=True):

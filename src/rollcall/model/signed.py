@@ -87,6 +87,17 @@ class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
     kept: list[str] = []  # Hosts that it does not cover.
 
 
+class Warrant(msgspec.Struct, frozen=True, tag="warrant/1"):
+    """Permission for each of these hosts to hold its daemons, for as long as a hand-back has left it for later.
+
+    It has no date, since a dark host may return at any time. A release or a later generation ends it for a host.
+    """
+
+    store: str
+    generation: int
+    hosts: list[str]
+
+
 class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):
     """For agents, gateways and clients, which must not take a server's word on whom to refuse."""
 

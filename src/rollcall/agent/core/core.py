@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from rollcall.agent.core import lookout
 from rollcall.agent.core.audit import Audit
 from rollcall.agent.core.commands import Commands
-from rollcall.agent.core.effects import Effect, HangUp, Look, Now, Save, Send, StopDialling
+from rollcall.agent.core.effects import Act, Effect, HangUp, Look, Now, Save, Send, StopDialling
 from rollcall.agent.core.fence import Admit, AskAgain, Decline, Fence, Trust
 from rollcall.agent.core.inventory import Inventory
 from rollcall.agent.core.line import Line
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.orders import Approvals
 from rollcall.agent.core.session import Session
+from rollcall.agent.core.warrants import Warrants
 from rollcall.model import blocks
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import Scan
@@ -56,6 +57,7 @@ class AgentCore:
         approvals = Approvals(host, boot, operator, self.fence.revocable)
         self._commands = Commands(host, self.fence, approvals, self._audit, self._effects)
         self.pending = self._commands.pending
+        self._warrants = Warrants(host, self.fence, self._effects)
         self._lookout = lookout.Lookout()
         self._links = self._attempts = 0
         self._ticked_at = self._tidied_at = now.steady
@@ -98,6 +100,7 @@ class AgentCore:
     def remove_link(self, link: int, now: Now) -> None:
         if line := self.lines.pop(link, None):
             self._stop_dialling(line)
+            self._warrants.hear(link, None)
             self._hang_up(line, "the link was removed", now)
 
     def tick(self, now: Now) -> None:
@@ -137,7 +140,7 @@ class AgentCore:
         If it says True there are no effects: send `pong`, and tick in `REST_S`.
         """
         line = self.lines[link]
-        if ping.stamp > now.steady or not self._is_idle(line, now.steady):
+        if ping.stamp > now.steady or ping.warrant or not self._is_idle(line, now.steady):
             return False
         line.pinged(ping, now.steady)
         self._ticked_at = now.steady
@@ -179,6 +182,7 @@ class AgentCore:
         if operator != self.fence.operator:
             self._commands.approvals = Approvals(self.host, self.boot, operator)
         self.fence.trust(operator, ended)
+        self._warrants.judge_anew()
         self._judge_anew(now)
 
     def _judge_anew(self, now: Now) -> None:
@@ -215,7 +219,9 @@ class AgentCore:
         line = self.lines[link]
         match message:
             case wire.Ping():
-                return self._ping(line, message, now)
+                self._ping(line, message, now)
+                if not self._warrants.hear(link, message.warrant):
+                    return None
             case wire.Welcome():
                 self._welcome(line, message, now)
             case wire.Command():
@@ -253,6 +259,7 @@ class AgentCore:
         # Even a scan that proves nothing is applied: the collector's next one may be a difference from it.
         self.inventory.apply(scan, now.steady)
         self._commands.watch(scan)
+        self._warrants.note_scan(may_run=bool(scan.legacy))
         self._forget(now)
         self._needs_whole &= scan.whole is None
         if late:
@@ -272,6 +279,7 @@ class AgentCore:
     def scan_failed(self, reason: str, now: Now, *, goes_on: bool = False) -> None:
         self._busy, self._hung_at, self._needs_whole = False, inf, True
         self.inventory.is_watching = False
+        self._warrants.note_scan(may_run=True)
         self._go_blind(reason or "the scan failed", now)
         self._scan_at = now.steady if goes_on else self._scan_at
         self._proceed(now)
@@ -280,13 +288,15 @@ class AgentCore:
         """`certain` is false if the actuator raised anything but `ActionFailed`."""
         self._busy, self._hung_at, self._scan_at = False, inf, now.steady
         self._seen_at += now.steady - self._busy_since
-        self._commands.acted(error, certain)
+        if not self._warrants.end_hold(error):
+            self._commands.acted(error, certain)
         self._proceed(now)
 
     def called_off(self, reason: str, now: Now) -> None:
         """In place of `acted`, if the actuator was never asked."""
         self._busy, self._hung_at, self._scan_at = False, inf, now.steady
-        self._commands.call_off(reason, now)
+        if not self._warrants.end_hold(reason):
+            self._commands.call_off(reason, now)
         self._proceed(now)
 
     def _is_idle(self, line: Line, now: float) -> bool:
@@ -294,6 +304,8 @@ class AgentCore:
         scan_at = self._scan_at if self._scan_at == inf or self._may_scan else inf
         due_at = min(self._hung_at, scan_at, line.dial_at, line.hello_at, line.leave_at, self._audit.due_at)
         due_at = min(due_at, self.inventory.holds.due_at, line.scout_at)
+        if self._warrants.in_force:
+            return False
         if self._disk_trouble or self._save_hung_at <= now + REST_S or (line.session and line.session.owes_fitness):
             return False
         if len(self.lines) > 1 or line.doubted or due_at <= now + REST_S or self._tidied_at + TIDY_EVERY_S <= now:
@@ -429,6 +441,7 @@ class AgentCore:
         if self._scans == 1 and not any(line.session for line in self.lines.values()):
             self.inventory.prepare()
         if act := self._commands.start_next(self.inventory.rows, now):
+            self._warrants.note_action(act.action)
             self._occupy(act, ACT_DEADLINE_S, f"the action {act.action}", now)
 
     def _go_blind(self, reason: str, now: Now) -> None:
@@ -495,6 +508,9 @@ class AgentCore:
 
     def _proceed(self, now: Now) -> None:
         """Start whatever has become possible."""
+        if self._warrants.in_force and not self._busy and self._warrants.begin_hold(now.steady):
+            self._commands.approvals.forget_hold()
+            self._occupy(Act("hold", {}), ACT_DEADLINE_S, "the action hold", now)
         self._commands.prepare_create(self.inventory.rows, now)
         may_tell = self._disk_trouble or not self.pending.outlasts_a_step
         for line in self.lines.values():

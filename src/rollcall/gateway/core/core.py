@@ -373,6 +373,7 @@ class GatewayCore:
         elif standing.ended:
             self._reset(peer)
         elif visit := peer.visit:
+            peer.pass_warrant(visit, standing.warrant, now)
             if standing.quiet and not peer.quiet and visit.quiet_mark <= self.uplink.outbox.applied:
                 self.troubles["stale"] += 1
                 peer.quiet = True  # So its next message takes that back.

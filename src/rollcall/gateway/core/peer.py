@@ -23,7 +23,7 @@ from rollcall.model.protocol.agent import (
     Welcome,
 )
 from rollcall.model.protocol.gateway import Standing
-from rollcall.model.signed import Generation, contents
+from rollcall.model.signed import Generation, Signed, contents
 
 LEASE_SHARE = 0.95  # Of what is left of the gateway's lease. The rest allows for clocks that run at different rates.
 REPEAT_AFTER_S = 0.5
@@ -67,6 +67,7 @@ class Visit:
     orders: list[Order] = field(default_factory=list)
     commanded_at: dict[str, float] = field(default_factory=dict)
     notes: dict[str, str] = field(default_factory=dict)
+    warrant: Signed | None = None
 
     @property
     def date(self) -> float:
@@ -118,15 +119,21 @@ class Peer:
         uplink, visit = self._uplink, self.visit
         self.pinged_at = self.pinged_at if self.owes_pong else now
         self.owes_pong, self.skips = True, skips
-        lease_s = (uplink.lease_until - now) * LEASE_SHARE
+        lease_s, warrant = (uplink.lease_until - now) * LEASE_SHARE, visit.warrant if visit else None
         if visit and visit.session and self.clock.shown > -inf and uplink.registered and lease_s > 0:
             stamped_at = min(now, self.clock.read_at + PING_EVERY_S)  # So the lease of a mute agent runs out.
             stamp, self.leased_until = self.clock.least_at(stamped_at), stamped_at + lease_s
             position = with_receipt(uplink.lease.position, visit.generation, uplink.secret)
-            ping = Ping(visit.session, stamp, lease_s, uplink.term, position, skips, uplink.crowd, now)
+            ping = Ping(visit.session, stamp, lease_s, uplink.term, position, skips, uplink.crowd, now, warrant)
         else:
-            ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd, now)
+            ping = Ping(0, 0.0, 0.0, uplink.term, uplink.position, skips, uplink.crowd, now, warrant)
         self._effects.append(Tell(self.id, ping))
+
+    def pass_warrant(self, visit: Visit, warrant: Signed | None, now: float) -> None:
+        """Tells of a new or ended warrant at once, since the host's daemons may be about to reach the control plane."""
+        if warrant != visit.warrant:
+            visit.warrant = warrant
+            self.ping(now, skips=self.skips)
 
     def _top_up_lease(self, now: float) -> None:
         if self.leased_until < now + COMMAND_LEASE_S:

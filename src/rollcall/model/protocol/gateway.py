@@ -144,6 +144,7 @@ class Standing(msgspec.Struct, frozen=True, array_like=True):
     heard: int | None = None  # For `Welcome`.
     quiet: bool = False  # A date that grows too old can make it so without the gateway's knowledge.
     notes: dict[str, str] = {}  # For `Keep`.
+    warrant: Signed | None = None  # For `Ping`.
 
 
 class Feed(Message, frozen=True):

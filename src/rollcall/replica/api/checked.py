@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Revoked
-from rollcall.model.signed import Approval, Generation, Permit, Revocation, lasting_kind, verify
+from rollcall.model.signed import Approval, Generation, Permit, Revocation, Warrant, lasting_kind, verify
 from rollcall.model.tables import ANY_NETWORK, ANY_SUBNET
 from rollcall.replica.api.members import Membership
 from rollcall.replica.api.parts import Parts
@@ -62,6 +62,11 @@ class Checked(Proxy):
         for document in what.anew:
             verify(document, lasting_kind(document) or Revocation, self._key)
 
+    def _verify_release(self, what: requests.HandBack) -> None:
+        verify(what.permit, Permit, self._key)
+        for warrant in what.warrants or ():
+            verify(warrant, Warrant, self._key)
+
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> object:
         self._verify_order(order)
         return await self._ask("rebuild", order, who, serial=serial)
@@ -75,7 +80,7 @@ class Checked(Proxy):
         elif isinstance(decision.what, requests.Close) and decision.what.generation:
             verify(decision.what.generation, Generation, self._key)
         elif isinstance(decision.what, requests.HandBack):
-            verify(decision.what.permit, Permit, self._key)
+            await asyncio.to_thread(self._verify_release, decision.what)
         elif isinstance(decision.what, requests.Roster):
             self._verify_order(decision.what.order)
         elif isinstance(decision.what, requests.Apply):

@@ -431,6 +431,13 @@ class ReleaseBegan(Message, frozen=True):
     compared: int = 0
 
 
+class WarrantsSigned(Message, frozen=True):
+    """For the release that has just begun. They replace all earlier ones."""
+
+    warrants: list[Signed]
+    hosts: dict[str, int]  # Each that the release may leave for later, with the place of its warrant.
+
+
 class HostsKept(Message, frozen=True):
     """They have changed since the database was compared, so this release passes them over."""
 
@@ -553,7 +560,7 @@ class IncidentEnded(Message, frozen=True):
 
 
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
-OfReleases = ReleaseBegan | HostsKept | ReleaseStopped | ReleaseEnded
+OfReleases = ReleaseBegan | WarrantsSigned | HostsKept | ReleaseStopped | ReleaseEnded
 OfControlPlanes = ControlPlaneJoined | SchedulingSet | CausesAsked | CausesAnswered | DaemonsVouched
 OfLanes = LanesLaid | BatchStopped | BatchProposed | ProposalAnswered
 OfReturns = HandedBack | JobsEnded | IncidentEnded

@@ -75,6 +75,8 @@ class Release(msgspec.Struct):
     starts: dict[str, Starts] = {}  # By lane.
     threats: dict[str, str] = {}  # By host: what its daemons would do, so that it stays held.
     watched_s: dict[str, float] = {}  # By lane: how long its last watch took.
+    warrants: list[Signed] = []
+    warranted: dict[str, int] = {}  # By host that it may leave for later: the place of its warrant.
 
     def __post_init__(self) -> None:
         if self.only_batch:
@@ -107,3 +109,4 @@ class HandBack(msgspec.Struct):
     closed_at: float = 0.0
     control_plane: str = ""  # The kind that keeps its scheduler from hosts until a hand-back says otherwise.
     heard: set[str] | None = None  # The hosts that answered when provisioning was closed for an incident's end.
+    warrants: dict[str, Signed] = {}  # By host that is left for later. Its agent holds any daemon that runs there.

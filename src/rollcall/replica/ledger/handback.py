@@ -1,10 +1,12 @@
 """Recording a hand-back's course."""
 
+from collections.abc import Collection
+
 from rollcall.model.handback import Stop
 from rollcall.model.machine import SCRIPT_HOLDS, UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
-from rollcall.model.signed import ON_DAEMONS, Permit, contents
+from rollcall.model.signed import ON_DAEMONS, Permit, Signed, contents
 from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
@@ -23,14 +25,17 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             back.closed, back.closed_at, back.is_late = state.index, clock.now(state), is_late
             back.heard = None if is_late else {each.host for each in state.fleet.sources.values() if each.reachable}
         case effects.ProvisioningReopened():
-            state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted)
+            state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted, warrants=back.warrants)
         case effects.ReleaseBegan(permit, watch_s, hosts, stays, compared):
             back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays, compared=compared)
             back.release.began = state.index
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
             resources.outdate_subnets(facts)
         case effects.HandedBack(left):
-            state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left)
+            if back.release:
+                _leave_for_later(facts, back.release, back.release.waiting)
+            _end_warrants(facts, back.warrants.keys() - left.keys())
+            state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left, warrants=back.warrants)
             state.handback.control_plane = back.control_plane if left else ""
             if not back.is_late:
                 state.deeds.end_incident()
@@ -84,6 +89,11 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
             release.sizes[kind] = machines or len(daemons)
             release.waiting = [host for host in release.waiting if host not in daemons]
             back.owed |= daemons
+            _end_warrants(facts, daemons)
+        case effects.WarrantsSigned(warrants, hosts):
+            release.warrants, release.warranted = [*warrants], {**hosts}
+            _end_warrants(facts, back.warrants.keys() - hosts.keys())
+            _leave_for_later(facts, release, hosts.keys() - (set(release.waiting) - back.warrants.keys()))
         case effects.DaemonsOrdered(sources, holds):
             for source in map(state.fleet.sources.__getitem__, sources):
                 if batch := release.batch_of(source.host):
@@ -96,15 +106,38 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
         case effects.ReleaseStopped(why, evidence):
             release.stop = Stop(index=state.index, why=why, evidence=evidence)
         case effects.ReleaseEnded():
+            _leave_for_later(facts, release, release.waiting)
             release.is_over, release.waiting = True, []
         case effects.HostsKept(changes):
-            _pass_over(release, changes)
+            _pass_over(facts, release, changes)
             release.changed |= changes
         case _:
             _of_the_control_plane(facts, release, effect)
 
 
-def _pass_over(release: Release, hosts: dict[str, str]) -> None:
+def _leave_for_later(facts: Facts, release: Release, hosts: Collection[str]) -> None:
+    """Puts these hosts' warrants in force."""
+    for host in sorted(release.warranted.keys() & hosts):
+        _set_warrant(facts, host, release.warrants[release.warranted[host]])
+
+
+def _end_warrants(facts: Facts, hosts: Collection[str]) -> None:
+    """Lets these hosts' daemons run again, once they are woken or started anew."""
+    for host in sorted(facts.state.handback.warrants.keys() & hosts):
+        _set_warrant(facts, host, None)
+
+
+def _set_warrant(facts: Facts, host: str, warrant: Signed | None) -> None:
+    if warrant:
+        facts.state.handback.warrants[host] = warrant
+    else:
+        del facts.state.handback.warrants[host]
+    for source in facts.topology.sources.get(host, ()):
+        facts.notify(source.gateway, source.connection)
+
+
+def _pass_over(facts: Facts, release: Release, hosts: dict[str, str]) -> None:
+    _leave_for_later(facts, release, hosts)
     release.waiting = [host for host in release.waiting if host not in hosts]
     release.proposals = {
         lane: each for lane, each in release.proposals.items() if hosts.keys().isdisjoint(each.daemons)
@@ -161,7 +194,7 @@ def _of_the_control_plane(facts: Facts, release: Release, effect: effects.OfHand
             release.proposals[lane] = Proposal(facts.state.index, daemons)
         case effects.ProposalAnswered(lane, threats, occupied) if threats or occupied:
             release.proposals.pop(lane, None)
-            _pass_over(release, threats)
+            _pass_over(facts, release, threats)
             release.threats |= threats
             release.lanes |= dict.fromkeys(occupied, "hypervisor")
         case effects.ProposalAnswered(lane) if lane in release.proposals:
@@ -220,6 +253,8 @@ def note_sending(facts: Facts, source: Source, action: str) -> None:
     """
     if action not in ON_DAEMONS:
         note_action(facts)
+    elif action == "unhold":
+        _end_warrants(facts, [source.host])
     elif action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
         others = {name for each in ("unheld", UNHOLDABLE) for name in attribute(row, each).split()}
         if attribute(row, SCRIPT_HOLDS) and (names := set(source.legacy) - others):

@@ -96,6 +96,12 @@ def left_behind(world: World) -> dict[str, str]:
     return {host: why for host, why in sorted(found.items()) if host in world.topology.hosts}
 
 
+def running_free(world: World) -> dict[str, list[str]]:
+    """Returns, by host that answers, the daemons that run there in spite of its warrant."""
+    agents = filter(None, map(world.topology.agent, sorted(world.state.handback.warrants)))
+    return {each.host: each.legacy for each in agents if each.reachable and each.legacy}
+
+
 def returned(world: World) -> dict[str, int]:
     """Returns the hosts that were silent when provisioning was closed, each with the log position of its return."""
     back, sources = world.state.handback, world.topology.sources
@@ -110,7 +116,7 @@ def latecomers(world: World, compared: int) -> list[str]:
     return sorted(host for host, index in returned(world).items() if index > compared > 0)
 
 
-def left(world: World, compared: int = 0) -> dict[str, str]:
+def left(world: World, compared: int | None = None) -> dict[str, str]:
     """Returns the hosts that a return to standby now would leave, and why.
 
     One that never heard of this generation obeys an older one.
@@ -126,6 +132,8 @@ def left(world: World, compared: int = 0) -> dict[str, str]:
     changed = back.release.changed if back.release else {}
     found |= {host: f"{_CHANGED} ({changed[host]})" if host in changed else _HELD for host in owed(world)}
     found |= dict.fromkeys(latecomers(world, compared or (back.release.compared if back.release else 0)), _LATE)
+    if compared is None:  # A new release has compared them anew.
+        found = {host: _LATE for host in back.warrants if host in world.topology.hosts} | found
     threats = back.release.threats if back.release else {}
     return dict(sorted((found | {host: threats[host] for host in threats.keys() & found}).items()))
 

@@ -3,7 +3,7 @@
 from rollcall.model import requests
 from rollcall.model.errors import Refused
 from rollcall.model.handback import EMPTY
-from rollcall.model.signed import Permit, contents
+from rollcall.model.signed import Permit, Signed, Warrant, contents
 from rollcall.replica.decide import batches, lanes
 from rollcall.replica.decide.operator import order
 from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
@@ -51,14 +51,28 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
     ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, compared))
+    closed = {*hosts, *handing_back.left(world, compared)}
+    if what.warrants:
+        ruling.effects.append(_warrants(world, what.warrants, closed, compared))
     if isinstance(what.control_plane, str) and what.control_plane:
-        closed, known = {*hosts, *handing_back.left(world, compared)}, sorted(world.topology.hosts)
+        known = sorted(world.topology.hosts)
         aliases = {host: names for host in known if (names := handing_back.aliases(world, machines, host))}
         opened = [host for host in known if host not in closed]  # An earlier release may have been cut short.
         ruling.effects.append(effects.ControlPlaneJoined(what.control_plane, sorted(closed), opened, aliases))
         ruling.effects += [effects.LanesLaid(lanes.lay(world, machines, hosts))] * (what.by_evidence is True)
     kept = f", but not of {', '.join(permit.kept)}" * bool(permit.kept)
     return f"Signed the hand-back: {permit.action} the held daemons of {len(hosts):,} hosts{kept}", len(hosts)
+
+
+def _warrants(world: World, warrants: list[Signed], hosts: set[str], compared: int) -> effects.WarrantsSigned:
+    """Spares a host of neutron's server that the database knows, since the operator starts the control plane there."""
+    state, late = world.state, set(handing_back.latecomers(world, compared))
+    known = (host for host in hosts - late - state.handback.warrants.keys() if world.topology.answers(host))
+    due, places = hosts.difference(host for host in known if handing_back.has_server(world, host)), dict[str, int]()
+    for place, warrant in enumerate(contents(each, Warrant) for each in warrants):
+        if (warrant.generation, warrant.store) == (state.epoch.generation, state.store):
+            places |= {host: place for host in warrant.hosts if host in due}
+    return effects.WarrantsSigned(warrants, places)
 
 
 def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Result:

@@ -399,9 +399,9 @@ def _widen_window(state: State, source: Source) -> None:
 def standing(state: State, connection: Connection) -> Standing:
     """Returns what the gateway must know of this connection: its session, saved reports, call and orders."""
     challenge = connection.challenge if connection.challenge > connection.proved else 0
-    source = state.fleet.sources.get(connection.source)
+    source, warrant = state.fleet.sources.get(connection.source), state.handback.warrants.get(connection.hello.host)
     if not source or not source.session:
-        return Standing(connection.number, challenge=challenge, quiet=connection.quiet)
+        return Standing(connection.number, challenge=challenge, quiet=connection.quiet, warrant=warrant)
     tasks = source.tasks
     orders = (
         [task.order for task in tasks if task.session == source.session] if tasks and not state.gaps.rolled_back else []
@@ -418,6 +418,7 @@ def standing(state: State, connection: Connection) -> Standing:
         heard=source.heard_version,
         quiet=connection.quiet,
         notes=state.requests.to_note.get(source.id, {}) if source.baseline else {},  # That report renews them.
+        warrant=warrant,
     )
 
 

@@ -23,6 +23,13 @@ def handback_items(world: World) -> Iterator[QueueItem]:
         item = make_item("handback-stopped", "", title, stop.evidence, commands)
         item.weight = _FIRST
         yield item
+    if free := handing_back.running_free(world):
+        evidence = [f"{host}: {', '.join(names)}." for host, names in list(free.items())[:10]]
+        evidence.append("Each agent tries to hold them, and its log says why that fails. Stop them by hand.")
+        title = f"Hosts whose old daemons run, although the hand-back has left them for later: {len(free):,}"
+        item = make_item("not-held", "", title, evidence, [])
+        item.weight = _FIRST
+        yield item
     if left := handing_back.left_behind(world):
         back = [host for host in left if world.topology.answers(host)]
         evidence = [f"Answering now: {some(back)}." if back else "None of them answers yet."]
