@@ -115,6 +115,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [one-guided-command](one-guided-command.md) | How does one command run the night, and keep no state? |
 | [one-playbook](one-playbook.md) | How is everything installed, upgraded and removed? |
 | [watching-by-evidence](watching-by-evidence.md) | When has a batch been watched for long enough? |
+| [warrants](warrants.md) | What holds the daemons of a dark host that returns after the hand-back, and which race is left? |
 | [handing-back-a-live-cloud](handing-back-a-live-cloud.md) | How is a cloud handed back while customers use it? |
 | [maps](maps.md) | How is any schema repaired? |
 | [standby](standby.md) | What may a standby forget, what is drift, and how does it foretell a rebuild? |

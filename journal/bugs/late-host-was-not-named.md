@@ -10,7 +10,7 @@
 `recover` holds such a host's daemons at any time before the release. With a map it writes the repair again if that has not been applied, unless this run wrote it, since the operator may be applying it just then.
 
 **Not done.** OpenStack's repair is not written again for it, which would delay everybody by minutes. That host waits for a second repair.
-A host that returns once the release has begun is named, but its daemons are not held: no plan can run then. The manual says to keep a silent host from the control plane.
+A host that returned once the release had begun was named, but [not held](returning-host-is-not-held.md), until there were warrants.
 
 **Two wrong maps** of the same tester passed every check: one released a whole pool, and one gave a new pool its network's address. Reading back now fails on a free address that nothing released, or that no port can have.
 

@@ -1,15 +1,15 @@
-# A dark host that returns after the release has begun is not held
+# A dark host that returned after the release had begun was not held
 
-**Found by** an independent tester (a model), on a schema of its own. Open.
+**Found by** an independent tester (a model), on a schema of its own. Fixed, but for a race that no agent can win.
 
-**How it shows.** A host is dark through the repair, so the database lacks its newer VMs. It returns during or after the hand-back. Its old daemon was never held, and reaches the repaired database.
-The tester's daemon destroys any guest that its database lacks, and would have destroyed two. The hand-back [names the host and keeps it from the scheduler](late-host-was-not-named.md), and tells the operator to keep it from the control plane.
+**How it showed.** A host was dark through the repair, so the database lacked its newer VMs. It returned during or after the hand-back. Its old daemon had never been held, and reached the repaired database.
+The tester's daemon destroys any guest that its database lacks, and would have destroyed two. The hand-back [named the host and kept it from the scheduler](late-host-was-not-named.md), and no more.
 
-**Cause.** A hold is a signed plan, with a step for each host that answers. No plan runs once provisioning is closed.
+**Cause.** A hold was a signed plan, with a step for each host that answers. No plan runs once provisioning is closed, and a standby has no generation that an agent could obey.
+The same cause freed a host that was left held, once its daemon was restarted or it rebooted.
 
-**What might end it.** Neither has been tried.
+**Fix.** The release also signs [warrants](../warrants.md), which the store shows to each host that it leaves for later, for as long as that lasts. That entry has the options that lost, and what is left.
 
-- The release's signature could also hold any host that it leaves for later, as soon as that answers. The daemon may still reach the database before its agent reaches the store.
-- The control plane could shut the host out until it has passed, as by its message bus's account. Only that wins the race, and it differs for each control plane.
+**Cost.** One signature for each 16 hosts, and one more byte in each ping.
 
-**Test.** tests/handback/test_host_left_for_later.py has the first as an expected failure.
+**Tests.** tests/handback/test_host_left_for_later.py has the store's part, tests/agent/test_warrants.py the agent's, and tests/outsider/test_dark_hosts_daemon.py a real process that is held in standby.

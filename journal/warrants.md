@@ -1,0 +1,33 @@
+# Holding a host that returns after the hand-back
+
+**Problem.** A dark host's old daemon was [never held](bugs/returning-host-is-not-held.md), and the repaired database lacks its newer VMs. It may return minutes or weeks later.
+Two things then race: the daemon to the control plane, and the agent to the store. Nothing may be stopped without the operator's signature, and the operator is asleep.
+
+**Decision.** With the release, the command signs warrants that name every listed host. The store puts in force those of the hosts that it leaves for later, and the gateway sends one with each ping.
+The agent checks it, and holds whatever daemon a scan shows.
+
+| Option | Why not |
+| --- | --- |
+| Order a `hold` under the release's permit, which allows one | It was the first idea, and would have passed the expected failure. But a command needs a generation, a lease and a fresh signature. A standby has no generation, and a rack that lost power has rebooted, so its agents obey nothing until `epoch renew`. The permit also lapses, and leaves out just the isolated hosts |
+| Keep the generation until the last host is back | The store could not stand by or take backups, perhaps for weeks |
+| Put the warrant in `Welcome` | A blind agent has no session, and its host is as dark to the repair as one with no network |
+| A message of its own | An agent of 0.6.0 could not decode it, and it would need a second one to end it. A ping says how things stand each second, and an old agent skips its last field |
+| One warrant with no names | A stolen replica could pause any host that is enrolled later, for ever |
+| One warrant for each host, or one for all | 40,000 signatures, or 600 KB in each ping. So each names 16 |
+| An expiry | A host that is dark for longer is no safer. What ends a warrant is the host's own memory: a release in that generation, or a later generation |
+| Keep it on the agent's disk | It would help only after an agent's restart while the store is down. And nothing but deleting the agent's state could end it once the store is gone |
+| An agent that loses the store holds its daemons, under a signature from standby | Only this would be ahead of the daemon every time. But the host cannot tell a lost database from an outage of Rollcall, so each such outage would stop the healthy cloud's control plane. A hold that no store watches can also freeze a migration |
+| The repair shuts the host out | Right where we know the control plane, and OpenStack's repair does it already, by `ERROR`, by deletions dated 2200, and by refusing until neutron's agents are isolated. For a map or tables, nothing says how a daemon reaches its database, or what it makes of a refusal |
+
+**A trap.** neutron's server is stopped for the recovery, and the operator starts it as the control plane. Its host may be left out with `--except`, and a warrant would then freeze the new control plane. So such a host gets none if it answered.
+
+**Another.** A host that returned with its daemon not yet started counted as fenced, and could drop off the list of those left. A host with a warrant now stays on it until a later release.
+
+## What is left
+
+No design can close the first, since the host has had no news. [The manual](../docs/handback.md#hosts-that-are-left-for-later) lists them.
+
+- From the return of the network until the agent has dialled, had its ping and ended a scan. The same holds for as long as the daemon has a way to the control plane and the agent has none to the store.
+- A hold that the agent refuses, lest it harm a guest.
+- A host that is on no list, and so on no warrant. It cannot be told from a new one.
+- A warrant has no last call for [a migration that its daemon leads between two other hosts](bugs/hold-freezes-migrating-guest.md), as a plan's hold has. OpenStack's daemons lead none.
