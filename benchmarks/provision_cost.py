@@ -99,7 +99,7 @@ def measure(random: Random, requests: int, at_once: int, subnets: int, storm: in
     while len(took) < requests:
         while len(waiting) < at_once and (number := len(waiting) + len(took)) < requests:
             (n,) = random.choices(range(subnets), [1 / (1 + n) ** 2 for n in range(subnets)])
-            id = f"{cluster.state.gaps.era}-{number}"
+            id = f"{cluster.state.history.era}-{number}"
             request = Provision(request=id, vm=new_id(str(number)), vcpus=1, ram_mb=1, subnet=f"r{n}")
             with cluster.timing(0) as node:
                 cluster.proposed.append(entries.encode(node.ask(request, ""), 0))

@@ -52,6 +52,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [pending-actions](pending-actions.md) | How is no action forgotten that may yet take effect? |
 | [eras](eras.md) | How does a request keep one outcome through a restore that nobody notices? |
 | [witnesses](witnesses.md) | When can the store know that a caller's own id is new? |
+| [one-meaning](one-meaning.md) | Which meaning of "witness", "gap" and "proof" keeps the word? |
 | [reservations](reservations.md) | How is a VM that nobody has built yet kept safe through a restore? |
 | [needless-refusals](needless-refusals.md) | Why are three plain requests in ten not granted around a restore? |
 | [marked-vms](marked-vms.md) | How is a lost request's VM known once it has changed? |

@@ -13,7 +13,7 @@ agents forget, and when the epoch is advanced.
 | Rule switched off | Of seeds 0 to 29, those that break a promise only without it |
 | --- | --- |
 | A word is suspended at a cold start | 7 |
-| A host that is back waits for a witness | 7 |
+| A host that is back waits for a guarantor | 7 |
 | A copy from before the rebuild asks a majority | 4 |
 
 A request in a subnet of the cloud needs its other hosts' answers, so it is refused while they are away, and the dangerous VM would never be made.

@@ -1,5 +1,6 @@
 # Witnesses show that a caller's id is new
 
+The code now calls these hosts *guarantors*, since "witness" [had seven meanings](one-meaning.md).
 What follows of request ids with no era held in 0.6.0. They are [no longer served](ids-need-an-era.md).
 
 ## Problem
@@ -22,7 +23,7 @@ Only the last was built. The others lost on paper.
 
 ## Design
 
-The rule is in `rules/grants/novelty.py`, and its facts in `facts/witnesses.py`.
+The rule is in `rules/grants/novelty.py`, and its facts in `facts/history/guarantors.py`.
 
 The *witnesses* are the hosts that have lately been in service. One that falls silent leaves the set, if more than half remain. One that is attested or retired leaves if any other is connected, so [the last never does](bugs/retired-witnesses-vouch.md). One that comes back joins once a witness
 has synced a later position. Until then it gets no VM whose request has a caller's id. A chosen id's refusal is told only once a witness has synced a position after it.

@@ -38,11 +38,11 @@ SIMULATED += [Path(__file__).parent / "log" / f"test_{name}.py" for name in ("mo
 
 def _without_witnesses(folder):
     """Agents keep their generation in /run under their folder's path, and pytest uses its paths again."""
-    from rollcall.agent import witness
+    from rollcall.agent import kernel_copy
 
     def forget():
-        for place in witness.PLACES:
-            shutil.rmtree(witness.folder_for(folder, place), ignore_errors=True)
+        for place in kernel_copy.PLACES:
+            shutil.rmtree(kernel_copy.folder_for(folder, place), ignore_errors=True)
 
     forget()
     yield folder
@@ -62,10 +62,10 @@ def tmp_path(tmp_path):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol():
     """Tests use the same names for their hosts, and each has machines of its own."""
-    from rollcall.agent import other_users, witness
+    from rollcall.agent import kernel_copy, other_users
 
-    os.environ[witness.MACHINE_VARIABLE] = os.urandom(8).hex()
-    registers = {place: witness.register_for(place) for place in witness.PLACES}
+    os.environ[kernel_copy.MACHINE_VARIABLE] = os.urandom(8).hex()
+    registers = {place: kernel_copy.register_for(place) for place in kernel_copy.PLACES}
     try:
         return (yield)
     finally:

@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from rollcall.agent import witness
+from rollcall.agent import kernel_copy
 from rollcall.agent.core import memory
 from rollcall.agent.core.effects import Now
 from rollcall.agent.core.freshness import Freshness
@@ -47,7 +47,7 @@ def test_it_reports_but_does_nothing_until_the_operator_signs(mishap, number):
     if mishap in ("rebooted", "reinstalled"):
         booted(world, agent, TODAY + 5)
     agent.enrolled_at = (TODAY + 5) * (mishap == "enrolled later")
-    agent.witnessed = sign(Generation(7, "other", TODAY + 5), STRANGER) if mishap == "obeyed another site" else None
+    agent.in_kernel = sign(Generation(7, "other", TODAY + 5), STRANGER) if mishap == "obeyed another site" else None
     for _ in range(2):
         agent.restart()
         world.run(70)
@@ -60,7 +60,7 @@ def test_it_reports_but_does_nothing_until_the_operator_signs(mishap, number):
 @pytest.mark.parametrize("ahead_s", [0, 30 * DAY, -30 * DAY])
 def test_a_restart_or_a_later_generation_needs_nobody_whatever_the_clock_does(ahead_s):
     world, agent = obedient()
-    agent.witnessed = world.store.generation
+    agent.in_kernel = world.store.generation
     booted(world, agent, TODAY - 10 + ahead_s, "first")
     assert not world.store.logged(Report)[-1].unfit
     signed(world, TODAY + 1, 101)
@@ -95,10 +95,10 @@ def test_the_witness_is_kept_in_no_folder_that_another_may_have_put_there(tmp_pa
     for place in places[1:]:
         place.mkdir()
     (places[1] / f"rollcall-agent-{os.geteuid()}").symlink_to(places[1])
-    monkeypatch.setattr(witness, "PLACES", places)
-    witness.find(tmp_path / "credentials").write(generation := sign(Generation(7, "ours", TODAY), OPERATOR))
-    assert witness.find(tmp_path / "credentials").read() == generation
-    assert witness.find(tmp_path / "another").read() is None
+    monkeypatch.setattr(kernel_copy, "PLACES", places)
+    kernel_copy.find(tmp_path / "credentials").write(generation := sign(Generation(7, "ours", TODAY), OPERATOR))
+    assert kernel_copy.find(tmp_path / "credentials").read() == generation
+    assert kernel_copy.find(tmp_path / "another").read() is None
     assert list(places[2].rglob("generation.json")) and len(list(places[1].iterdir())) == 1
 
 
@@ -108,7 +108,7 @@ def test_the_witness_is_kept_in_no_folder_that_another_may_have_put_there(tmp_pa
 )
 def test_a_waiting_host_keeps_the_later_of_two_generations(tmp_path, key, number, later_s, stays):
     (tmp_path / "operator.pub").write_text(OPERATOR.public_key().public_bytes_raw().hex())
-    kept = witness.Witness(tmp_path, tmp_path, 0)
+    kept = kernel_copy.KernelCopy(tmp_path, tmp_path, 0)
     kept.note(first := sign(Generation(number, "other", TODAY + later_s), key), is_fresh=True)
     kept.note(second := sign(Generation(100, "ours", TODAY), OPERATOR), is_fresh=False)
     assert kept.read() == (first if stays else second)
@@ -116,7 +116,7 @@ def test_a_waiting_host_keeps_the_later_of_two_generations(tmp_path, key, number
 
 def test_an_earlier_trial_in_the_same_folder_stops_no_later_one():
     world, agent = obedient()
-    agent.disk, agent.witnessed = None, sign(Generation(200, "other", TODAY - 5), STRANGER)
+    agent.disk, agent.in_kernel = None, sign(Generation(200, "other", TODAY - 5), STRANGER)
     booted(world, agent, TODAY - 10, "first")
     assert ask(world, agent, CREATE) == ""
 
@@ -125,9 +125,9 @@ def test_an_earlier_trial_in_the_same_folder_stops_no_later_one():
 def test_the_loss_of_the_witness_counts_as_a_boot(tmp_path, monkeypatch, is_emptied):
     def started_at(unix):
         with monkeypatch.context() as patch:
-            patch.setattr(witness, "PLACES", [tmp_path])
-            patch.setattr(witness.time, "time", lambda: unix)
-            return Freshness("boot", 0, witness.find(tmp_path).begun_at)
+            patch.setattr(kernel_copy, "PLACES", [tmp_path])
+            patch.setattr(kernel_copy.time, "time", lambda: unix)
+            return Freshness("boot", 0, kernel_copy.find(tmp_path).begun_at)
 
     first = started_at(TODAY + 1)
     assert first.accepts(Generation(100, "ours", TODAY), "", Now(DAY, TODAY + 1))
@@ -163,13 +163,13 @@ def test_a_store_that_signs_while_the_agent_is_with_it_needs_no_clock(ahead_s, s
 @pytest.fixture
 def installed(tmp_path, monkeypatch):
     (run := tmp_path / "run").mkdir()
-    monkeypatch.setattr(witness, "PLACES", [run])
+    monkeypatch.setattr(kernel_copy, "PLACES", [run])
     running = []
 
     def start(folder, host="a", sources="libvirt"):
         (tmp_path / folder).mkdir(exist_ok=True)
         (tmp_path / folder / "operator.pub").write_text(OPERATOR.public_key().public_bytes_raw().hex())
-        running.append(found := witness.find(tmp_path / folder))
+        running.append(found := kernel_copy.find(tmp_path / folder))
         found.join(host, sources)
         return found
 
@@ -216,9 +216,9 @@ def test_a_running_agent_stops_obeying_only_if_its_namesake_has_gone_on(theirs, 
 
 @pytest.mark.parametrize("is_the_hosts", [True, False])
 def test_a_run_that_the_first_process_lacks_may_be_new(tmp_path, monkeypatch, is_the_hosts):
-    monkeypatch.setattr(witness, "PLACES", [tmp_path])
-    monkeypatch.setattr(witness, "_file_system", lambda _, pid: "tmpfs" * (is_the_hosts or pid == "self"))
-    found = witness.find(tmp_path)
+    monkeypatch.setattr(kernel_copy, "PLACES", [tmp_path])
+    monkeypatch.setattr(kernel_copy, "_file_system", lambda _, pid: "tmpfs" * (is_the_hosts or pid == "self"))
+    found = kernel_copy.find(tmp_path)
     assert (found.lasts_from < found.begun_at) == is_the_hosts and found.lasts_from
 
 
@@ -226,17 +226,17 @@ def test_a_run_that_the_first_process_lacks_may_be_new(tmp_path, monkeypatch, is
 def test_a_witness_that_could_not_be_written_vouches_for_no_restart(installed, tmp_path, monkeypatch, is_full):
     first = installed("old")
     if is_full:
-        (witness.folder_for(tmp_path / "old", tmp_path / "run") / "generation.new").symlink_to("/dev/full")
+        (kernel_copy.folder_for(tmp_path / "old", tmp_path / "run") / "generation.new").symlink_to("/dev/full")
     first.note(sign(Generation(100, "ours", TODAY), OPERATOR), is_fresh=True)
     with monkeypatch.context() as patch:
-        patch.setattr(witness.time, "time", lambda: first.begun_at + 5)
+        patch.setattr(kernel_copy.time, "time", lambda: first.begun_at + 5)
         assert (installed("old").begun_at > first.begun_at) == is_full
 
 
 def test_the_witness_is_kept_out_of_a_containers_image(tmp_path, monkeypatch):
     (image := tmp_path / "run").mkdir()
     (in_memory := tmp_path / "shm").mkdir()
-    monkeypatch.setattr(witness, "PLACES", [image, in_memory])
-    monkeypatch.setattr(witness, "_file_system", lambda place, _: "overlay" if place == image else "tmpfs")
-    witness.find(tmp_path)
+    monkeypatch.setattr(kernel_copy, "PLACES", [image, in_memory])
+    monkeypatch.setattr(kernel_copy, "_file_system", lambda place, _: "overlay" if place == image else "tmpfs")
+    kernel_copy.find(tmp_path)
     assert list(in_memory.iterdir()) and not list(image.iterdir())

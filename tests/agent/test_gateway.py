@@ -18,13 +18,13 @@ from rollcall.model import blocks
 from rollcall.model.protocol.agent import (
     MAX_REPORT_BYTES,
     Answer,
+    ChallengeReply,
     Command,
     Departure,
     Hello,
     Offer,
     Order,
     Ping,
-    Proof,
     Report,
     Reset,
     Slot,
@@ -125,7 +125,7 @@ def test_a_challenge_is_passed_on_and_proved():
     world, _ = fleet()
     world.store.change(challenge=7)
     world.run(2)
-    assert world.store.logged(Proof) == [Proof(7)]
+    assert world.store.logged(ChallengeReply) == [ChallengeReply(7)]
 
 
 def test_a_silent_agent_is_quiet_and_a_healed_one_is_back_at_once():

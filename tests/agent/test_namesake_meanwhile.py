@@ -5,7 +5,7 @@ import time
 import pytest
 import uvloop
 
-from rollcall.agent import driver, witness
+from rollcall.agent import driver, kernel_copy
 from rollcall.model.protocol.agent import Order
 from rollcall.model.signed import Generation, sign
 from tests.agent.fakes import Machine, guest
@@ -16,20 +16,20 @@ from tests.agent.test_drivers import Recorder, running, until
 @pytest.mark.parametrize(("number", "store", "obeys"), [(100, "ours", True), (101, "ours", False), (101, "new", False)])
 def test_a_waiting_order_ends_when_a_namesake_goes_on(tmp_path, monkeypatch, number, store, obeys, is_heavy):
     (run := tmp_path / "run").mkdir()
-    monkeypatch.setattr(witness, "PLACES", [run])
+    monkeypatch.setattr(kernel_copy, "PLACES", [run])
     monkeypatch.setattr(driver, "HEAVY_ROWS", 0 if is_heavy else driver.HEAVY_ROWS)
 
     async def script():
         async with running(tmp_path) as site:
             site.authority.issue(tmp_path / "second", "agent", "hv")
-            own, second = witness.find(site.credentials("agent", "hv")), witness.find(tmp_path / "second")
+            own, second = kernel_copy.find(site.credentials("agent", "hv")), kernel_copy.find(tmp_path / "second")
             own.join("hv", "libvirt"), second.join("hv", "libvirt")
             site.closers.append(second.leave)
             site.store.generation = sign(Generation(100, "ours", time.time() + 1), site.authority.operator_key)
             later = sign(Generation(number, store, time.time() + 2), site.authority.operator_key)
             machine, recorder = Machine(), Recorder()
             machine.blocking = True
-            agent = site.start_agent(machine, witness=own, observer=recorder)
+            agent = site.start_agent(machine, kernel_copy=own, observer=recorder)
             await site.has(machine)
             start_next = agent._core._commands.start_next
 

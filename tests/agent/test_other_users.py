@@ -5,7 +5,7 @@ import stat
 
 import pytest
 
-from rollcall.agent import other_users, witness
+from rollcall.agent import kernel_copy, other_users
 from rollcall.common.net import pki
 from rollcall.model.signed import Generation, sign
 
@@ -16,13 +16,13 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it gives files to ano
 @pytest.fixture
 def run(tmp_path, monkeypatch):
     (place := tmp_path / "run").mkdir()
-    monkeypatch.setattr(witness, "PLACES", [place])
+    monkeypatch.setattr(kernel_copy, "PLACES", [place])
     return place
 
 
 def installed(credentials, authority, host="hv"):
     authority.issue(credentials, "agent", host)
-    (found := witness.find(credentials)).join(host, "libvirt")
+    (found := kernel_copy.find(credentials)).join(host, "libvirt")
     return found
 
 
@@ -34,7 +34,7 @@ def obeyed_by_another_user(run, uid, authority, host="hv"):
     finally:
         os.umask(mask)
     theirs.leave()
-    witness.folder_for(run.anchor, run).rename(run / "their own folder")
+    kernel_copy.folder_for(run.anchor, run).rename(run / "their own folder")
     folder = other_users.folder_in(run).rename(f"{other_users.folder_in(run)}1")
     (file,) = folder.iterdir()
     assert [stat.S_IMODE(each.stat().st_mode) for each in (folder, file)] == [0o755, 0o644]

@@ -9,7 +9,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from rollcall.agent import witness
+from rollcall.agent import kernel_copy
 from rollcall.agent.core.fence import Decline, Fence
 from rollcall.agent.memory import GenerationFile
 from rollcall.agent.trust import Trusted
@@ -114,7 +114,7 @@ def test_what_an_ended_key_signed_still_bars_older_generations(
 def test_an_agent_whose_files_went_back_heeds_what_its_host_obeyed_under_a_later_key(obeyed, passing):
     world, agent = started()
     store = agent.core.fence.memory.store
-    agent.witnessed = sign(Generation(obeyed, store, TODAY), STRANGER)
+    agent.in_kernel = sign(Generation(obeyed, store, TODAY), STRANGER)
     agent.restart()
     agent.core.key_replaced(OPERATOR.public_key(), [], world.now)
     world.run(3)
@@ -127,14 +127,14 @@ def test_an_agent_whose_files_went_back_heeds_what_its_host_obeyed_under_a_later
 def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tmp_path, monkeypatch, root, has_memory):
     """Only /run has not gone back to before the key was replaced."""
     (run := tmp_path / "run").mkdir()
-    monkeypatch.setattr(witness, "PLACES", [run])
+    monkeypatch.setattr(kernel_copy, "PLACES", [run])
 
     async def script():
         async with running(tmp_path) as site:
             (site.authority if root == "the site's" else pki.Authority.create()).save(tmp_path / "authority")
             (word,), key = replaced(tmp_path / "authority")
             shutil.copytree(credentials := site.credentials("agent", "hv"), tmp_path / "copy")
-            agent = site.start_agent(machine := Machine(), witness=(kept := witness.find(credentials)))
+            agent = site.start_agent(machine := Machine(), kernel_copy=(kept := kernel_copy.find(credentials)))
             await site.has(machine)
             agent.learn([word]) if root == "the site's" else kept.latest_succession(word)
             kept.write(sign(Generation(101, agent._core.fence.memory.store, time.time()), key))
@@ -143,7 +143,7 @@ def test_a_gateway_whose_files_went_back_believes_a_generation_of_a_later_key(tm
             (tmp_path / "copy").rename(credentials)
             if not has_memory:
                 shutil.rmtree(agent._config.state)
-            site.start_agent(machine, witness=witness.find(credentials))
+            site.start_agent(machine, kernel_copy=kernel_copy.find(credentials))
             await until(lambda: site.store.logged(Declined))
             declined = site.store.logged(Declined)[0]
             assert (declined.code, declined.generation, declined.unproven) == ("continuity", 101, root != "the site's")

@@ -34,7 +34,7 @@ class AgentNode:
         self.cut, self.late_s = set(), 0.0  # The links that are cut.
         self.holding, self.held = (), deque()  # Kinds of effect that do not finish yet.
         self.disk_error = ""
-        self.kernel, self.enrolled_at, self.witnessed = "", 0.0, None
+        self.kernel, self.enrolled_at, self.in_kernel = "", 0.0, None
         self.performed, self.wires = [], {}
         self.restart()
 
@@ -46,7 +46,7 @@ class AgentNode:
         seed = next(self.world.numbers)
         self.core = AgentCore(self.host, f"boot-{seed}", self.disk, OPERATOR.public_key(), Random(seed), self.world.now)
         self.core.fence.freshness = Freshness(self.kernel, self.enrolled_at)
-        self.core.fence.recall_witnessed(self.witnessed)
+        self.core.fence.recall_from_kernel(self.in_kernel)
         self.core.add_link(self.addresses, self.world.now)
 
     def sent(self, kind, link=0):

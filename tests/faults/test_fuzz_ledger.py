@@ -114,13 +114,13 @@ class Fuzzer:
         session = source.session if (source := self.state.fleet.sources.get(connection.source)) else 0
         code = random.choice(["", "older-generation", "other-store", "continuity"])
         declined = agent.Declined(session, code, random.choice([*hostile.NUMBERS, self.state.epoch.generation]))
-        said = random.choice([agent.Blinded(""), declined, *[agent.Proof(connection.challenge)] * 6])
+        said = random.choice([agent.Blinded(""), declined, *[agent.ChallengeReply(connection.challenge)] * 6])
         item = random.choice([gateway.Closed(number), gateway.Quiet(number, not connection.quiet), None, None])
         if self.passes(lambda: check_message(said)):
             self.desk.send(item or gateway.Said(number, said))
 
     def provision(self):
-        self.desk.commit(entries.Ask(hostile.provision(self.random, self.desk.state.gaps.era)))
+        self.desk.commit(entries.Ask(hostile.provision(self.random, self.desk.state.history.era)))
         self.plan()
 
     def decide(self):

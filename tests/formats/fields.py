@@ -7,6 +7,21 @@ import msgspec
 from rollcall.replica.columns.column import view
 from rollcall.replica.facts.rows.reported import FORGOTTEN
 
+_RENAMED = {  # Since 0.6.0. The stored names are the old ones.
+    "Gaps": "HistoryState",
+    "State.gaps": "State.history",
+    "Release.batch": "Release.only_batch",
+    "Source.proof": "Source.nonce",
+    "HistoryState.witnesses": "HistoryState.guarantors",
+    "Suspension.witnesses": "Suspension.guarantors",
+}
+
+
+def as_named_today(names):
+    """Returns these names, each `Class.field`, as today's code has them."""
+    in_todays_classes = (f"{_RENAMED.get(kind, kind)}.{field}" for kind, field in (name.split(".") for name in names))
+    return {_RENAMED.get(name, name) for name in in_todays_classes}
+
 
 def _default(field):
     return field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()

@@ -100,7 +100,7 @@ def agents_return(world):
 
 
 def kinds_in(value):
-    yield type(value).__name__
+    yield type(value).__name__.replace("ChallengeReply", "Proof")  # As the frozen ledger calls it.
     nested = [getattr(value, name, None) for name in ("entry", "decision", "what", "message")]
     for each in [
         *filter(None, nested),

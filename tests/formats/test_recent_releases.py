@@ -9,6 +9,8 @@ import pytest
 from rollcall.model.protocol import log
 from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
+from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
 from rollcall.replica.formats import snapshot
 from rollcall.replica.formats.conversion import Conversion
@@ -18,7 +20,7 @@ from tests.formats import fields, histories
 HERE = Path(__file__).parent
 HISTORIES = {release: histories.load(HERE / release) for release in ("0.5.0", "0.6.0")}
 # `sync_from` only tells agents what to sync, so no entry rests on it. 0.6.0 also raised it for ids with no era.
-FIELDS_OF_0_6 = set(json.loads((HERE / "0.6.0/fields.json").read_text())) - {"Gaps.sync_from"}
+FIELDS_OF_0_6 = fields.as_named_today(json.loads((HERE / "0.6.0/fields.json").read_text())) - {"HistoryState.sync_from"}
 WHOLE_OF_0_6 = [history for history in HISTORIES["0.6.0"] if history.entries]
 
 
@@ -49,6 +51,11 @@ def replayed_and_saved(history):
     snapshot.write(world, file := io.BytesIO())
     saved = file.getvalue(), history.snapshots[len(history.entries)]
     return [fields.stored(snapshot.read(io.BytesIO(each)), FIELDS_OF_0_6) for each in saved]
+
+
+def test_no_field_of_0_6_0_escapes_the_comparison_by_a_new_name():
+    dropped = {"HistoryState.untold", "HistoryState.may_have_lost"}
+    assert FIELDS_OF_0_6 - fields.declared(State, Notes) == dropped
 
 
 @pytest.mark.parametrize("history", WHOLE_OF_0_6, ids=named)

@@ -89,7 +89,7 @@ def have_trouble(desk, n):
     host = f"sw{n}"
     desk.join(host)
     desk.send(gateway.Quiet(desk.connections[host], True), gateway.Quiet(desk.connections[host], False))
-    desk.say(host, agent.Proof(1))
+    desk.say(host, agent.ChallengeReply(1))
     desk.say(host, agent.Blinded("ovsdb is down"))
     desk.cut(host)
     desk.connect(host)

@@ -242,7 +242,7 @@ class Desk:
                 self.report(name, notes=notes, obeys=source.obeys, legacy=source.legacy, holding=source.holding)
 
     def ask(self, name, **terms):
-        request = wanted(name, **{"request": f"{self.state.gaps.era}-{next(self._numbers)}"} | terms)
+        request = wanted(name, **{"request": f"{self.state.history.era}-{next(self._numbers)}"} | terms)
         self.commit(entries.Ask(request := replace(request, vm=vm_for(request))))
         return request
 

@@ -10,7 +10,7 @@ from rollcall.replica.control.follow import follow
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.queries import lists, plans, queue
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.world import World
 from tests.ledger.desk import Desk, host_row, merged, rows
 from tests.ledger.plain import exported
@@ -291,8 +291,8 @@ def test_conflicts_match_a_naive_model_whenever_a_replica_merges(seed, monkeypat
             requests.Provision(request="r", vm="new", vcpus=1, ram_mb=1, subnet=subnet.name), [], "new-port", 0, 0
         )
         for ip in (f"10.0.0.{n}" for n in range(12)):
-            assert proofs.is_unnamed(lazy, subnet, ip, job) == proofs.is_unnamed(desk.world, subnet, ip, job)
-            assert (subnet.row[1], ip) not in holders or not proofs.is_unnamed(lazy, subnet, ip, job)
+            assert checks.is_unnamed(lazy, subnet, ip, job) == checks.is_unnamed(desk.world, subnet, ip, job)
+            assert (subnet.row[1], ip) not in holders or not checks.is_unnamed(lazy, subnet, ip, job)
 
 
 def test_a_pair_that_a_departed_address_made_changes_no_verdict():

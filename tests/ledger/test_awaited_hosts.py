@@ -130,7 +130,7 @@ def test_retiring_one_of_two_clones_says_nothing_of_their_racks_cables():
     desk.join("sw2")
     desk.connect("hv1", "another boot", name="twin")
     for name in ("hv1", "twin"):
-        desk.say(name, agent.Proof(desk.world.state.index))
+        desk.say(name, agent.ChallengeReply(desk.world.state.index))
     desk.cut("twin")
     desk.decide(requests.Retire(hosts=["hv1"]))
     desk.join("sw1", rows(links=[{"host": "sw1", "peer": "hv1"}]))

@@ -8,7 +8,7 @@ from rollcall.model import requests
 from rollcall.replica.queries import queue, status
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from tests.ledger.desk import Desk, host_row, rows, vm
 from tests.sim.truth import merged
 
@@ -321,7 +321,7 @@ def test_a_dark_rack_hides_nobody_once_it_is_attested_with_its_switch():
     assert [item.id for item in queue.queue(desk.world)] == ["silent:r1"]
     desk.decide(requests.Attest(racks=["r1"]))
     desk.roll_call()
-    assert proofs.cover_proof(desk.world, subnet) == "attested" and not desk.world.cover.hosts_whole()
+    assert checks.cover_proof(desk.world, subnet) == "attested" and not desk.world.cover.hosts_whole()
 
 
 def test_a_roster_confirms_the_rack_that_a_host_gave_itself():

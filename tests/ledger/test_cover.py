@@ -52,7 +52,7 @@ def disturb(desk, random):
     elif draw < 0.48:
         desk.say(name, agent.Blinded("hung"))
     elif connection.challenge > connection.proved or not connection.source:
-        desk.say(name, agent.Proof(connection.challenge))
+        desk.say(name, agent.ChallengeReply(connection.challenge))
     else:
         old = desk.world.state.map.reported_hosts.get(connection.source)
         moved = rows(hosts=[host_row(host, random.choice(RACKS))])

@@ -17,7 +17,7 @@ SERVED = WIDE | {"registrar": "sw"}
 
 def ask(desk, chosen_in=None, **terms):
     request = requests.Provision(
-        request=f"{desk.state.gaps.era}-r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1, **terms
+        request=f"{desk.state.history.era}-r", vm=new_id("web"), subnet="s", vcpus=1, ram_mb=1, **terms
     )
     choice = Placement(Random(1)).choose((chosen_in or desk).world, request)
     desk.commit(entries.Ask(request, choice=choice))

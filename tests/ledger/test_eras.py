@@ -63,7 +63,7 @@ def through(desk, events):
 
 def wish(desk, id="ERA-1", **terms):
     terms = {"vm": new_id("web"), "vcpus": 2, "ram_mb": 1024, "subnet": "s"} | terms
-    request = requests.Provision(request=id.replace("ERA", desk.state.gaps.era), **terms)
+    request = requests.Provision(request=id.replace("ERA", desk.state.history.era), **terms)
     return replace(request, vm=vm_for(request))
 
 

@@ -111,7 +111,7 @@ def test_an_address_that_dhcp_overrules_is_followed():
 @pytest.mark.parametrize("bound", ["history", "turns", "gaps"])
 def test_a_reader_that_has_missed_something_is_told(bound, monkeypatch):
     monkeypatch.setattr(missing, "MOST_TURNS", 2 if bound == "turns" else 100)
-    monkeypatch.setattr(missing, "MOST_GAPS", 2)
+    monkeypatch.setattr(missing, "MOST_DISAPPEARANCES", 2)
     slow = following(desk := cloud(dark=["b"] * (bound == "gaps")))
     for number in range(6):
         desk.report("a", passed=vm(f"v{number}", "a"), why="deleted")
@@ -119,7 +119,9 @@ def test_a_reader_that_has_missed_something_is_told(bound, monkeypatch):
     if bound == "history":
         desk.forget(desk.state.fleet.round)
     assert refusal(slow, desk.world) == "too-far-behind"
-    assert not news(following(desk), desk) and len(desk.world.missing.gaps) + len(desk.world.missing.turns) <= 2
+    assert (
+        not news(following(desk), desk) and len(desk.world.missing.disappearances) + len(desk.world.missing.turns) <= 2
+    )
 
 
 @pytest.mark.parametrize("lost", [0, 1])
@@ -144,7 +146,7 @@ def test_there_is_no_feed_and_nothing_is_kept_while_the_store_only_observes():
     (desk := Desk(order=False)).order({}, observe=True)
     desk.join("a", V)
     desk.report("a", removed=V, why="deleted")
-    assert refusal(Billing(), desk.world) == "not-rebuilt" and not desk.world.missing.gaps
+    assert refusal(Billing(), desk.world) == "not-rebuilt" and not desk.world.missing.disappearances
 
 
 @pytest.mark.parametrize("cursor", ["5", "start", "1c-5--abc", f"1c-{'9' * 30}--{'a' * 16}"])

@@ -78,7 +78,7 @@ def test_no_silent_keepers_cost_it_its_addresses(subnets, fate):
             desk.report(host, notes=lost.copies.get(host, {}))
         come_back(desk, "a") if fate == "emptied" else desk.decide(fate(hosts=["a"]))
         desk.decide(requests.Roster())
-        desk.commit(entries.Waited(desk.state.gaps.cold))
+        desk.commit(entries.Waited(desk.state.history.cold))
         for subnet in subnets:
             answer = desk.provision(subnet, vm="", subnet=subnet, ip=FRONT, host="b")
             assert answer.outcome == "refused", silent

@@ -79,7 +79,7 @@ def decline(desk, host, code, generation):
 
 def advance(desk):
     desk.decide(requests.Epoch(generation=sign(Generation(200, desk.world.state.store, 0), KEY)))
-    if desk.state.gaps.list_in_doubt:
+    if desk.state.history.list_in_doubt:
         desk.decide(requests.Roster())
     for host in desk.connections:
         desk.report(host)
@@ -388,7 +388,7 @@ def test_an_agent_that_has_gone_on_to_a_later_generation_stops_provisioning(host
 def test_an_agent_that_never_obeyed_and_remembers_another_store_stops_nothing():
     desk = cloud("sw")
     decline(desk, "newcomer", "older-generation", 101)
-    assert not desk.world.state.gaps.rolled_back
+    assert not desk.world.state.history.rolled_back
 
 
 @pytest.mark.parametrize("reported", [True, False])

@@ -34,7 +34,7 @@ def source(state):
 
 
 def count_a_suspended_word(state):
-    state.gaps.suspension = Suspension({}, 1, attested={"b"})
+    state.history.suspension = Suspension({}, 1, attested={"b"})
     state.operator.attested["b"] = True
 
 
@@ -52,7 +52,7 @@ def release_while_open(state):
 
 
 FLAWS = {
-    check.no_position_is_ahead_of_the_log: lambda state: state.gaps.returned.update(a=state.index + 1),
+    check.no_position_is_ahead_of_the_log: lambda state: state.history.returned.update(a=state.index + 1),
     check.a_generation_is_signed_and_not_above_the_highest: lambda state: setattr(state.epoch, "signed", None),
     check.a_source_and_its_connection_name_each_other: lambda state: setattr(source(state), "connection", 9),
     check.an_expired_gateway_stays_out: lambda state: state.fleet.expired.update(g=1),
@@ -61,7 +61,7 @@ FLAWS = {
     check.each_source_with_pending_steps_is_listed: lambda state: source(state).pending.append(object()),
     check.no_job_of_an_earlier_era_goes_on: lambda state: setattr(job(state), "asked", 0),
     check.a_suspended_attestation_does_not_count: count_a_suspended_word,
-    check.a_doubted_retirement_puts_the_list_in_doubt: lambda state: setattr(state.gaps, "retired_in_doubt", True),
+    check.a_doubted_retirement_puts_the_list_in_doubt: lambda state: setattr(state.history, "retired_in_doubt", True),
     check.a_job_has_orders_only_with_a_host: lambda state: setattr(job(state), "host", ""),
     check.this_era_holds_no_address_for_two_requests: lambda state: state.requests.jobs.update(b=replace(job(state))),
     check.a_request_has_at_most_one_outcome: end_a_request_twice,

@@ -18,7 +18,7 @@ def test_a_host_that_has_become_a_clone_is_sent_no_step():
     desk.connect("a", boot="other", name="twin")
     challenge = desk.world.newcomers["a"][0].challenge
     for name in ("a", "twin"):
-        desk.say(name, agent.Proof(challenge))
+        desk.say(name, agent.ChallengeReply(challenge))
     desk.report("twin", rows(hosts=[host_row("a")]))
     start(desk, file)
     answer(desk)

@@ -74,7 +74,7 @@ OTHERS = {
     },
 }
 # These follow the log's eras, the backup and the reports, whatever the incident.
-WHOLE_SECTIONS = {"gaps", "backup", "fleet", "moves", "audit", "news"}
+WHOLE_SECTIONS = {"history", "backup", "fleet", "moves", "audit", "news"}
 
 
 def test_each_field_says_how_long_it_lasts():

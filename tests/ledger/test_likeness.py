@@ -124,12 +124,12 @@ def check_traces(world):
     """The tracker has followed every step so far, and must agree with the rule."""
     names = [f"v{number}" for number in range(VMS)]
     traced = {name for name in names if traces.of(world, name)}
-    waiting = {name for name in names if traces.witnesses_of(world, name)}
+    waiting = {name for name in names if traces.holders_to_ask(world, name)}
     had = [traces.belongings(world, n) for n in names if n in traced | waiting or traces.is_flying(world, n)]
     rows_of = ((key[0], world.claims.current("ips", key)) for each in had for key in each["ips"])
     subnets = {subnet for subnet, found in rows_of if all(claim.role != "claim" for claim in found)}
     found = tracker.up_to_date(world)
-    assert (found.vms, found.unwitnessed, set(found.subnets)) == (traced, waiting, subnets)
+    assert (found.vms, found.awaiting, set(found.subnets)) == (traced, waiting, subnets)
 
 
 def check(world):

@@ -99,7 +99,7 @@ def snapshot_restore():
 
 
 def advanced(desk):
-    assert desk.state.gaps.rolled_back
+    assert desk.state.history.rolled_back
     advance(desk)
     for host in desk.connections:
         desk.report(host)
@@ -141,7 +141,7 @@ def new_store():
 def send(desk, vm_kind, **terms):
     name = f"order-{desk.state.index}"
     given = {"chosen": name, "uuid": new_id(name), "derived": ""}[vm_kind]
-    request = wanted(name, **{"request": f"{desk.state.gaps.era}-{name}", "vm": given, "host": "a"} | terms)
+    request = wanted(name, **{"request": f"{desk.state.history.era}-{name}", "vm": given, "host": "a"} | terms)
     desk.commit(entries.Ask(request := replace(request, vm=vm_for(request))))
     return request
 
@@ -231,7 +231,7 @@ def test_a_host_that_comes_back_with_no_witness_gets_no_vm_that_a_restore_could_
     for host in "bcd":
         desk.cut(host)
     greet(desk, "a", obeyed(desk, 100))
-    assert desk.state.gaps.sync_from == desk.source("a").baseline
+    assert desk.state.history.sync_from == desk.source("a").baseline
     assert (ask(desk, "uuid"), ask(desk, "derived")) == (NO, YES)
     if word:
         desk.decide(word(hosts=[*"bcd"]))

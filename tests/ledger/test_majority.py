@@ -141,9 +141,9 @@ def under_the_last_release(monkeypatch):
 def test_the_log_of_the_last_release_keeps_such_a_word_until_the_upgrade(monkeypatch):
     with under_the_last_release(monkeypatch):
         new_term(desk := ordered_in_the_dark(requests.Attest), "cold")
-    assert desk.state.operator.attested["a"] and not desk.state.gaps.list_in_doubt
+    assert desk.state.operator.attested["a"] and not desk.state.history.list_in_doubt
     new_term(desk, "cold")
-    assert not desk.state.operator.attested["a"] and desk.state.gaps.list_in_doubt
+    assert not desk.state.operator.attested["a"] and desk.state.history.list_in_doubt
 
 
 def test_a_host_that_the_last_release_served_awaits_no_retired_witness(monkeypatch):

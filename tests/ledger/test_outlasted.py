@@ -11,7 +11,7 @@ from rollcall.replica.decide.operator import decisions
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from tests.ledger.desk import Desk, host_row, rows
 from tests.standby.nights import SUBNET
 
@@ -40,7 +40,7 @@ def elect(desk, times):
 @pytest.mark.parametrize("leaders", [3, 20])
 def test_a_provision(desk, leaders):
     request = desk.ask("new")
-    with mock.patch.object(proofs, "check_request", side_effect=Deposed):
+    with mock.patch.object(checks, "check_request", side_effect=Deposed):
         elect(desk, leaders)
     assert bool(desk.state.requests.jobs) == (leaders == 3)
     assert ("interrupted" in repr(outcomes.outcome(desk.state, request))) == (leaders == 20)

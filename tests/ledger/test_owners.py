@@ -12,7 +12,7 @@ from rollcall.replica.facts.state import State
 OWNERS = {
     "epoch": ("ledger/order", "facts/fleet/sessions", "ledger/apply", "ledger/rehearsal"),
     "standby": ("ledger/standby", "ledger/backup"),
-    "gaps": ("facts/history",),
+    "history": ("facts/history",),
     "backup": ("ledger/backup", "ledger/order", "facts/rows/renaming"),
     "fleet": (
         "facts/history/suspension",

@@ -8,7 +8,7 @@ from rollcall.model.requests import Provision
 from rollcall.replica.decide.planner import Planner
 from rollcall.replica.facts import effects, entries
 from rollcall.replica.queries import status
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.store import scope_counter
 from tests.ledger.desk import ERA, Desk, effects_in, host_row, new_id, rows, scope_counts
 
@@ -25,8 +25,8 @@ def settled():
 
 
 def test_a_waiting_provision_is_left_alone_until_its_last_host_answers(monkeypatch):
-    desk, planner, looks, check = settled(), Planner(Random(1), 0), [], proofs.check_request
-    monkeypatch.setattr(proofs, "check_request", lambda *arguments: looks.append(1) or check(*arguments))
+    desk, planner, looks, check = settled(), Planner(Random(1), 0), [], checks.check_request
+    monkeypatch.setattr(checks, "check_request", lambda *arguments: looks.append(1) or check(*arguments))
     desk.commit(entries.Ask(Provision(request=f"{ERA}-r", vm=new_id("v"), vcpus=1, ram_mb=1, subnet="s")))
     [call] = planner.plan(desk.world, 0)
     desk.commit(call)

@@ -46,7 +46,7 @@ def a_clone_has_been_stopped():
     desk.connect("a", boot="twin", name="twin")
     challenge = desk.world.newcomers["a"][0].challenge
     for name in ("a", "twin"):
-        desk.say(name, agent.Proof(challenge))
+        desk.say(name, agent.ChallengeReply(challenge))
     desk.report("twin", rows(hosts=[host_row("a")]))
     desk.cut("twin")
     return desk

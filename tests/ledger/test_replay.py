@@ -31,7 +31,7 @@ def test_an_order_that_resets_a_blind_agent_can_make_room_for_its_clones():
     for boot in ("second", "third"):
         desk.connect("a", boot, name=boot)
     for boot in ("second", "third"):
-        desk.say(boot, agent.Proof(desk.world.state.index))
+        desk.say(boot, agent.ChallengeReply(desk.world.state.index))
     desk.order({})
     assert [source.boot for source in desk.world.topology.sources["a"]] == ["second", "third"]
 

@@ -58,7 +58,7 @@ def greet(desk, host, memory):
 def is_admitted(desk, memory):
     """By the real guards of the agent on a."""
     state, source = desk.state, desk.source("a")
-    welcome = agent.Welcome(0, source.session, state.epoch.signed, state.term, source.proof, position(state), b"")
+    welcome = agent.Welcome(0, source.session, state.epoch.signed, state.term, source.nonce, position(state), b"")
     return isinstance(Fence(memory, KEY.public_key()).judge(welcome, memory, 0), Admit)
 
 

@@ -124,7 +124,7 @@ def test_the_log_of_the_last_release_goes_on_believing(monkeypatch):
     with under_the_last_release(monkeypatch):
         restart(desk := standby(), "b")
         rebuilt(desk)
-    assert not (desk.state.gaps.list_in_doubt or desk.state.gaps.suspension)
+    assert not (desk.state.history.list_in_doubt or desk.state.history.suspension)
 
 
 def order(desk):

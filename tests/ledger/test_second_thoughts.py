@@ -53,7 +53,7 @@ def test_clients_that_never_answered_at_one_time_prove_nothing():
 def test_a_proof_outlasts_a_generation_but_not_a_rollback(rolled_back, change):
     desk = cloud(vm("v", "a"))
     desk.cut("b")
-    desk.world.state.gaps.rolled_back = rolled_back
+    desk.world.state.history.rolled_back = rolled_back
     desk.decide(requests.Epoch(generation=sign(Generation(101, desk.world.state.store, 0), KEY)))
     for host in desk.connections:
         desk.report(host)

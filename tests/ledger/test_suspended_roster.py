@@ -21,7 +21,7 @@ def restored(cabled, retired=()):
     desk.decide(requests.Epoch(generation=sign(Generation(200, desk.state.store, 0), KEY)))
     come_back(desk, *hosts)
     desk.run(12)
-    assert desk.state.gaps.list_in_doubt
+    assert desk.state.history.list_in_doubt
     return desk
 
 

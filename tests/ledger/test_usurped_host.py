@@ -119,7 +119,7 @@ def test_the_first_machine_may_return_beside_the_copy():
     start(desk, "hv1", FIRST, "first")
     challenge = desk.world.state.index
     for name in ("hv1", "first"):
-        desk.say(name, agent.Proof(challenge))
+        desk.say(name, agent.ChallengeReply(challenge))
     desk.report("first", merged(rows(hosts=[host_row("hv1")]), WEB))
     desk.cut("hv1")
     desk.decide(requests.Retire(hosts=["hv1"]))

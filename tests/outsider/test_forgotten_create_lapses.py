@@ -7,7 +7,7 @@ import uuid
 
 import pytest
 
-from rollcall.agent import witness
+from rollcall.agent import kernel_copy
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.small_cloud import provision, request_id, setting_up
 from tests.outsider.test_restored_store_makes_a_vm_again import SUBNET, copy, restart_the_store, restore, settle
@@ -44,8 +44,8 @@ class Queueing(Cloud):
         self.cli("enroll", "join", "--token-file", "token", "--host", host, "--out", "anew")
         shutil.rmtree(home / "state")
         shutil.rmtree(home / "credentials")
-        for place in witness.PLACES:  # The record of steps has a third copy there.
-            for path in witness.folder_for(home / "credentials", place).glob("pending-*"):
+        for place in kernel_copy.PLACES:  # The record of steps has a third copy there.
+            for path in kernel_copy.folder_for(home / "credentials", place).glob("pending-*"):
                 path.unlink()
         shutil.copytree(self.folder / "anew/credentials", home / "credentials")
 

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from rollcall.agent import witness
+from rollcall.agent import kernel_copy
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import row
 from tests.outsider.small_cloud import SUBNET, rebuilt
@@ -69,8 +69,8 @@ def test_a_registrar_that_was_enrolled_anew_in_the_same_boot_may_have_forgotten_
         shutil.rmtree(home / "state")
         restart_the_store(cloud, restore)
         cloud.advance()
-        for place in witness.PLACES if lost == "every copy" else ():
-            for path in witness.folder_for(home / "credentials", place).glob("pending-*"):
+        for place in kernel_copy.PLACES if lost == "every copy" else ():
+            for path in kernel_copy.folder_for(home / "credentials", place).glob("pending-*"):
                 path.unlink()
         if lost != "state":
             (tmp_path / "token").write_text(cloud.cli("enroll", "token", "--host", "sw"))

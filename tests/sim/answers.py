@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from rollcall.model.request_ids import era_name
 from tests.sim.owed import Violation
-from tests.sim.reader import Reader, Witness, row_of
+from tests.sim.reader import Onlooker, Reader, row_of
 from tests.sim.reserved import GONE, Reserved
 from tests.sim.truth import KEY_WIDTH
 
@@ -33,7 +33,7 @@ class Answers:
         self.history_lost(0)
 
     def history_lost(self, index):
-        self._witness = Witness()
+        self._onlooker = Onlooker()
         self._hidden_until = index  # No reader sees what a restored store passes through before its first entry.
         self._said, self._versions, self._shown_since, self._proven_absent = {}, {}, {}, {}
         self._held, self._generation = {}, 0
@@ -41,24 +41,24 @@ class Answers:
 
     @property
     def index(self):
-        return self._witness.index
+        return self._onlooker.index
 
     @property
     def witness(self):
-        return self._witness
+        return self._onlooker
 
     def reader(self):
-        return self._witness.reader()
+        return self._onlooker.reader()
 
     def expired_gateways(self):
-        return self._witness.expired
+        return self._onlooker.expired
 
     def follow(self, committed):
         changed, first = False, 0
         for at in (at for at, entry in enumerate(committed) if entry.kind == "cold"):
-            changed |= self._witness.follow(committed[first:at])
+            changed |= self._onlooker.follow(committed[first:at])
             self._end_era(committed[first := at])
-        changed |= self._witness.follow(committed[first:])
+        changed |= self._onlooker.follow(committed[first:])
         self.sim.excuses.follow()
         if changed and self.index > self._hidden_until:
             self._audit(self.reader())

@@ -55,7 +55,7 @@ CATCHES = {
     "a reservation keeps what its VM still lacks": ("bookings", 58),
     "a write-off waits for what left": ("losses", 8),
     "a word is suspended at a cold start": ("returns", 0),
-    "a host that is back waits for a witness": ("returns", 1),
+    "a host that is back waits for a guarantor": ("returns", 1),
     "a copy from before the rebuild asks a majority": ("returns", 8),
 }
 

@@ -31,7 +31,7 @@ from rollcall.replica.log.core.messages import Standing
 from rollcall.replica.rules.addresses import spaces
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences, cables, cover, proving
-from rollcall.replica.rules.grants import novelty, proofs, repeats, reservations
+from rollcall.replica.rules.grants import checks, novelty, repeats, reservations
 from rollcall.replica.rules.moves import departures, latecomers, traces, waiting
 from rollcall.replica.rules.verdicts import verdicts
 
@@ -100,7 +100,7 @@ MUTATIONS = {
     "windows-overlap": [(cover.Windows, "answered", lambda self, after=0: self.round > after)],
     "everyone-reachable": [(cover.Windows, "covered", cover.Windows.answered)],
     "round-after-last-mention": [(verdicts, "last_mention", lambda rows: 0)],
-    "address-needs-proof": [(proofs, "_own_proof", lambda *_: "roll-call")],
+    "address-needs-proof": [(checks, "_own_proof", lambda *_: "roll-call")],
     "bind-first": [(jobs, "_orders", _without_binding)],
     "witnesses-first": [(verdicts, "yet_to_answer", lambda *_: ())],
     "registrar-is-checked": [(verdicts, "trusted_registrar", _registrar_unchecked)],
@@ -125,7 +125,7 @@ def _any_narrow_reach(self, subnet, original=cover.Cover.trusts_reach):
 
 # The seven rules of evidence, some in parts.
 RULES = {
-    "1-whole-list": [(cables.Cables, "gaps", lambda *_: [])],
+    "1-whole-list": [(cables.Cables, "holes", lambda *_: [])],
     "2-place": [(cables.Cables, "strangers", lambda *_: []), (cables.Cables, "lost", lambda *_: [])],
     "2-reach": [(cover.Cover, "trusts_reach", _any_narrow_reach)],
     "3-network": [(spaces.Spaces, "namers", lambda *_: [])],
@@ -138,7 +138,7 @@ RULES = {
     "6-left-behind": [(latest, "overtaken", lambda *_: [])],
     "6-remembered": [(proving, "remember", lambda *_: None)],
     "7-first-terms": [(terms, "is_reused", lambda *_: False)],
-    "7-own-id": [(proofs, "_prove_vm_id", lambda *_: None)],
+    "7-own-id": [(checks, "_prove_vm_id", lambda *_: None)],
 }
 
 
@@ -160,7 +160,7 @@ def _for_all_but_addresses(world, table, *rest, awaited=traces.awaited):
     return () if table == "ips" else awaited(world, table, *rest)
 
 
-def _but_no_switch(world, vm, original=traces.witnesses_of):
+def _but_no_switch(world, vm, original=traces.holders_to_ask):
     registrars = {subnet.registrar for subnet in map(world.topology.subnet, world.topology.subnet_names())}
     return tuple(host for host in original(world, vm) if host in registrars or not host.startswith("sw"))
 
@@ -169,7 +169,7 @@ def _if_it_says_so(world, host, original=traces.may_store):
     return original(world, host) and world.topology.hosts[host].kind == "storage"
 
 
-def _unless_they_reported(world, original=traces.unheard_witnesses):
+def _unless_they_reported(world, original=traces.unheard_trace_holders):
     return {host for host in original(world) if not any(s.last_report for s in world.topology.sources.get(host, ()))}
 
 
@@ -190,9 +190,9 @@ FIXES = {
         (ledger_history, "_may_be_traced", lambda *arguments: bool(traces.holder(*arguments, [])))
     ],
     "an unbound address may have moved": [(verdicts, "_unclaimed_address", _on_the_registrars_word)],
-    "any switch may be an undescribed subnet's registrar": [(traces, "witnesses_of", _but_no_switch)],
+    "any switch may be an undescribed subnet's registrar": [(traces, "holders_to_ask", _but_no_switch)],
     "an undescribed host may be a storage node": [(traces, "may_store", _if_it_says_so)],
-    "a report is no answer, in a census too": [(traces, "unheard_witnesses", _unless_they_reported)],
+    "a report is no answer, in a census too": [(traces, "unheard_trace_holders", _unless_they_reported)],
     "a remembered departure has no date": [
         (changes, "replace", lambda ending, after=None, **rest: replace(ending, **rest))
     ],
@@ -224,7 +224,7 @@ RESTORES = {
 # The rules for an operator's word, or a rebuild, that a restore may have lost.
 WORDS = {
     "a word is suspended at a cold start": [(suspension, "begin", _never), (suspension, "_suspend", lambda _: set())],
-    "a host that is back waits for a witness": [(novelty, "unwitnessed", lambda *_: 0)],
+    "a host that is back waits for a guarantor": [(novelty, "unguaranteed", lambda *_: 0)],
     "a copy from before the rebuild asks a majority": [(majority, "count", lambda _: majority.Count())],
 }
 

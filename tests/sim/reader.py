@@ -134,7 +134,7 @@ def decision(world, id):
     return world.state.operator.decided[id]
 
 
-class Witness:
+class Onlooker:
     """The checks' own ledger, which follows the committed log. They read this one at every step, so that the replicas
     merge their rows only when the product would."""
 

@@ -10,7 +10,7 @@ import msgspec
 
 from rollcall.model.protocol.log import Entry
 from tests.sim import chaos
-from tests.sim.reader import Witness
+from tests.sim.reader import Onlooker
 
 
 class Saved(msgspec.Struct):
@@ -41,11 +41,15 @@ def spelled(value):
 
 
 def replay(saved):
-    witness = Witness()
+    onlooker = Onlooker()
     for start in range(0, len(saved.entries), 10):
-        witness.follow(saved.entries[start : start + 10])
-        reader = witness.reader()
-        parts = {"answers": [reader.explain(name) for name in saved.names], "hosts": reader.hosts(), **witness.memory()}
+        onlooker.follow(saved.entries[start : start + 10])
+        reader = onlooker.reader()
+        parts = {
+            "answers": [reader.explain(name) for name in saved.names],
+            "hosts": reader.hosts(),
+            **onlooker.memory(),
+        }
         for name, part in parts.items():
             print(saved.profile, saved.seed, reader.index, name, md5(repr(spelled(part)).encode()).hexdigest())
 

@@ -97,7 +97,7 @@ def test_a_listing_and_the_feed_equal_a_later_listing(profile):
 
 def test_the_seeds_notice_a_deletion_that_has_no_proof():
     def close_all(world):
-        for vm in list(world.missing.gaps):
+        for vm in list(world.missing.disappearances):
             missing._close(world, vm)
 
     with patch.object(missing, "_judge_some", close_all), pytest.raises(Violation, match="billing is told"):

@@ -109,7 +109,9 @@ def test_a_clone_is_flagged_although_its_rival_took_over_while_it_waited():
 
 
 def prove(desk, name):
-    desk.say(name, agent.Proof(desk.world.state.fleet.gateways["g"].connections[desk.connections[name]].challenge))
+    desk.say(
+        name, agent.ChallengeReply(desk.world.state.fleet.gateways["g"].connections[desk.connections[name]].challenge)
+    )
 
 
 def test_a_restart_with_a_gap_in_the_journal_hides_no_deletion():

@@ -133,4 +133,4 @@ def test_nor_does_it_count_if_the_host_is_installed_afresh_with_other_sources(mo
     )
     lose_folders(sim, agent.disk, "emptied")
     restore(sim, copy)
-    assert sim.world.state.gaps.forgetful == {"hv1"}
+    assert sim.world.state.history.forgetful == {"hv1"}

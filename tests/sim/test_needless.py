@@ -40,7 +40,7 @@ def test_a_store_that_grants_little_after_a_cold_start_fails():
 
     def reserve(self, world, job, *choices, original=Placement._reserve):
         began = self.__dict__.setdefault("began", self._planned_at)
-        if self._planned_at < began + 8 and world.state.gaps.cold > 1:
+        if self._planned_at < began + 8 and world.state.history.cold > 1:
             return jobs.refuse(world, job, Problem(code="too-soon", message="Too soon."))
         return original(self, world, job, *choices)
 

@@ -238,7 +238,7 @@ def test_a_power_cut_casts_no_doubt_on_a_host_that_has_yet_to_obey():
     sim.clock.run(15)
     roll_back(sim, *copy_of_store(sim))
     sim.clock.run(20)
-    assert not sim.agents["hv1"].disk and not sim.world.state.gaps.forgetful
+    assert not sim.agents["hv1"].disk and not sim.world.state.history.forgetful
 
 
 @pytest.mark.parametrize("first_session", ["lasts", "breaks off", "ends in a power cut"])
@@ -346,5 +346,5 @@ def test_a_host_that_creates_no_vm_keeps_no_id_in_doubt(host):
     sim.agents[host].swap_disk(None)
     restart(sim, host)
     restore(sim, copy)
-    assert sim.world.state.gaps.forgetful == {host}
+    assert sim.world.state.history.forgetful == {host}
     assert provisions.to_tell(sim.world, request).outcome == "lapsed" and refusal(sim, request.vm) == "created"

@@ -25,11 +25,11 @@ from rollcall.agent.core.fence import rehearse
 from rollcall.agent.core.freshness import Freshness
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.rows import count
+from rollcall.agent.kernel_copy import KernelCopy
 from rollcall.agent.memory import GenerationFile, NoteFiles, StateFile
 from rollcall.agent.record_files import RecordFiles
 from rollcall.agent.threads import Savers, Threads, attempt
 from rollcall.agent.trust import Trusted
-from rollcall.agent.witness import Witness
 from rollcall.common.config import AgentConfig, split_address
 from rollcall.common.net import tls
 from rollcall.model.errors import BadInput
@@ -99,7 +99,7 @@ class Agent:
         observer: Observer | None = None,
         route: Route | None = None,
         savers: Savers | None = None,
-        witness: Witness | None = None,
+        kernel_copy: KernelCopy | None = None,
     ) -> None:
         _check_addresses(config.gateways)
         self._config, self._collector, self._actuator = config, collector, actuator
@@ -125,11 +125,11 @@ class Agent:
         self._timer_at = inf
         self._polled_at = -inf
         self._state = StateFile(config.state)
-        self._generation, self._witness = GenerationFile(config.credentials), witness
-        self._of_namesakes = witness.of_namesakes() if witness else []
+        self._generation, self._kernel_copy = GenerationFile(config.credentials), kernel_copy
+        self._of_namesakes = kernel_copy.of_namesakes() if kernel_copy else []
         self._succession: Signed | None = None
         self._notes = NoteFiles(config.state, config.credentials)
-        self._record = RecordFiles(config.state, config.credentials, *([witness.folder] if witness else []))
+        self._record = RecordFiles(config.state, config.credentials, *([kernel_copy.folder] if kernel_copy else []))
         self._inherited: list[Change] = []  # From an agent of 0.4.0, until a store has saved them.
         self._disk = threading.Lock()
         self._killed = asyncio.Event()
@@ -142,16 +142,18 @@ class Agent:
         self._core = AgentCore(config.host, secrets.token_hex(16), memory, self._trusted.key, Random(), _now())
         self._core.place = str(place.find(config.credentials))
         self._core.keyed_at = (config.credentials / "key.pem").stat().st_ctime_ns
-        witnessed_from, lasts_from = (self._witness.begun_at, self._witness.lasts_from) if self._witness else (0.0, 0.0)
+        copied_from, lasts_from = (
+            (self._kernel_copy.begun_at, self._kernel_copy.lasts_from) if self._kernel_copy else (0.0, 0.0)
+        )
         since = max(tls.enrolled_at(config.credentials), lasts_from)
-        self._core.fence.freshness = Freshness(place.kernel(), since, witnessed_from)
+        self._core.fence.freshness = Freshness(place.kernel(), since, copied_from)
         self._core.fence.trust(self._trusted.key, self._trusted.ended)
         self._note_succession()
         self._core.fence.later_keys = self._trusted.later_keys(self._succession)
         self._core.fence.recall(self._generation.read())
-        self._core.fence.recall_witnessed(self._witness.read() if self._witness else None)
+        self._core.fence.recall_from_kernel(self._kernel_copy.read() if self._kernel_copy else None)
         for signed in self._of_namesakes:
-            self._core.fence.recall_witnessed(signed)
+            self._core.fence.recall_from_kernel(signed)
         self._core.fence.recall_notes(self._notes.read())
         self._core.pending.recover(self._record.recover())
         self._set_deadline()
@@ -179,7 +181,7 @@ class Agent:
     def _note_succession(self) -> None:
         """A store whose files went back needs the root's word to believe a generation of a later key."""
         own = self._trusted.succession
-        self._succession = self._witness.latest_succession(own) if self._witness else own
+        self._succession = self._kernel_copy.latest_succession(own) if self._kernel_copy else own
 
     def _change_key(self) -> None:
         if not self._defers(self._change_key):
@@ -231,8 +233,8 @@ class Agent:
         with self._disk:  # A write under way must not land on top of a successor's.
             self._killed.set()
         self._threads.drop_spare()
-        if self._witness:
-            self._witness.leave()
+        if self._kernel_copy:
+            self._kernel_copy.leave()
         if self._timer:
             self._timer.cancel()
         for connections in (self._connections, self._dials):
@@ -283,7 +285,7 @@ class Agent:
 
     def _hear_namesakes(self) -> bool:
         """Whether one has obeyed a later store since this agent last looked."""
-        if not self._witness or (told := self._witness.of_namesakes()) == self._of_namesakes:
+        if not self._kernel_copy or (told := self._kernel_copy.of_namesakes()) == self._of_namesakes:
             return False
         self._of_namesakes = told
         return sum(self._core.namesake_obeyed(each, _now()) for each in told) > 0
@@ -494,8 +496,8 @@ class Agent:
                 if creating and (expect := getattr(self._actuator, "expect", None)):
                     expect(creating)
                 self._generation.write(memory.signed)
-                if self._witness:
-                    self._witness.note(memory.signed, is_fresh=memory.kernel == self._core.fence.freshness.kernel)
+                if self._kernel_copy:
+                    self._kernel_copy.note(memory.signed, is_fresh=memory.kernel == self._core.fence.freshness.kernel)
                 self._state.write(memory)
                 self._notes.write(memory.notes)
                 self._record.write(memory.pending)

@@ -81,8 +81,8 @@ class Zombie:
         match message:
             case wire.Hello(attempt=attempt, index=index):
                 self._session = RESTORED.index + attempt
-                proof = RESTORED.nonce if 0 < index <= RESTORED.index else b""
-                link.send(wire.Welcome(attempt, self._session, self._old.signed, _TERM, proof, RESTORED, b""))
+                nonce = RESTORED.nonce if 0 < index <= RESTORED.index else b""
+                link.send(wire.Welcome(attempt, self._session, self._old.signed, _TERM, nonce, RESTORED, b""))
                 self._ping()
             case wire.Offer(session=session):
                 link.send(wire.Slot(session))

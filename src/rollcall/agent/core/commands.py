@@ -44,14 +44,14 @@ class _Job:
     scanned: bool = False  # A scan has begun since it arrived.
     noted: bool = False  # Its intent is in the memory.
     told_in: int = 0  # The report that takes its intent to the store,
-    gaps: int = 0  # and the session's `gaps` at that time.
+    lapses: int = 0  # and the session's `lapses` at that time.
     foreseen: bool = False  # Of a create that has had leave: `pending` has been told.
     attempt: Attempt | None = None
 
     @property
     def lacks_leave(self) -> bool:
         """The store's leave does not outlast the lease: after a pause it may be any age."""
-        has_leave = self.told_in and self.gaps == self.session.gaps and self.session.has_saved(self.told_in)
+        has_leave = self.told_in and self.lapses == self.session.lapses and self.session.has_saved(self.told_in)
         return self.command.order.action == "create" and not has_leave
 
 
@@ -111,8 +111,8 @@ class Commands:
         if not job.noted and len(self._fence.creates.keys() - {id}) < MAX_CREATES:
             self._fence.note_create(id, made=False)
             job.noted, job.revision = True, self._fence.revision
-        elif job.noted and job.revision <= self._fence.synced and (not job.told_in or job.gaps != session.gaps):
-            session.intent, job.told_in, job.gaps, job.scanned = id, session.sequence + 1, session.gaps, False
+        elif job.noted and job.revision <= self._fence.synced and (not job.told_in or job.lapses != session.lapses):
+            session.intent, job.told_in, job.lapses, job.scanned = id, session.sequence + 1, session.lapses, False
 
     def told(self, outcomes: list[Outcome]) -> None:
         """The store has saved them."""

@@ -174,7 +174,7 @@ class AgentCore:
 
     def namesake_obeyed(self, signed: Signed | None, now: Now) -> bool:
         """Another installation of this host has. If that is later than all it knew, each store is judged anew."""
-        if is_later := self.fence.recall_witnessed(signed):
+        if is_later := self.fence.recall_from_kernel(signed):
             self._judge_anew(now)
         return is_later
 
@@ -227,7 +227,7 @@ class AgentCore:
             case wire.Command():
                 self._commands.receive(link, line.peer, line.session, message, now)
             case wire.Challenge():
-                self._send(line, wire.Proof(message.challenge))
+                self._send(line, wire.ChallengeReply(message.challenge))
             case wire.Reset():
                 self._ask_again(line, now, at_fault=bool(message.error))
             case _ if line.session and line.session.number == message.session:

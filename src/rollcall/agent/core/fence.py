@@ -61,7 +61,7 @@ class Fence:
         self._ended: Sequence[Ed25519PublicKey] = ()
         self.later_keys: Sequence[Ed25519PublicKey] = ()  # Of this site. They are a reason to refuse, never to obey.
         self._recalled: list[Signed] = []
-        self._witnessed: list[Signed] = []  # Of this site. This host has checked them, maybe with a later key.
+        self._from_kernel: list[Signed] = []  # Of this site. This host has checked them, maybe with a later key.
         self._floor = Generation(0, "", 0)
         self._signed_floor: Signed | None = None
         self.freshness = Freshness()
@@ -71,7 +71,7 @@ class Fence:
         if signed and signed not in self._recalled:
             self._recalled.append(signed)
         floor = past_generation(signed, self.operator, self._ended)
-        if signed and not floor and signed in self._witnessed:
+        if signed and not floor and signed in self._from_kernel:
             said = contents(signed, Generation)
             floor = replace(said, number=min(said.number, MAX_HEARD_GENERATION))
         if floor and floor.number > self.generation:
@@ -84,7 +84,7 @@ class Fence:
         for signed in self._recalled:
             self.recall(signed)
 
-    def recall_witnessed(self, signed: Signed | None) -> bool:
+    def recall_from_kernel(self, signed: Signed | None) -> bool:
         """The last that this host obeyed in this boot. Returns whether that is later than all it knew of.
 
         Another site's has a number that says nothing here, but also a date."""
@@ -94,9 +94,9 @@ class Fence:
             if (
                 signed
                 and (is_ours or contents(signed, Generation).store == self._store)
-                and signed not in self._witnessed
+                and signed not in self._from_kernel
             ):
-                self._witnessed.append(signed)
+                self._from_kernel.append(signed)
         self.recall(signed)
         with suppress(Forbidden):
             known_at = contents(self._signed, Generation).signed_at if self._signed else 0.0
@@ -138,7 +138,7 @@ class Fence:
         self.freshness.welcomed(welcome.attempt, is_signed=welcome.generation is not None)
         if welcome.generation is None:
             rolled_back = asked is not None and _precedes(welcome.position, asked.position)
-            is_astray = asked is not None and welcome.proof != asked.position.nonce
+            is_astray = asked is not None and welcome.nonce != asked.position.nonce
             return Decline("continuity") if rolled_back else Admit(Trust.OBSERVER, is_astray=is_astray)
         try:
             offered = verify(welcome.generation, Generation, self.operator)
@@ -240,7 +240,7 @@ class Fence:
 
     def _check_continuity(self, welcome: Welcome, asked: Memory | None, memory: Memory) -> Decline | AskAgain | None:
         named = asked is not None and asked.generation == memory.generation
-        if asked is not None and named and welcome.proof != asked.position.nonce:
+        if asked is not None and named and welcome.nonce != asked.position.nonce:
             return Decline("continuity")
         proven = asked is not None and named and asked.position == memory.position
         # One term has one leader, so a later index under the same nonce implies the earlier one.
@@ -259,7 +259,7 @@ def _has_lost_history(welcome: Welcome, asked: Memory | None) -> bool:
     with suppress(Forbidden):
         if asked and welcome.generation and (offered := contents(welcome.generation, Generation)).store == asked.store:
             is_same = offered.number == asked.generation
-            return offered.number < asked.generation or (is_same and welcome.proof != asked.position.nonce)
+            return offered.number < asked.generation or (is_same and welcome.nonce != asked.position.nonce)
     return False
 
 

@@ -11,11 +11,11 @@ SLOW_CLOCK_S = 300.0  # A clock that is seen to be behind by less than this is t
 
 
 class Freshness:
-    def __init__(self, boot: str = "", since: float = 0.0, witnessed_from: float = 0.0) -> None:
+    def __init__(self, boot: str = "", since: float = 0.0, copied_from: float = 0.0) -> None:
         # It changes at each boot, and when /run is emptied. Empty: the machine is simulated, and never boots.
-        self.kernel = f"{boot} {witnessed_from}" if witnessed_from else boot
+        self.kernel = f"{boot} {copied_from}" if copied_from else boot
         self.since = since  # Unix time. A signature must be later than this, as well as than the boot.
-        self._boot, self._witnessed_from = boot, witnessed_from
+        self._boot, self._copied_from = boot, copied_from
         self._doubted: Generation | None = None
         self._unsigned_attempt = 0
         self._was_unsigned = False
@@ -36,7 +36,7 @@ class Freshness:
             return True  # It was signed while this process waited, whatever the clocks say.
         booted_at = now.unix - now.steady
         if last_kernel.startswith(f"{self._boot} "):  # Only /run is new, as in a container.
-            booted_at = max(booted_at, self._witnessed_from)
+            booted_at = max(booted_at, self._copied_from)
         if last_kernel and now.unix < offered.signed_at:  # Such a clock dates the boot too early.
             if now.unix + SLOW_CLOCK_S < offered.signed_at:
                 return False

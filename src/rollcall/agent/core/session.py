@@ -48,7 +48,7 @@ class Session:
         self.disk_trouble = self._told_unfit = ""
         self.is_slow = False  # It has given up on a command for want of a lease, and has had none since.
         self.lapsed_renewals = 0  # In a row, that had run out when they arrived.
-        self.gaps = 0  # How often the lease had long run out when a renewal came.
+        self.lapses = 0  # How often the lease had long run out when a renewal came.
         self.sequence = 0  # Of the last report built.
         # The store has heard of every step before this one. If it was rolled back, that is less than it acknowledged.
         self.version = acknowledged if welcome.heard is None else min(acknowledged, welcome.heard)
@@ -92,7 +92,7 @@ class Session:
         return self.lease_until + BRIEF_LAPSE_S <= now
 
     def renew(self, until: float, now: float) -> None:
-        self.gaps += self.has_long_lapsed(now)
+        self.lapses += self.has_long_lapsed(now)
         self.lease_until = max(self.lease_until, until)
         self.lapsed_renewals = self.lapsed_renewals + 1 if self.lease_until <= now else 0
         self.is_slow &= self.lapsed_renewals > 0

@@ -33,13 +33,13 @@ def _said(request: Record) -> str:
 def _in_order(requests: list[Record], step: Callable[[Record, float, Record], float]) -> None:
     """Give `step` each request with the highest mark that an earlier, finished one left, and who left it."""
     running: list[tuple[float, int, float, Record]] = []
-    mark, witness = -NEVER, requests[0]
+    mark, earlier = -NEVER, requests[0]
     for number, request in enumerate(sorted(requests, key=lambda each: each["sent"])):
         while running and running[0][0] < request["sent"]:
             _, _, left, by = heapq.heappop(running)
             if left > mark:
-                mark, witness = left, by
-        heapq.heappush(running, (request["done"], number, step(request, mark, witness), request))
+                mark, earlier = left, by
+        heapq.heappush(running, (request["done"], number, step(request, mark, earlier), request))
 
 
 class Reads:
@@ -101,8 +101,8 @@ class Reads:
             self._scope_findings[window] = self.scopes.judge_read(scope, state, widened)
         return self._scope_findings[window]
 
-    def _check_index(self, request: Record, mark: float, witness: Record) -> float:
-        message = f"{request['id']} was read at log position {request['index']}, after {witness['id']} at {mark}"
+    def _check_index(self, request: Record, mark: float, earlier: Record) -> float:
+        message = f"{request['id']} was read at log position {request['index']}, after {earlier['id']} at {mark}"
         self.tally.require(Promise.MONOTONIC, request["index"] >= mark, message)
         return float(request["index"])
 
@@ -113,14 +113,14 @@ class Reads:
         if any(life.host.vouched for life in lives):
             return
 
-        def step(request: Record, mark: float, witness: Record) -> float:
+        def step(request: Record, mark: float, earlier: Record) -> float:
             moment = _earliest_moment(lives, request, mark)
-            promise = Promise.DURABLE if "provision" in witness else Promise.MONOTONIC
+            promise = Promise.DURABLE if "provision" in earlier else Promise.MONOTONIC
             self.tally.count(promise)
             if moment <= request["done"]:
                 return moment
             if mark > -NEVER:
-                self.tally.fail(promise, f"{_said(request)}, although earlier {_said(witness)}")
+                self.tally.fail(promise, f"{_said(request)}, although earlier {_said(earlier)}")
             return mark
 
         _in_order(answers, step)
@@ -132,12 +132,12 @@ class Reads:
             return
         believed = {row["host"] for row in self.rules.truth.files.backup["vms"].find(resource[1])}
 
-        def step(request: Record, mark: float, witness: Record) -> float:
+        def step(request: Record, mark: float, earlier: Record) -> float:
             there = [life for life in lives if life.host.name == request.get("host")]
             if request["state"] == "absent" or not there:
                 return mark
             later = [life.born for life in there if life.left >= mark]
-            self.tally.require(Promise.MONOTONIC, later, f"{_said(request)}, although earlier {_said(witness)}")
+            self.tally.require(Promise.MONOTONIC, later, f"{_said(request)}, although earlier {_said(earlier)}")
             reported = request["state"] == "live" or request["host"] not in believed
             return max(mark, min(later)) if later and reported else mark
 

@@ -12,10 +12,10 @@ from rollcall.model.protocol.agent import (
     MAX_NOTE_BYTES,
     MAX_NOTES,
     Blinded,
+    ChallengeReply,
     Declined,
     Hello,
     Holding,
-    Proof,
     Report,
 )
 from rollcall.model.tables import check_text
@@ -30,7 +30,7 @@ MAX_NUMBER = (1 << 63) - 1
 _BLOCK_COST_BYTES = 4096
 
 
-def check_message(message: Hello | Blinded | Declined | Proof) -> None:
+def check_message(message: Hello | Blinded | Declined | ChallengeReply) -> None:
     match message:
         case Hello():
             numbers = [message.attempt, message.generation, message.index, message.unix, message.keyed_at]
@@ -39,7 +39,7 @@ def check_message(message: Hello | Blinded | Declined | Proof) -> None:
             numbers, text = [message.session, message.generation], message.code
         case Blinded():
             numbers, text = [], message.reason
-        case Proof():
+        case ChallengeReply():
             numbers, text = [message.challenge], ""
     if len(text) > MAX_TEXT or not all(0 <= number <= MAX_NUMBER for number in numbers):
         raise BadInput(f"{type(message).__name__} has a number out of range, or text over {MAX_TEXT} characters")

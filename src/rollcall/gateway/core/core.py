@@ -227,7 +227,7 @@ class GatewayCore:
                 visit.recalled = True
                 self._recalls[peer.id] = store.Fetch(visit.connection, visit.session)
                 self._fetch()
-            case wire.Blinded() | wire.Declined() | wire.Proof():
+            case wire.Blinded() | wire.Declined() | wire.ChallengeReply():
                 check_message(message)
                 said = self._judged(message, visit) if isinstance(message, wire.Declined) else message
                 self._log(peer, store.Said(visit.connection, said))
@@ -258,7 +258,7 @@ class GatewayCore:
         secret = self.uplink.secret
         believed = (
             not visit.generation
-            or receipts.shows_lost_position(declined, visit.index, visit.proof, secret)
+            or receipts.shows_lost_position(declined, visit.index, visit.nonce, secret)
             or receipts.shows_later_generation(declined, visit.generation, self._operator, self._other_keys(declined))
         )
         return wire.Declined(declined.session, declined.code, declined.generation, unproven=not believed)

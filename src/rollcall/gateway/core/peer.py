@@ -47,7 +47,7 @@ class Visit:
     attempt: int
     opened_mark: int
     index: int  # Of the position that the agent remembered,
-    proof: bytes = b""  # and the nonce that the store has there.
+    nonce: bytes = b""  # and the nonce that the store has there.
     generation: int = 0  # Of the latest session granted,
     welcomed: int = 0  # and its number.
     session: int = 0  # The same, until the agent declines it or goes blind.
@@ -151,7 +151,7 @@ class Peer:
             visit.received = visit.saved = visit.called = visit.synced_from = 0
             # Its baseline will be from a later scan. But a quiet agent must first show that it is prompt again.
             visit.as_of, visit.saved_as_of = visit.as_of if self.quiet else now, inf
-            visit.recalled, visit.proof = False, standing.proof
+            visit.recalled, visit.nonce = False, standing.nonce
             visit.generation = contents(uplink.generation, Generation).number if uplink.generation else 0
             visit.commanded_at.clear()
             self.tell(
@@ -160,7 +160,7 @@ class Peer:
                     visit.session,
                     uplink.generation,
                     uplink.term,
-                    standing.proof,
+                    standing.nonce,
                     with_receipt(uplink.position, visit.generation, uplink.secret),
                     standing.digest,
                     standing.heard,

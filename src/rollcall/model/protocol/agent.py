@@ -193,7 +193,7 @@ class Recall(Message, frozen=True):
     session: int
 
 
-class Proof(Message, frozen=True):
+class ChallengeReply(Message, frozen=True, tag="Proof"):
     challenge: int
 
 
@@ -204,7 +204,7 @@ class Welcome(Message, frozen=True):
     session: int
     generation: Signed | None  # None: the store only observes. Report, but remember nothing and obey nothing.
     term: int
-    proof: bytes  # The store's nonce at the index that Hello named; empty if its history lacks that index.
+    nonce: bytes  # The store's nonce at the index that Hello named; empty if its history lacks that index.
     position: Position
     digest: bytes  # Of the rows that the store holds for this agent.
     heard: int | None = None  # The version of this process's last saved report: 0 if none, None if unknown.
@@ -260,7 +260,7 @@ def changes_of_notes(old: dict[str, str], new: dict[str, str]) -> dict[str, str]
 
 
 class Challenge(Message, frozen=True):
-    """Answer with `Proof`, with or without a session: two processes that both do are clones."""
+    """Answer with `ChallengeReply`, with or without a session: two processes that both do are clones."""
 
     challenge: int
 
@@ -314,7 +314,7 @@ class Kept(Message, frozen=True):
     """That certificate is on its disk."""
 
 
-FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | Proof
+FromAgent = Hello | Report | Answer | Waiting | Pong | Blinded | Declined | Offer | Recall | ChallengeReply
 ToAgent = Welcome | Ping | Saved | Call | Slot | Held | Keep | Challenge | Reset | Command
 FromAgentLink = FromAgent | Kept
 ToAgentLink = ToAgent | Revoking | Prolonged

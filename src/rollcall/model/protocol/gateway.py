@@ -9,6 +9,7 @@ import msgspec
 
 from rollcall.model.protocol.agent import (
     Blinded,
+    ChallengeReply,
     Declined,
     Held,
     Hello,
@@ -16,7 +17,6 @@ from rollcall.model.protocol.agent import (
     Order,
     Position,
     Prolonged,
-    Proof,
     Report,
     Revoking,
 )
@@ -55,7 +55,7 @@ class Said(Message, frozen=True):
     """The gateway has validated every block of a report."""
 
     connection: int
-    message: Report | Blinded | Declined | Proof
+    message: Report | Blinded | Declined | ChallengeReply
 
 
 class Answered(Message, frozen=True):
@@ -133,7 +133,7 @@ class Fetch(Message, frozen=True):
 class Standing(msgspec.Struct, frozen=True, array_like=True):
     connection: int
     session: int = 0  # 0: none yet. A new one may come without a new Hello, when the generation changes.
-    proof: bytes = b""
+    nonce: bytes = b""
     digest: bytes = b""  # Of the rows that the store holds now.
     saved: int = 0  # The last sequence saved in this session.
     round: int = 0  # The latest call to this agent in particular.

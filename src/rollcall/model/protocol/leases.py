@@ -21,7 +21,7 @@ class Holders(msgspec.Struct, frozen=True, array_like=True):
     elapsed_s: float = 0.0  # It has heard from no other for this long, since its last list or its election.
     # From the log's last list until this leader's election. It counts only against those that were silent in that list:
     # the others may have renewed since without an entry.
-    gap_s: float = 0.0
+    leaderless_s: float = 0.0
     stale: dict[str, list[int]] = {}  # By gateway: the connections whose hosts are unreachable from here on.
     # For the next leader. Dates count from when this list was made, so none is above 0.
     dates: dict[str, Dates] = {}

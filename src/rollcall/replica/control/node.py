@@ -267,7 +267,7 @@ class Node:
             feed = gateway.Feed(
                 attached.gateway, position, state.term, state.epoch.signed, probed, sequence, state.fleet.round,
                 list(standings.values()), attached.whole, expired, len(state.fleet.gateways), state.epoch.secret,
-                sync_from=state.gaps.sync_from, reread=state.fleet.reread,
+                sync_from=state.history.sync_from, reread=state.fleet.reread,
             )  # fmt: skip
             self.to_gateways.append((link, feed))
             attached.whole, attached.index, attached.fed_at = False, state.index, now

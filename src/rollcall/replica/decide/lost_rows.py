@@ -98,4 +98,4 @@ def _was_left_over(world: World, table: str, key: Key) -> bool:
         return False
     vms = {claim.row.vm for claim in uses}
     vms |= traces.owners(world, key[2]) if table == "ips" else {r.vm for r in world.backup.find("attachments", key[:1])}
-    return not any(traces.is_flying(world, vm) or traces.witnesses_of(world, vm) for vm in vms - {""})
+    return not any(traces.is_flying(world, vm) or traces.holders_to_ask(world, vm) for vm in vms - {""})

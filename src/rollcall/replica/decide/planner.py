@@ -22,19 +22,19 @@ CALM_S = 0.03  # While agents are connecting, a roll call of everyone waits this
 ROUND_GAP_S = 0.25  # Such calls come this far apart on average, and two at most in a row.
 STRAGGLER_S = 1.0  # Agents that have not reported hold one up until none of them has for this long.
 FEW_OWING = 0.01  # Of all hosts. Once it is only these, each further report holds it up no longer.
-REGULARS_GAPS = 3  # Between calls that follow only the end of some hosts' silence.
+REGULARS_PAUSES = 3  # Between calls that follow only the end of some hosts' silence.
 PREPARE_S = 10.0  # A chore waits this long at most for what would make its first slice short.
 LONGEST_RETRY_S = 4.0  # Rulings may be as large as a whole plan, so a slow log gets them again ever more seldom.
 REMOVAL_GAP_S = 1.5  # The pace of roll calls that only confirm removals.
 CHORES_EVERY_S = 0.25
 VOUCH_S = 6.0  # After a cold start, provisions wait this long at most for the agents that were reachable before it.
-HOSTS_AT_FULL_PACE = 8000  # In a larger fleet a roll call of everyone takes longer, and the gaps grow with it.
+HOSTS_AT_FULL_PACE = 8000  # In a larger fleet a roll call of everyone takes longer, and the pauses grow with it.
 
 
 def is_settled(world: World) -> bool:
     state = world.state
     unplaced = any(not newcomer.quiet for newcomers in world.newcomers.values() for newcomer in newcomers)
-    ready = state.epoch.ordered and state.backup.is_in and not (state.gaps.rolled_back or state.granting or unplaced)
+    ready = state.epoch.ordered and state.backup.is_in and not (state.history.rolled_back or state.granting or unplaced)
     return ready and (is_covered(world) or regulars.only_they_lag(world))
 
 
@@ -74,11 +74,11 @@ class Planner:
         calls = Calls()
         # If every disk is old, the one agent that ran a later command may be the only one to know.
         state = world.state
-        doubted = state.awaits_vouching and not state.gaps.rolled_back and now < self._began_at + VOUCH_S
+        doubted = state.awaits_vouching and not state.history.rolled_back and now < self._began_at + VOUCH_S
         planned: list[entries.Planned] = []
         if state.awaits_vouching and not doubted and now > self._waited_at + RETRY_S:
             self._waited_at = now
-            planned.append(entries.Waited(state.gaps.cold))
+            planned.append(entries.Waited(state.history.cold))
         if now >= self._chores_at + CHORES_EVERY_S:
             self._chores_at = now
             self._placement.note_silence(world, now)
@@ -187,7 +187,7 @@ class Planner:
                 return False
             # Each call wakes the whole fleet, and where machines are overloaded that makes more hosts miss a heartbeat.
             needed = max(for_request, state.recall_from, world.cover.progress().baseline) >= state.fleet.round
-            return needed or waited >= REGULARS_GAPS * gap_s or not _is_large(world)
+            return needed or waited >= REGULARS_PAUSES * gap_s or not _is_large(world)
         if for_request >= state.fleet.round:
             return waited >= gap_s or world.cover.progress().round >= state.fleet.round
         return state.fleet.removed_index >= max(state.fleet.round, 1) and waited >= REMOVAL_GAP_S

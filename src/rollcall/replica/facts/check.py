@@ -27,11 +27,11 @@ def _invariant(function: Invariant) -> Invariant:
 @_invariant
 def no_position_is_ahead_of_the_log(state: State) -> Iterator[str]:
     """Yields each stored position that is still to come. Whatever waits for a later one would wait too long."""
-    gaps, fleet = state.gaps, state.fleet
-    positions = {"the era": gaps.cold, "the sync": gaps.sync_from, "the barrier": state.news.barrier}
+    history, fleet = state.history, state.fleet
+    positions = {"the era": history.cold, "the sync": history.sync_from, "the barrier": state.news.barrier}
     positions |= {"the roll call": fleet.round, "the call that is wanted": fleet.round_wanted}
-    positions |= {f"the end of era {era}": index for era, index in gaps.ended.items()}
-    positions |= {f"the return of {host}": index for host, index in gaps.returned.items()}
+    positions |= {f"the end of era {era}": index for era, index in history.ended.items()}
+    positions |= {f"the return of {host}": index for host, index in history.returned.items()}
     positions |= {f"host {s.host}": max(s.baseline, s.round, s.called) for s in fleet.sources.values()}
     return (name for name, index in positions.items() if index > state.index)
 
@@ -63,7 +63,7 @@ def an_expired_gateway_stays_out(state: State) -> Iterator[str]:
 def a_reachable_agent_has_reported_in_this_era(state: State) -> Iterator[str]:
     """Yields each host that counts as reachable on the word of a history that may be lost, or with no session."""
     for source in state.fleet.sources.values():
-        if source.reachable and not (source.gateway and source.session and source.baseline > state.gaps.cold):
+        if source.reachable and not (source.gateway and source.session and source.baseline > state.history.cold):
             yield source.host
 
 
@@ -85,23 +85,23 @@ def no_job_of_an_earlier_era_goes_on(state: State) -> Iterator[str]:
     """Yields the VM of each job that a lost history may have finished otherwise, and that could still give orders."""
     jobs = state.requests.jobs
     ended = {vm for vm, job in jobs.items() if job.phase is Phase.ENDED}
-    yield from (vm for vm, job in jobs.items() if job.asked < state.gaps.cold and vm not in ended)
+    yield from (vm for vm, job in jobs.items() if job.asked < state.history.cold and vm not in ended)
     yield from (task.vm for source in state.fleet.sources.values() for task in source.tasks if task.vm in ended)
 
 
 @_invariant
 def a_suspended_attestation_does_not_count(state: State) -> Iterator[str]:
     """Yields each host that counts as off by a word from before the cold start, for which agents have yet to vouch."""
-    if state.gaps.suspension:
-        for host in state.gaps.suspension.attested:
-            if state.operator.attested.get(host) and state.map.excused.get(host, 0) < state.gaps.cold:
+    if state.history.suspension:
+        for host in state.history.suspension.attested:
+            if state.operator.attested.get(host) and state.map.excused.get(host, 0) < state.history.cold:
                 yield host
 
 
 @_invariant
 def a_doubted_retirement_puts_the_list_in_doubt(state: State) -> Iterator[str]:
     """Yields the retired hosts if the list counts as whole, although a lost history may have taken one back."""
-    if state.gaps.retired_in_doubt and not state.gaps.list_in_doubt:
+    if state.history.retired_in_doubt and not state.history.list_in_doubt:
         yield f"retired are {sorted(state.map.retired)}"
 
 
@@ -118,7 +118,7 @@ def this_era_holds_no_address_for_two_requests(state: State) -> Iterator[tuple[s
     """Yields each address that was granted twice. A reservation of a lost history may clash with any."""
     requests = state.requests
     jobs = [job for job in requests.jobs.values() if job.phase is Phase.ORDERED]
-    reservations = [each for each in requests.reservations.values() if each.era == state.gaps.era]
+    reservations = [each for each in requests.reservations.values() if each.era == state.history.era]
     held = Counter(address for each in (jobs, reservations) for holder in each for address in set(holder.addresses))
     return (address for address, count in held.items() if count > 1)
 

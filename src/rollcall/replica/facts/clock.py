@@ -14,7 +14,7 @@ KEPT_S = 600.0  # No age above this can be told from a greater one.
 def tick(state: State, holders: Holders) -> None:
     """Moves the clock on by the time that this list of leases says has passed."""
     ticks = state.ticks
-    ticks.append((state.index, now(state) + holders.elapsed_s + holders.gap_s))
+    ticks.append((state.index, now(state) + holders.elapsed_s + holders.leaderless_s))
     while len(ticks) > 1 and ticks[1][1] < ticks[-1][1] - KEPT_S:
         del ticks[0]
 

@@ -7,7 +7,7 @@ from rollcall.model.rows import VmRow
 Address = tuple[str, str, str, bool]  # As `VmAddress`.
 
 
-class Gap(msgspec.Struct, array_like=True, gc=False):
+class Disappearance(msgspec.Struct, array_like=True, gc=False):
     """A time in which no host reports a VM."""
 
     row: VmRow  # Its last, with no attribute but `unseen`.
@@ -17,21 +17,22 @@ class Gap(msgspec.Struct, array_like=True, gc=False):
 
 
 class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The end of a gap, by a proof or a return. With no gap, an address has begun or ceased to count."""
+    """The end of a disappearance, by a proof or a return. Without one, an address has begun or ceased to count."""
 
     index: int
     at: float
     vm: str
-    gap: Gap | None = None
+    disappearance: Disappearance | None = None
 
 
 class Missing(msgspec.Struct):
-    gaps: dict[str, Gap] = {}  # The open ones, oldest first.
+    # The open ones, oldest first.
+    disappearances: dict[str, Disappearance] = msgspec.field(default_factory=dict, name="gaps")
     turns: list[Turn] = []
     premises: tuple[str, int, int] | None = None  # Of the backup. None: there is no feed.
     began: int = 0  # When those last changed. Earlier rows may have had other ids or owners.
     ended: int = 0  # When the cloud was handed back. The notes then stay as they are, for readers that are behind.
-    floor: int = 0  # Gaps and turns up to this index may have been dropped.
-    seeded: int = 0  # Since this index, the backup's VMs that no host reports have gaps too.
+    floor: int = 0  # Disappearances and turns up to this index may have been dropped.
+    seeded: int = 0  # Since this index, the backup's VMs that no host reports have disappearances too.
     due: list[str] = []  # VMs to judge, the next last.
     occasion: tuple[int, ...] = ()  # For which those were listed.

@@ -12,7 +12,7 @@ from rollcall.replica.facts.deeds import Deed, Deeds
 from rollcall.replica.facts.epoch import Epoch
 from rollcall.replica.facts.fleet.state import Fleet, Map
 from rollcall.replica.facts.handback import HandBack
-from rollcall.replica.facts.history.state import Gaps
+from rollcall.replica.facts.history.state import HistoryState
 from rollcall.replica.facts.moves.state import Moves
 from rollcall.replica.facts.operator import Operator
 from rollcall.replica.facts.plans import Plans
@@ -38,7 +38,7 @@ class State(Struct):
 
     epoch: Epoch = field(default_factory=Epoch)
     standby: Standby = field(default_factory=Standby)
-    gaps: Gaps = field(default_factory=Gaps)
+    history: HistoryState = field(default_factory=HistoryState, name="gaps")
     backup: BackupState = field(default_factory=BackupState)
     fleet: Fleet = field(default_factory=Fleet)
     map: Map = field(default_factory=Map)
@@ -88,7 +88,7 @@ class State(Struct):
     @property
     def awaits_vouching(self) -> bool:
         """Returns whether provisions still wait for agents that were reachable before the cold start."""
-        return bool(self.gaps.unvouched)
+        return bool(self.history.unvouched)
 
     @property
     def recall_from(self) -> int:
@@ -115,4 +115,4 @@ class State(Struct):
 
         They do if agents are being fenced, the backup has said whom to expect, and the store is not rolled back.
         """
-        return self.epoch.signed is not None and self.backup.is_in and not self.gaps.rolled_back
+        return self.epoch.signed is not None and self.backup.is_in and not self.history.rolled_back

@@ -20,7 +20,7 @@ class Switch(Enum):
     UNVOUCHED_WORDS_END = 4, "An operator's word for which nobody can vouch is not put back."
     STANDBY_SUSPENDS_WORDS = 4, "A cold start before the rebuild suspends the operator's words too."
     EVERY_VOUCHER_AWAITED = 4, "Suspended words wait for every host that could vouch."
-    SERVICE_NEEDS_WITNESS = 4, "A host does not become a witness by obeying alone."
+    SERVICE_NEEDS_GUARANTOR = 4, "A host does not become a guarantor by obeying alone."
     FORGETFUL_HOSTS = 4, "A host whose memory is younger than its last report is noted as forgetful."
     RENEWAL_REGRANTS = 4, "A renewal gives a new session to each host that has not yet reported in its own."
     STORED_BY_PATH = 5, "A storage node's volume is the backup's that has its path."

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from rollcall.model.protocol import gateway, leases, log, notes
-from rollcall.model.protocol.agent import Proof, Report
+from rollcall.model.protocol.agent import ChallengeReply, Report
 from rollcall.model.signed import is_agent_revoked
 from rollcall.model.views import AuditRecord
 from rollcall.replica.facts import clock, entries
@@ -77,8 +77,8 @@ def _apply(facts: Facts, entry: entries.Entry, serial: str = "") -> None:
         case entries.CallRound():
             sessions.call(facts, entry.hosts)
             state.fleet.seal_call = state.index if entry.for_seal else state.fleet.seal_call
-        case entries.Waited() if entry.cold == state.gaps.cold:
-            state.gaps.wait_no_longer()
+        case entries.Waited() if entry.cold == state.history.cold:
+            state.history.wait_no_longer()
         case entries.BackupPart():
             backup.add(facts, entry)
         case entries.Begin() | entries.Decide():
@@ -141,7 +141,7 @@ def _apply_item(facts: Facts, name: str, item: gateway.Item) -> None:
             sessions.close(facts, connection)
         elif isinstance(item, gateway.Quiet):
             sessions.set_quiet(facts, connection, item.quiet)
-        elif isinstance(item.message, Proof):
+        elif isinstance(item.message, ChallengeReply):
             sessions.prove(facts, connection, item.message.challenge)
         elif source and isinstance(item.message, Report):
             reports.save(facts, connection, source, item.message)

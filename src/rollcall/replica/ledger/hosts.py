@@ -9,7 +9,7 @@ from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import displaced, sessions
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.history import suspension, witnesses
+from rollcall.replica.facts.history import guarantors, suspension
 from rollcall.replica.facts.moves import holds, waits
 from rollcall.replica.facts.requests import reservations
 from rollcall.replica.facts.rows import second_hand
@@ -119,7 +119,7 @@ def _enrol(facts: Facts, row: HostRow) -> None:
 def _write_off(facts: Facts) -> None:
     """Something may have just moved from these hosts to one that has not said so yet, so all must answer again."""
     facts.state.operator.written_off = facts.state.fleet.round_wanted = facts.state.index
-    witnesses.note_write_off(facts)
+    guarantors.note_write_off(facts)
 
 
 def _retire(facts: Facts, effect: effects.Retired) -> None:

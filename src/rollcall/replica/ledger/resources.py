@@ -38,7 +38,7 @@ def record(facts: Facts, effect: effects.OfResources) -> None:
             facts.claims.touched["volumes"].update(zip(volumes))
         case effects.ActionsAbandoned(resource):
             pending.abandon(facts, resource)
-            state.gaps.note_nothing_queued(resource)
+            state.history.note_nothing_queued(resource)
         case effects.CreateAbandoned(vm):
             terms.spend_vm_id(state, vm)
         case effects.Abandoned(table, name, index):

@@ -18,7 +18,7 @@ def carry_over(facts: Facts, entry: entries.Restored) -> None:
     epoch.hear_of(entry.highest_generation)
     if state.index == entry.snapshot + 1:
         if epoch.signed:
-            state.gaps.note_later_history(BY_AN_OPERATOR)
+            state.history.note_later_history(BY_AN_OPERATOR)
         else:
             losses.note_loss(facts)
         what = f"Restored the snapshot of log position {entry.snapshot}"

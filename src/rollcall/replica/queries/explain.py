@@ -7,7 +7,7 @@ from rollcall.replica.columns.hashing import hash_text
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import readings, related, reservations, set_apart
 from rollcall.replica.queries.scopes import Scopes, tainted_by, troubles
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.verdicts import identity, verdicts
 from rollcall.replica.rules.world import World
 
@@ -169,7 +169,7 @@ def _explain_described(world: World, ref: Ref, result: Explanation) -> Explanati
         if switches := state.map.named_hosts.get(ref.id):
             result.because += f"; cabled to {', '.join(switches)}"
     elif state.reports_count and (subnet := world.topology.subnet(ref.id)):
-        proof = proofs.address_proof(world, subnet)
+        proof = checks.address_proof(world, subnet)
         result.because += f". Address proof: {proof}" if isinstance(proof, str) else f". {proof.message}"
         for what, doubts in (
             ("registrar", state.evidence.untrusted_registrars),

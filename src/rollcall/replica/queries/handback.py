@@ -95,7 +95,7 @@ def guests(world: World, lane: str) -> Guests:
 def _is_held(world: World, release: Release, host: str, is_signed: bool) -> bool:
     """On the store's order. Once that can give none, by the agent's word in the new generation."""
     state, source = world.state, handing_back.obedient(world, host)
-    if not source or source.legacy or source.tasks or state.gaps.rolled_back:
+    if not source or source.legacy or source.tasks or state.history.rolled_back:
         return False
     if not source.last_report or source.last_report.generation != state.epoch.generation:
         return False
@@ -118,7 +118,9 @@ def to_hold(world: World) -> list[str]:
     release = world.state.handback.release
     if not release or handing_back.is_signed(world, release) or not unheld(world):
         return []
-    return [command("epoch", "advance")] * bool(world.state.gaps.rolled_back) + [command("plan", "hold", "--unwatched")]
+    return [command("epoch", "advance")] * bool(world.state.history.rolled_back) + [
+        command("plan", "hold", "--unwatched")
+    ]
 
 
 def progress(world: World) -> HandBack:

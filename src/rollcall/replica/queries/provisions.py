@@ -9,7 +9,7 @@ from rollcall.replica.facts.requests import outcomes, terms
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.queries import reservations
 from rollcall.replica.rules.grants import made, repeats
-from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.grants.checks import Obstacle
 from rollcall.replica.rules.world import World
 
 _AGAIN = "Send the same request again later."

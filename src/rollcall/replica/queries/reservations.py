@@ -68,7 +68,7 @@ def _doubt(world: World, held: Reservation) -> Problem | None:
     anew = f"Unless its VM is being built, run `{cancel}`, and ask again under a new request id."
     if held.cancelled:
         return Problem(code="cancelling", message=f"It is being cancelled, and {_waits(world, held).because}.")
-    if held.era != world.state.gaps.era:
+    if held.era != world.state.history.era:
         message = "It is still held, but every replica has restarted since, so a lost history may have cancelled it."
         return Problem(code="era-ended", message=message, next_step=anew)
     if is_closed(world):
@@ -140,9 +140,9 @@ def cancellation(world: World, id: str) -> Cancellation:
     if problem and problem.code == outcomes.HANDED_OVER.code:
         because = f"{problem.message} The store holds nothing for it any more. A VM that was built keeps what it took."
         return Cancellation(request=id, outcome="cancelled", because=because)
-    gaps = world.state.gaps
-    may_be_lost = era_of(id) != gaps.era and not gaps.is_first_to_serve
-    if may_be_lost and (novelty.searched(world) <= gaps.cold or repeats.unheard_keepers(world)):
+    history = world.state.history
+    may_be_lost = era_of(id) != history.era and not history.is_first_to_serve
+    if may_be_lost and (novelty.searched(world) <= history.cold or repeats.unheard_keepers(world)):
         raise Refused(
             f"The store knows no reservation of request {id}, but a host that has yet to answer may have a copy.",
             code="reservation-may-exist",

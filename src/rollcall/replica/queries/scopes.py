@@ -12,7 +12,7 @@ from rollcall.replica.rules.addresses.spaces import Sample
 from rollcall.replica.rules.conflicts.troubles import Name, Place, Trouble, places
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.cover.cover import Windows
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.moves import tracker
 from rollcall.replica.rules.verdicts import unsure, verdicts
 from rollcall.replica.rules.world import World
@@ -64,8 +64,8 @@ class Scopes:
         self._to_blame = to_blame
         self._brief, self.gave_up = brief, False
         self._world, self._names, self._hasty = world, names, hasty
-        self._closed = verdicts.why_not_counting(world) if proofs.open_for_business(world) else ""
-        if not self._closed and proofs.foreign_backup(world):
+        self._closed = verdicts.why_not_counting(world) if checks.open_for_business(world) else ""
+        if not self._closed and checks.foreign_backup(world):
             self._closed = "the backup seems to be of another cloud"
         if not (self._closed or world.state.operator.sealed) and world.cover.in_storm():
             self._closed = "the agents are still reporting"
@@ -148,7 +148,7 @@ class Scopes:
         if (back := self._world.state.handback).release and self._to_blame:
             blocked = ""  # Each host that it releases takes no more commands.
         elif back.closed and not self._to_blame:
-            blocked = proofs.HANDING_BACK + f", and {doubt}" * bool(doubt)
+            blocked = checks.HANDING_BACK + f", and {doubt}" * bool(doubt)
         else:
             blocked = why_blocked() if doubt or not self._terse else ""
         if not doubt:
@@ -207,7 +207,7 @@ class Scopes:
 
     def _ready(self, host: str) -> bool:
         source = self._world.topology.agent(host)
-        return bool(source and source.covered) and isinstance(proofs.commandable(self._world, host, "host"), Source)
+        return bool(source and source.covered) and isinstance(checks.commandable(self._world, host, "host"), Source)
 
     def _rack_is_open(self, rack: str) -> bool:
         if rack not in self._open_racks:
@@ -224,7 +224,7 @@ class Scopes:
 
     def _blocked(self, subnet: Subnet) -> str:
         """Why no address proof is at hand. A request calls its own round, so an unanswered one is no obstacle."""
-        proof = proofs.address_proof(self._world, subnet)
+        proof = checks.address_proof(self._world, subnet)
         return (
             ""
             if isinstance(proof, str) or (proof.call != () and self._world.state.epoch.has_settled)
@@ -276,7 +276,7 @@ class Scopes:
             return
         for subnet, names in world.topology.catalogue.alike():
             if subnet.registrar:
-                obstacle = proofs.answering(world, subnet.registrar, "registrar", 0)
+                obstacle = checks.answering(world, subnet.registrar, "registrar", 0)
                 hope = not subnet.contradicted and (not obstacle or obstacle.call != ())
             else:
                 hope = not self._blocked(subnet._replace(row=subnet.row._replace(subnet="")))

@@ -18,7 +18,7 @@ from rollcall.replica.queries import handback
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.cover.controllers import free_controllers
 from rollcall.replica.rules.cover.roll import NEVER, host_status, is_fenced
-from rollcall.replica.rules.grants import proofs, room
+from rollcall.replica.rules.grants import checks, room
 from rollcall.replica.rules.verdicts import foreign, verdicts
 from rollcall.replica.rules.world import World
 
@@ -125,7 +125,7 @@ def _host_view(world: World, name: str, can_be_fenced: bool) -> HostView:
     if not world.topology.answers(name) and (doubt := world.cover.misplacement(name)):
         view.detail = f"{view.detail or view.status}; {doubt}"
     elif known.kind == "hypervisor" and known.rack and (rivals := world.cover.rival_racks(name)):
-        view.detail = "; ".join(filter(None, (view.detail, proofs.describe_dispute(known.rack, rivals))))
+        view.detail = "; ".join(filter(None, (view.detail, checks.describe_dispute(known.rack, rivals))))
     return view
 
 
@@ -176,8 +176,8 @@ def count_states(states: Iterable[str]) -> dict[str, int]:
 
 def _phase(world: World) -> Phase:
     state = world.state
-    if state.gaps.rolled_back or not state.epoch.ordered:
-        return "rolled-back" if state.gaps.rolled_back else "empty"
+    if state.history.rolled_back or not state.epoch.ordered:
+        return "rolled-back" if state.history.rolled_back else "empty"
     if state.stands_by:
         return "standby"
     if state.handback.closed:
@@ -188,8 +188,8 @@ def _phase(world: World) -> Phase:
 def needs_roster(world: World) -> bool:
     """Whether waiting will not account for every rack. While reports are coming in, cables may yet turn up."""
     state = world.state
-    if state.gaps.list_in_doubt:
-        return not (state.gaps.suspension and world.cover.awaits_reports()) and not world.cover.hosts_whole()
+    if state.history.list_in_doubt:
+        return not (state.history.suspension and world.cover.awaits_reports()) and not world.cover.hosts_whole()
     if state.operator.roster or not state.map.backup_hosts:
         return not state.operator.roster
     return (state.epoch.has_settled or not world.cover.awaits_reports()) and bool(world.cover.unlisted_racks())
@@ -202,7 +202,7 @@ def _awaiting_renewal(world: World) -> int:
 
 def _notices(world: World, counts: dict[str, int]) -> list[str]:
     state, notices = world.state, []
-    if state.gaps.rolled_back:
+    if state.history.rolled_back:
         notices.append(
             f"Provisioning has stopped: {verdicts.why_not_counting(world)}. If a newer copy of the store exists, use "
             "that. Otherwise run `rollcall epoch advance`: what the agents run is collected again, and decisions "
@@ -267,7 +267,7 @@ def status(world: World, replica: ReplicaView, stale: bool, scopes: dict[str, in
         stale=stale,
         index=state.index,
         store=state.store,
-        era=state.gaps.era,
+        era=state.history.era,
         phase=_phase(world),
         settled=is_settled(world),
         generation=state.epoch.generation,

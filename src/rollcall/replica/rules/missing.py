@@ -14,7 +14,7 @@ from rollcall.model.rows import VmRow
 from rollcall.model.tables import Key, pack_attributes
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.facts import clock, entries, news
-from rollcall.replica.facts.missing import Gap, Missing, Turn
+from rollcall.replica.facts.missing import Disappearance, Missing, Turn
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.chains import Flags, within
 from rollcall.replica.facts.rows.claim import Claim
@@ -25,9 +25,9 @@ from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
 JUDGED_EACH_SECOND = 100  # About 12 ms.
-MOST_GAPS = 500_000  # Of VMs that hosts have reported. The backup bounds its own.
+MOST_DISAPPEARANCES = 500_000  # Of VMs that hosts have reported. The backup bounds its own.
 MOST_TURNS = 100_000
-REVIEW_S = 30  # With no news, open gaps are judged again this often.
+REVIEW_S = 30  # With no news, open disappearances are judged again this often.
 
 
 def remember(world: World) -> None:
@@ -45,7 +45,7 @@ def remember(world: World) -> None:
     if not premises:
         return recast.clear()
     _note_departures(world)
-    if notes.gaps and state.fleet.changed_index == state.index:
+    if notes.disappearances and state.fleet.changed_index == state.index:
         _note_returns(world)
     if recast:
         vms = {port.row.vm for name in recast for port in world.claims.current("ports", (name,))}
@@ -64,10 +64,10 @@ def before_trimming(world: World, entry: entries.Trimmed) -> None:
     """
     vms = {vm for trim in entry.trims for vm in _vms_with(world, trim.table, trim.key)}
     notes = world.missing
-    ended = (turn.gap for turn in notes.turns if turn.vm in vms) if vms else ()
-    for gap in filter(None, (*map(notes.gaps.get, vms), *ended)):
-        if gap.since:
-            gap.addresses = of_a_vm.left_with(world, gap)
+    ended = (turn.disappearance for turn in notes.turns if turn.vm in vms) if vms else ()
+    for disappearance in filter(None, (*map(notes.disappearances.get, vms), *ended)):
+        if disappearance.since:
+            disappearance.addresses = of_a_vm.left_with(world, disappearance)
 
 
 def _vms_with(world: World, table: str, key: Key) -> list[str]:
@@ -84,10 +84,14 @@ def _unclaimed(world: World, keys: Hashes) -> Flags:
 
 
 def _begin(world: World, premises: tuple[str, int, int] | None) -> None:
-    claims, gaps = world.claims, world.missing.gaps
-    gaps = {vm: gap for vm, gap in gaps.items() if gap.since and not claims.current("vms", (vm,))}
+    claims, disappearances = world.claims, world.missing.disappearances
+    disappearances = {
+        vm: disappearance
+        for vm, disappearance in disappearances.items()
+        if disappearance.since and not claims.current("vms", (vm,))
+    }
     notes = world.missing
-    notes.gaps, notes.turns, notes.due, notes.occasion = gaps, [], [], ()
+    notes.disappearances, notes.turns, notes.due, notes.occasion = disappearances, [], [], ()
     notes.premises, notes.began, notes.ended, notes.seeded = premises, world.state.index, 0, 0
     if premises and len(ended := np.fromiter(reversed(claims.notes.endings["vms"]), np.int64)):
         _open(world, claims.at("vms", ended[_unclaimed(world, view(claims.columns.keys["vms"])[ended])].tolist()))
@@ -98,7 +102,7 @@ def _open(world: World, newest_first: list[Claim[VmRow]]) -> None:
         if end := claim.ending:
             row = _described(world, claim.row)
             row = row._replace(attributes=pack_attributes({"unseen": attribute(row, "unseen")}))
-            world.missing.gaps.setdefault(row.vm, Gap(row, end.log_index, end.at))
+            world.missing.disappearances.setdefault(row.vm, Disappearance(row, end.log_index, end.at))
 
 
 def _described(world: World, last: VmRow) -> VmRow:
@@ -122,12 +126,12 @@ def _note_returns(world: World) -> None:
     claims = world.claims
     if len(new := np.arange(news.first_after(world, "vms", world.state.index - 1), claims.length("vms"))):
         for (vm,) in claims.columns.rows("vms", new[view(claims.status["vms"])[new] == CURRENT], 1):
-            if vm in world.missing.gaps:
+            if vm in world.missing.disappearances:
                 _close(world, vm)
 
 
 def _close(world: World, vm: str) -> None:
-    world.missing.turns.append(Turn(world.state.index, world.state.at, vm, world.missing.gaps.pop(vm)))
+    world.missing.turns.append(Turn(world.state.index, world.state.at, vm, world.missing.disappearances.pop(vm)))
 
 
 def _judge_some(world: World) -> None:
@@ -136,13 +140,18 @@ def _judge_some(world: World) -> None:
     if proven and not notes.seeded:
         notes.seeded, listed = state.index, world.backup.columns
         rows = listed.rows("vms", np.flatnonzero(_unclaimed(world, view(listed.keys["vms"]))))
-        notes.gaps = {row[0]: Gap(VmRow._make((*row[:-1], ""))) for row in sorted(rows)} | notes.gaps
+        notes.disappearances = {
+            row[0]: Disappearance(VmRow._make((*row[:-1], ""))) for row in sorted(rows)
+        } | notes.disappearances
     decided = state.audit.decisions[-1].index if state.audit.decisions else 0
     occasion = proven, state.fleet.changed_index, decided, int(clock.now(state)) // REVIEW_S
     if not notes.due and occasion != notes.occasion:
-        notes.occasion, notes.due = occasion, [vm for vm, gap in notes.gaps.items() if gap.since < proven]
+        notes.occasion, notes.due = (
+            occasion,
+            [vm for vm, disappearance in notes.disappearances.items() if disappearance.since < proven],
+        )
     for _ in range(min(len(notes.due), JUDGED_EACH_SECOND)):
-        if (vm := notes.due.pop()) in notes.gaps:
+        if (vm := notes.due.pop()) in notes.disappearances:
             verdict = verdicts.judge(world, "vms", (vm,))
             if verdict.state == "absent" or verdict.proven:
                 _close(world, vm)
@@ -152,9 +161,14 @@ def _trim(world: World) -> None:
     notes = world.missing
     if len(notes.turns) > MOST_TURNS:
         notes.floor = max(notes.floor, notes.turns[-MOST_TURNS].index)
-    if (excess := len(notes.gaps) - len(world.backup.columns.keys["vms"]) - MOST_GAPS) > 0:
-        for vm in list(islice((vm for vm, gap in notes.gaps.items() if gap.since), excess + MOST_GAPS // 10)):
-            del notes.gaps[vm]
+    if (excess := len(notes.disappearances) - len(world.backup.columns.keys["vms"]) - MOST_DISAPPEARANCES) > 0:
+        for vm in list(
+            islice(
+                (vm for vm, disappearance in notes.disappearances.items() if disappearance.since),
+                excess + MOST_DISAPPEARANCES // 10,
+            )
+        ):
+            del notes.disappearances[vm]
         notes.floor = world.state.index
     del notes.turns[: bisect_left(notes.turns, oldest(world), key=attrgetter("index"))]
 

@@ -50,7 +50,7 @@ from rollcall.replica.queries.likeness import Grounds
 from rollcall.replica.queries.readings import VERDICT_COLUMNS, header
 from rollcall.replica.queries.scopes import Scopes
 from rollcall.replica.rules.conflicts.troubles import is_leftover
-from rollcall.replica.rules.grants import owners, proofs
+from rollcall.replica.rules.grants import checks, owners
 from rollcall.replica.rules.moves import traced
 from rollcall.replica.rules.verdicts import foreign
 from rollcall.replica.rules.world import World
@@ -383,7 +383,7 @@ def _described(
 
 def _proof(world: World, name: str) -> str:
     subnet = world.topology.subnet(name)
-    proof = proofs.address_proof(world, subnet) if subnet and world.state.reports_count else ""
+    proof = checks.address_proof(world, subnet) if subnet and world.state.reports_count else ""
     return proof if isinstance(proof, str) else ""
 
 

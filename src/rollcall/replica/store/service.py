@@ -374,7 +374,7 @@ class StoreService:
             await asyncio.sleep(0.05)
 
     async def era(self) -> str:
-        return (await self._world()).state.gaps.era
+        return (await self._world()).state.history.era
 
     async def _with_vm(self, request: requests.Provision) -> requests.Provision:
         """Fills in the id of its VM. 0.4.0 derived that in another way, for a request id with no era."""

@@ -18,7 +18,7 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
         ruling.effects.append(effects.CreateAbandoned(name))
         return f"Gave up waiting for VM {name} to be created", 1
     for table, noun in (("vms", "VM"), ("ports", "port")):
-        traced = table == "vms" and (traces.of(world, name) or traces.witnesses_of(world, name))
+        traced = table == "vms" and (traces.of(world, name) or traces.holders_to_ask(world, name))
         if traced or world.troubles_of(table, (name,)).flying[table].get((name,)) == (table, (name,)):
             ruling.effects.append(effects.Abandoned(table, name, state.index))
             return f"Gave up waiting for {noun} {name} to arrive", 1
@@ -33,7 +33,7 @@ def abandon(world: World, name: str, ruling: Ruling) -> Result:
         ruling.effects.append(effects.MachinesAbandoned(name))
         ruling.effects += (effects.Abandoned(*each, record.index) for record in records for each in record.travellers)
         return f"Gave up waiting for the machine that reported as {name} before", 1
-    if name in state.gaps.forgetful:
+    if name in state.history.forgetful:
         ruling.effects.append(effects.ActionsAbandoned(name))
         return f"Gave up waiting for any step that {name} has forgotten", 1
     raise Refused(f"VM {name} is not between hosts.", code="not-moving")

@@ -1,7 +1,7 @@
 """What all decisions share."""
 
 from rollcall.model.errors import Refused
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -14,5 +14,5 @@ def name_some(names: list[str]) -> str:
 
 
 def need_rebuild(world: World) -> None:
-    if obstacle := proofs.open_for_business(world):
+    if obstacle := checks.open_for_business(world):
         raise Refused(f"Not yet: {verdicts.why_not_counting(world)}.", code=obstacle.code, next_step=obstacle.next_step)

@@ -12,7 +12,7 @@ from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet, racks_in
 from rollcall.replica.facts.operator import Chore
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.world import World
 
 
@@ -31,9 +31,9 @@ def seal(world: World, what: requests.Seal, ruling: Ruling) -> Result | Chore:
     return _summary(names)
 
 
-def _proof(world: World, subnet: Subnet) -> str | proofs.Obstacle:
+def _proof(world: World, subnet: Subnet) -> str | checks.Obstacle:
     """Another allocator may have given out an address just before the operator stopped it."""
-    return proofs.cover_proof(world, subnet, world.state.fleet.seal_call - 1)
+    return checks.cover_proof(world, subnet, world.state.fleet.seal_call - 1)
 
 
 def seal_some(world: World, names: list[str], ruling: Ruling) -> list[str]:
@@ -51,7 +51,7 @@ def sealed(world: World, chore: Chore, ruling: Ruling) -> Result:
     proof = _proof(world, subnet) if (subnet := world.topology.subnet(left[0])) else ""
     why = (
         f"{proof.message}. `{command('seal', left[0])}` says more"
-        if isinstance(proof, proofs.Obstacle)
+        if isinstance(proof, checks.Obstacle)
         else "Try again"
     )
     if not names:
@@ -87,7 +87,7 @@ def add_subnet(world: World, what: requests.AddSubnet, ruling: Ruling) -> Result
     fields = {"subnet": what.subnet, "network": what.network, "cidr": what.cidr, "racks": " ".join(what.racks)}
     attributes = {"gateway_ip": " ".join(what.gateways), "allocation_pools": " ".join(what.pools)}
     if is_used := what.subnet in world.claims.notes.subnet_numbers:
-        attributes[proofs.USED_BEFORE] = "true"
+        attributes[checks.USED_BEFORE] = "true"
     row = SubnetRow._make(make_row("subnets", fields | attributes))
     if topology.subnet(what.subnet) or (is_used and not _has_its_addresses(world, row)):
         raise Refused(f"Subnet id {what.subnet} is in use.", code="subnet-exists", next_step="Choose another id.")

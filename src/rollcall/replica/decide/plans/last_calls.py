@@ -1,4 +1,4 @@
-"""The roll call before a step of a plan: its witnesses must have answered since the step's turn came.
+"""The roll call before a step of a plan: its respondents must have answered since the step's turn came.
 
 Steps that run side by side share one call, for a few seconds.
 """
@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.rules.grants.grounds import Witnesses
+from rollcall.replica.rules.grants.grounds import Respondents
 from rollcall.replica.rules.world import World
 
 FRESH_S = 5.0  # From the first step that a call has let pass.
@@ -25,7 +25,7 @@ class LastCall:
     used_at: float | None = None
     waits_since: float | None = None  # None: the next step waits only for those before it.
     checked: int = 0  # The steps under way still had their grounds at this index.
-    outwaited: bool = False  # The witnesses have answered, and the step's own host has not.
+    outwaited: bool = False  # The respondents have answered, and the step's own host has not.
     lagged: int = -1  # The place of the step for which they have been called a second time.
     watched_at: float = 0.0
     # After the last step. See `migrations.confirm`.
@@ -34,9 +34,9 @@ class LastCall:
     woken: set[tuple[int, int]] = field(default_factory=set)  # Sources and their sessions.
 
 
-def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, *, everyone: bool) -> str:
+def awaited(world: World, call: LastCall, respondents: Respondents, ruling: Ruling, *, everyone: bool) -> str:
     """Call those who have yet to answer, and name one. With `everyone`, one call serves many steps."""
-    state, windows = world.state, witnesses.windows
+    state, windows = world.state, respondents.windows
     if silent := windows.missing + windows.attested:
         call.index = 0  # The others' answers will be old by the time that it is back.
         return silent[0]
@@ -45,10 +45,10 @@ def awaited(world: World, call: LastCall, witnesses: Witnesses, ruling: Ruling, 
     if windows.answered(call.index - 1):
         call.used_at = clock.now(state) if call.used_at is None else call.used_at
         return ""
-    sources = sorted(filter(None, map(world.topology.agent, witnesses.hosts or ())), key=lambda source: source.round)
+    sources = sorted(filter(None, map(world.topology.agent, respondents.hosts or ())), key=lambda source: source.round)
     if state.fleet.round < call.index:
         uncalled = [source.host for source in sources if source.called < call.index]
-        if (hosts := None if everyone or witnesses.hosts is None else uncalled) != []:
+        if (hosts := None if everyone or respondents.hosts is None else uncalled) != []:
             ruling.effects.append(effects.Called(hosts))
     return sources[0].host if sources else "every host"
 

@@ -103,8 +103,8 @@ def _recall(world: World, run: Run, since: int) -> list[effects.SessionEnded]:
     def is_stale(source: Source, step: Approval) -> bool:
         if source.quiet:
             return True
-        witnesses = grounds.witnesses(step := _as_named_now(world, step))
-        return bool((step.kept and witnesses.windows.missing) or grounds.objection(step, witnesses, repeated=True))
+        respondents = grounds.respondents(step := _as_named_now(world, step))
+        return bool((step.kept and respondents.windows.missing) or grounds.objection(step, respondents, repeated=True))
 
     for host in dict.fromkeys(run.under_way.values()):
         for source in world.topology.sources.get(host, ()):
@@ -170,15 +170,15 @@ def _prove(
         return source
     if not world.state.reports_count:
         return verdicts.why_not_counting(world)
-    witnesses, shared = grounds.witnesses(step), run.side_by_side and step.action in _OVERLAPPING
+    respondents, shared = grounds.respondents(step), run.side_by_side and step.action in _OVERLAPPING
     if call.outwaited and source.round >= call.index > 0:  # Their answers have grown old meanwhile.
         call.index, call.outwaited, call.lagged = 0, False, place
-    host = grounds.busy_host(step) or last_calls.awaited(world, call, witnesses, ruling, everyone=shared)
+    host = grounds.busy_host(step) or last_calls.awaited(world, call, respondents, ruling, everyone=shared)
     lags = bool(step.kept) and not shared and last_calls.lags(world, call, source, place, ruling)
     if host:
-        return _Late(host, host in witnesses.windows.missing + witnesses.windows.attested)
+        return _Late(host, host in respondents.windows.missing + respondents.windows.attested)
     may_be_over, call.outwaited = place in run.unheard or _follows_its_unassign(run, place), lags
-    return grounds.objection(step, witnesses, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
+    return grounds.objection(step, respondents, repeated=may_be_over) or (_Late(step.host, False) if lags else source)
 
 
 def _has_changed_back(world: World, step: Approval, source: Source) -> bool:
@@ -227,15 +227,15 @@ def _may_have_run(world: World, run: Run) -> set[int]:
     An agent that has reported since the cold start, in the plan's generation, knows of no later history.
     """
     state = world.state
-    if run.began >= state.gaps.cold and not state.gaps.rolled_back:
+    if run.began >= state.history.cold and not state.history.rolled_back:
         return set()
 
     def vouches(step: Approval) -> bool:
         last = (source := world.topology.agent(step.host)) and source.last_report
-        return bool(last and last.log_index > state.gaps.cold and last.generation == step.generation)
+        return bool(last and last.log_index > state.history.cold and last.generation == step.generation)
 
     left = sorted(set(range(run.progress.steps)) - _done(run))
-    is_sure = not state.gaps.rolled_back and all(
+    is_sure = not state.history.rolled_back and all(
         vouches(run.step(at)) for at in (left if run.side_by_side else left[:1])
     )
     return set() if is_sure else set(left)

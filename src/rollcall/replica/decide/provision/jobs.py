@@ -23,7 +23,7 @@ from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.fleet.state import Source
 from rollcall.replica.facts.requests import outcomes
 from rollcall.replica.facts.requests.state import Job, Phase, Said
-from rollcall.replica.rules.grants import made, owners, proofs, repeats
+from rollcall.replica.rules.grants import checks, made, owners, repeats
 from rollcall.replica.rules.world import World
 
 MAX_TAKEN = 8
@@ -35,7 +35,7 @@ def _guarded(world: World, job: Job, decided: list[Effect]) -> Ruling:
     """What lets an agent act falls with any news of the job's addresses or volumes. The rest, only of its VM."""
     ruling, request = Ruling(decided, [job.request.vm, *repeats.ports(world, job)]), job.request
     if isinstance(last := decided[-1], effects.OrderSent | effects.LeaveGiven | effects.ReservationMade):
-        networks = [list(world.spaces.networks(subnet)) for subnet in proofs.subnets_of(world, request)]
+        networks = [list(world.spaces.networks(subnet)) for subnet in checks.subnets_of(world, request)]
         host = job.host if isinstance(last, effects.ReservationMade) else world.state.fleet.sources[last.source].host
         ruling.hosts = news.presence(world, [host])
         ruling.addresses, ruling.networks = job.ips, list(chain(*networks)) if all(networks) else []
@@ -57,7 +57,7 @@ def _failed(world: World, job: Job, problem: Problem) -> Effect:
     return effects.Failed(job.request.vm, made.with_leftovers(world, job, problem))
 
 
-def reserve(world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling:
+def reserve(world: World, job: Job, grant: checks.Grant, host: str, ips: list[str]) -> Ruling:
     overlapping = [
         [subnet for subnet, spans in supply.registrars if ranges.holds(spans, ip)]
         for supply, ip in zip(grant.supplies, ips, strict=True)
@@ -82,7 +82,7 @@ def _order_id(job: Job, step: str) -> str:
     return f"{job.asked}.{job.tries}.{step}.{job.port}"
 
 
-def _orders(job: Job, grant: proofs.Grant, overlapping: list[list[Subnet]]) -> list[tuple[str, Order]]:
+def _orders(job: Job, grant: checks.Grant, overlapping: list[list[Subnet]]) -> list[tuple[str, Order]]:
     """Every binding, then every export, and last the create, unless that is the caller's."""
     orders: list[tuple[str, Order]] = []
 
@@ -103,7 +103,7 @@ def _orders(job: Job, grant: proofs.Grant, overlapping: list[list[Subnet]]) -> l
     return orders
 
 
-def _rows_of_vm(job: Job, grant: proofs.Grant) -> Tables:
+def _rows_of_vm(job: Job, grant: checks.Grant) -> Tables:
     request, own = job.request, {"vm": job.request.vm, "host": job.host}
     vm = own | {"name": request.name or request.vm, "project": grant.project, "power": "running"}
     vm |= {"vcpus": str(request.vcpus), "ram_mb": str(request.ram_mb), MADE_WITH: " ".join([job.port, *job.ips])}
@@ -116,7 +116,7 @@ def _rows_of_vm(job: Job, grant: proofs.Grant) -> Tables:
     return rows
 
 
-def _quoted(volumes: list[proofs.Served]) -> Tables:
+def _quoted(volumes: list[checks.Served]) -> Tables:
     """Never added: a hypervisor cannot see that a volume is multi-attach, nor can Ceph."""
     shared = [{"volume": each.volume, "host": each.storage, "multiattach": "true"} for each in volumes if each.shared]
     return {"volumes": [make_row("volumes", fields) for fields in shared]} if shared else {}
@@ -124,7 +124,7 @@ def _quoted(volumes: list[proofs.Served]) -> Tables:
 
 def _issue(world: World, job: Job, orders: list[tuple[str, Order]]) -> list[Effect]:
     """The first of these. With none left, all is ready for the caller to build the VM."""
-    source = proofs.commandable(world, orders[0][0] if orders else job.host, "host")
+    source = checks.commandable(world, orders[0][0] if orders else job.host, "host")
     if isinstance(source, Source) and world.state.may_order and job.generation == world.state.epoch.generation:
         return [effects.OrderSent(job.request.vm, source.id) if orders else _reserved(world, job)]
     return _requeue(world, job)
@@ -192,7 +192,7 @@ def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
 
 def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
     order, outcome = job.orders[0][1], said.outcome
-    if outcome and outcome.done and proofs.still_holds(world, job):
+    if outcome and outcome.done and checks.still_holds(world, job):
         return _issue(world, job, job.orders[1:])
     if not outcome or outcome.done or (said.unfit and not outcome.reason.startswith(UNCERTAIN)):
         return _requeue(world, job)

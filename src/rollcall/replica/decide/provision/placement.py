@@ -18,8 +18,8 @@ from rollcall.replica.facts.requests.state import Choice, Job, Phase
 from rollcall.replica.rules.cover.cables import STORM
 from rollcall.replica.rules.cover.cover import departed_from
 from rollcall.replica.rules.cover.roll import ANSWERING, FRESH, LOST
-from rollcall.replica.rules.grants import dhcp_ranges, made, proofs, room, taken_back
-from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.grants import checks, dhcp_ranges, made, room, taken_back
+from rollcall.replica.rules.grants.checks import Obstacle
 from rollcall.replica.rules.world import World
 
 PATIENCE_S = 10.0  # How long a request waits out something that is likely to pass, once the store has caught up.
@@ -107,7 +107,7 @@ def _waits_its_turn(world: World, job: Job) -> bool:
     return any(task.vm == job.request.vm and task.intent == "awaited" for task in source.tasks)
 
 
-def _is_short_gap(world: World, name: str) -> bool:
+def _is_short_silence(world: World, name: str) -> bool:
     """Of what an obstacle waits for: an agent that has yet to watch for long enough, or the wait after a write-off."""
     if source := world.topology.agent(name):
         return source.reachable and source.holding.is_unsure and source.holding.gap_s <= SHORT_GAP_S
@@ -116,7 +116,9 @@ def _is_short_gap(world: World, name: str) -> bool:
 
 
 def _will_end(world: World, obstacle: Obstacle) -> bool:
-    return obstacle.call != () or bool(obstacle.hosts and all(_is_short_gap(world, name) for name in obstacle.hosts))
+    return obstacle.call != () or bool(
+        obstacle.hosts and all(_is_short_silence(world, name) for name in obstacle.hosts)
+    )
 
 
 def _would_refuse(world: World, host: str, subnets: list[Subnet], request: Provision) -> bool:
@@ -131,7 +133,7 @@ def _would_refuse(world: World, host: str, subnets: list[Subnet], request: Provi
 
 
 def _check_host(world: World, subnets: list[Subnet], host: str, job: Job) -> Obstacle | None:
-    return proofs.check_host(world, subnets, host, job) or taken_back.check(world, host)
+    return checks.check_host(world, subnets, host, job) or taken_back.check(world, host)
 
 
 def _with_room_but_idle(world: World, subnets: list[Subnet], job: Job) -> Obstacle | None:
@@ -139,8 +141,8 @@ def _with_room_but_idle(world: World, subnets: list[Subnet], job: Job) -> Obstac
     topology = world.topology
     for host in (host for rack in _racks(subnets) or topology.racks for host in topology.racks.get(rack, ())):
         if topology.hosts[host].kind == "hypervisor" and (source := topology.agent(host)) and source.reachable:
-            obstacle = proofs.commandable(world, host, "hypervisor")
-            if isinstance(obstacle, Obstacle) and not proofs.check_fit(world, subnets, source, job):
+            obstacle = checks.commandable(world, host, "hypervisor")
+            if isinstance(obstacle, Obstacle) and not checks.check_fit(world, subnets, source, job):
                 return obstacle
     return None
 
@@ -218,8 +220,8 @@ class Placement:
         state = world.state
         if not state.epoch.has_settled or state.awaits_vouching or len(state.requests.jobs) >= MOST_CHOICES:
             return None
-        job, subnets, calls = outcomes.new_job(state, request, state.index), proofs.subnets_of(world, request), Calls()
-        obstacles = found if isinstance(found := proofs.check_request(world, job), list) else []
+        job, subnets, calls = outcomes.new_job(state, request, state.index), checks.subnets_of(world, request), Calls()
+        obstacles = found if isinstance(found := checks.check_request(world, job), list) else []
         if not subnets or not all(obstacle.call for obstacle in obstacles):
             return None
         for obstacle in obstacles:
@@ -258,12 +260,12 @@ class Placement:
         if job.host and (now > (draft.placed_at or now) + STALE_S or job.generation != world.state.epoch.generation):
             interrupted = Obstacle("interrupted", f"A fault interrupted the work on {job.host}", "Try again.")
             return refuse(world, job, interrupted.problem())
-        misfit = None if job.host else proofs.foreign_backup(world)
-        grant = [misfit] if misfit else proofs.check_request(world, job)
-        if not (job.host or isinstance(grant, list)) and (doubt := proofs.forgotten_volume(world, grant)):
+        misfit = None if job.host else checks.foreign_backup(world)
+        grant = [misfit] if misfit else checks.check_request(world, job)
+        if not (job.host or isinstance(grant, list)) and (doubt := checks.forgotten_volume(world, grant)):
             grant = [doubt]
         obstacles = grant if isinstance(grant, list) else []
-        subnets = proofs.subnets_of(world, request)
+        subnets = checks.subnets_of(world, request)
         if subnets and all(obstacle.call != () for obstacle in obstacles):
             if isinstance(host := self._host(world, subnets, job, draft, now, calls), Obstacle):
                 obstacles.append(host)
@@ -284,7 +286,7 @@ class Placement:
             draft.asleep = sleep.begin(world, job, obstacles, self._stage, now)
         return None
 
-    def _reserve(self, world: World, job: Job, grant: proofs.Grant, host: str, ips: list[str]) -> Ruling | None:
+    def _reserve(self, world: World, job: Job, grant: checks.Grant, host: str, ips: list[str]) -> Ruling | None:
         """None if this plan has given the host's room to others. The next will know whether they got it."""
         if obstacle := made.misspelt(world, job.request, host):
             return refuse(world, job, obstacle.problem())
@@ -308,8 +310,8 @@ class Placement:
         )  # Any of them may place a host or add a subnet.
         return (
             early
-            or bool(world.state.gaps.suspension)
-            or all(self._due_back(world, host, now) or _is_short_gap(world, host) for host in obstacle.hosts)
+            or bool(world.state.history.suspension)
+            or all(self._due_back(world, host, now) or _is_short_silence(world, host) for host in obstacle.hosts)
         )
 
     def _due_back(self, world: World, host: str, now: float) -> bool:
@@ -325,14 +327,14 @@ class Placement:
         """A host that has room, and has answered since the request came."""
         if fixed := job.request.host or (job.host if job.exported else ""):
             obstacle = _check_host(world, subnets, fixed, job)
-            return obstacle or proofs.ready_for(world, job, fixed) or fixed
+            return obstacle or checks.ready_for(world, job, fixed) or fixed
         draft.hosts = [host for host in draft.hosts if not _check_host(world, subnets, host, job)]
         if not draft.hosts or now > draft.chosen_at + PROBE_S:
             draft.chosen_at = now
             draft.hosts += self._choose_host(world, subnets, job, draft.hosts)
         obstacle = None
         for host in draft.hosts:
-            if not (obstacle := proofs.ready_for(world, job, host)):
+            if not (obstacle := checks.ready_for(world, job, host)):
                 return host
             calls.want(obstacle)
         if obstacle:
@@ -365,7 +367,7 @@ class Placement:
                     found, best = [host], rank
         return found
 
-    def _all_addresses(self, world: World, grant: proofs.Grant, job: Job, draft: Draft) -> list[str] | Obstacle:
+    def _all_addresses(self, world: World, grant: checks.Grant, job: Job, draft: Draft) -> list[str] | Obstacle:
         """No two are the same, whatever their networks."""
         ips = [port.ip for port in job.request.all_ports]
         for at, asked in enumerate(ips):
@@ -377,12 +379,12 @@ class Placement:
         return ips
 
     def _address(
-        self, world: World, grant: proofs.Grant, job: Job, draft: Draft, at: int, others: list[str]
+        self, world: World, grant: checks.Grant, job: Job, draft: Draft, at: int, others: list[str]
     ) -> str | Obstacle:
         subnet, spans = grant.subnets[at], grant.supplies[at].spans
         left = [binding.row.ip for binding in world.claims.bindings_to(job.ports[at])]
         for ip in (*job.ips[at : at + 1], *left, *draft.found[at : at + 1]):  # An earlier try may have bound one.
-            if ip not in others and ranges.holds(spans, ip) and not proofs.check_address(world, subnet, ip, job, at):
+            if ip not in others and ranges.holds(spans, ip) and not checks.check_address(world, subnet, ip, job, at):
                 return ip
         if at != len(draft.found):  # The search under way is another port's.
             draft.sweeps_from = None
@@ -395,7 +397,7 @@ class Placement:
         for place in places:
             ip = ranges.nth(spans, place)
             is_given = ip in others or (subnet.name, ip) in self._addresses
-            if not is_given and proofs.is_unnamed(world, subnet, ip, job, at):
+            if not is_given and checks.is_unnamed(world, subnet, ip, job, at):
                 sweep.found = sweep.seen
                 return ip
         if sweep.left(began, size):

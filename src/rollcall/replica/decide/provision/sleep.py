@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover.roll import ANSWERING
-from rollcall.replica.rules.grants import proofs
-from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.grants import checks
+from rollcall.replica.rules.grants.checks import Obstacle
 from rollcall.replica.rules.world import World
 
 LONGEST_SLEEP_S = 1.0  # Whatever else may clear an obstacle is noticed after this long.
@@ -37,11 +37,11 @@ def begin(world: World, job: Job, obstacles: list[Obstacle], stage: object, now:
     is_named = obstacles and all(obstacle.hosts for obstacle in obstacles) and ANSWERING not in hosts
     if world.state.reports_count and not is_named:
         return None
-    hosts = tuple({*hosts, *(each.registrar for each in proofs.subnets_of(world, job.request) if each.registrar)})
+    hosts = tuple({*hosts, *(each.registrar for each in checks.subnets_of(world, job.request) if each.registrar)})
     return Sleep(hosts, _seen(world, job, hosts, stage), now + LONGEST_SLEEP_S)
 
 
 def _seen(world: World, job: Job, hosts: tuple[str, ...], stage: object) -> object:
     sources = (source for host in hosts for source in world.topology.sources.get(host, ()))
     standing = [(each.stage, each.session, each.sequence, each.round) for each in sources]
-    return stage, proofs.subnets_of(world, job.request), standing
+    return stage, checks.subnets_of(world, job.request), standing

@@ -11,7 +11,7 @@ from rollcall.model.signed import FRESH_FOR_S, MAX_HEARD_GENERATION, is_agent_re
 from rollcall.replica.facts.bounded import remember
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet.state import Connection, Gateway, Lapse, Source, Window
-from rollcall.replica.facts.history import suspension, witnesses
+from rollcall.replica.facts.history import guarantors, suspension
 from rollcall.replica.facts.operator import Chore
 from rollcall.replica.facts.state import State
 from rollcall.replica.facts.switches import Switch
@@ -51,14 +51,14 @@ def keep_leases(facts: Facts, holders: Holders) -> None:
     state = facts.state
     state.at = holders.at or state.at
     for name, gateway in sorted(state.fleet.gateways.items()):
-        more_s = holders.elapsed_s + (holders.gap_s if gateway.silent_s else 0)
+        more_s = holders.elapsed_s + (holders.leaderless_s if gateway.silent_s else 0)
         gateway.silent_s = holders.silent_s.get(name, gateway.silent_s + more_s)
         if gateway.silent_s > RUN_OUT_S or (holders.names is not None and name not in holders.names):
             expire(facts, name)
         elif stale := holders.stale.get(name if name in holders.dates else UNNAMED):
             _silence(facts, gateway, list(gateway.connections) if EVERY_CONNECTION in stale else stale)
     suspension.ask_the_majority(state)
-    witnesses.tick(facts)
+    guarantors.tick(facts)
 
 
 def _silence(facts: Facts, gateway: Gateway, numbers: list[int]) -> None:
@@ -239,10 +239,10 @@ def grant_waiting(facts: Facts, ids: list[str]) -> None:
 
 
 def _begin_session(state: State, source: Source, connection: Connection) -> None:
-    source.session, source.proof = state.index, nonce_at(state, connection.hello.index)
+    source.session, source.nonce = state.index, nonce_at(state, connection.hello.index)
     source.lapse = None
     if not source.record and _has_kept_its_credentials(source, connection):
-        state.gaps.note_kept_credentials(source.id, source.session)
+        state.history.note_kept_credentials(source.id, source.session)
 
 
 def _has_kept_its_credentials(source: Source, connection: Connection) -> bool:
@@ -298,7 +298,7 @@ def set_quiet(facts: Facts, connection: Connection, quiet: bool) -> None:
         source.quiet = quiet
         if not quiet:
             source.resumed = source.called = state.index
-            witnesses.note_return(facts, source)
+            guarantors.note_return(facts, source)
             if source.host in state.operator.attested:
                 state.operator.attested[source.host] = False
             state.fleet.round_wanted = state.index
@@ -324,9 +324,9 @@ def end_session(facts: Facts, source: Source, message: Blinded | Declined) -> No
         source.lapse = Lapse("declined", f"{message.code[:40]} (it remembers {message.generation})")
         _hear_of(state, message.generation)
         if not message.unproven and _knows_better(facts, source, message):
-            if not state.gaps.rolled_back:
+            if not state.history.rolled_back:
                 state.raise_barrier()
-            state.gaps.note_later_history(source.host)
+            state.history.note_later_history(source.host)
     else:
         return
     source.session = source.sequence = source.baseline = 0
@@ -404,12 +404,14 @@ def standing(state: State, connection: Connection) -> Standing:
         return Standing(connection.number, challenge=challenge, quiet=connection.quiet, warrant=warrant)
     tasks = source.tasks
     orders = (
-        [task.order for task in tasks if task.session == source.session] if tasks and not state.gaps.rolled_back else []
+        [task.order for task in tasks if task.session == source.session]
+        if tasks and not state.history.rolled_back
+        else []
     )
     return Standing(
         connection.number,
         source.session,
-        source.proof,
+        source.nonce,
         source.digest,
         source.sequence - (bool(tasks) and any(task.asks and task.session == source.session for task in tasks)),
         source.called,

@@ -97,7 +97,7 @@ class Source(msgspec.Struct):
     resumed: int = 0  # It counts as reachable again only once it has answered this call.
     lapse: Lapse | None = None
     session: int = 0
-    proof: bytes = b""
+    nonce: bytes = msgspec.field(default=b"", name="proof")
     sequence: int = 0
     digest: bytes = b""
     baseline: int = 0  # Where this session's first report is in the log.

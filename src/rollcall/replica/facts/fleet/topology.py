@@ -188,10 +188,10 @@ class Topology:
 
     def add_source(self, source: Source) -> None:
         """Adds a source to its host. It must have the next id."""
-        host, gap = self.record(source.host), source.id + 1 - len(self.host_of)
+        host, added = self.record(source.host), source.id + 1 - len(self.host_of)
         self.sources.setdefault(source.host, host.sources).append(source)
-        self.host_of += [host] * gap
-        self.source_racks.extend([self._rack_numbers[host.rack]] * gap)
+        self.host_of += [host] * added
+        self.source_racks.extend([self._rack_numbers[host.rack]] * added)
 
     def remove_source(self, source: Source) -> None:
         (peers := self.sources[source.host]).remove(source)

@@ -5,7 +5,7 @@ from rollcall.model.protocol.log import OVERRIDDEN
 from rollcall.model.request_ids import era_name
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import pending, sessions
-from rollcall.replica.facts.history import suspension, witnesses
+from rollcall.replica.facts.history import guarantors, suspension
 from rollcall.replica.facts.history.state import BY_AN_OVERRIDE, Inquiry
 from rollcall.replica.facts.requests import unreported
 from rollcall.replica.facts.requests.state import ERA_ENDED, Phase
@@ -17,20 +17,20 @@ def begin(facts: Facts, nonce: bytes) -> None:
 
     The state may be an old copy. So no agent is reachable until it reports again, and no open job goes on.
     """
-    state, gaps = facts.state, facts.state.gaps
+    state, history = facts.state, facts.state.history
     may_have_served = state.epoch.signed is not None or state.stands_by  # A lost history may have had the rebuild.
     if may_have_served:
-        gaps.ended[gaps.era] = state.index
-        gaps.ended.setdefault("", state.index if gaps.is_first_to_serve else 0)
-    gaps.may_hide_grants |= may_have_served
-    gaps.inquiry = _inquiry(state) if gaps.era and not state.epoch.signed else gaps.inquiry
+        history.ended[history.era] = state.index
+        history.ended.setdefault("", state.index if history.is_first_to_serve else 0)
+    history.may_hide_grants |= may_have_served
+    history.inquiry = _inquiry(state) if history.era and not state.epoch.signed else history.inquiry
     if nonce.startswith(OVERRIDDEN) and state.epoch.signed:  # Those left out may serve under this generation too.
-        gaps.rolled_back = BY_AN_OVERRIDE
-    gaps.era, gaps.cold = era_name(nonce), state.index
-    gaps.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
+        history.rolled_back = BY_AN_OVERRIDE
+    history.era, history.cold = era_name(nonce), state.index
+    history.unvouched |= {source.id for source in state.fleet.sources.values() if source.reachable}
     end_jobs(facts, ERA_ENDED)
     suspension.begin(facts)
-    witnesses.begin_era(facts)
+    guarantors.begin_era(facts)
     for name in list(state.fleet.gateways):
         sessions.expire(facts, name)
 

@@ -1,4 +1,4 @@
-"""What stands in for the `witnesses` of a copy from before the rebuild. See journal/witnesses.md.
+"""What stands in for the `guarantors` of a copy from before the rebuild. See journal/witnesses.md.
 
 Such a copy has only the list of hypervisors in common with a history that went on from it. So that history does nothing
 that the copy could repeat until half of them have obeyed it, and so remember it. A store that may be such a copy asks
@@ -41,17 +41,17 @@ class Tally:
 
 def count(tally: Tally) -> Count:
     """Returns whether enough hypervisors have obeyed, and if not, which have yet to."""
-    if (obeyed := tally.state.gaps.obeyed) is None:
+    if (obeyed := tally.state.history.obeyed) is None:
         return Count()
     tally.follow(obeyed)
     spare = tally.listed - 2 * len(tally.lacking)
-    is_told, is_asked = spare >= 0, spare > 0 or not tally.state.gaps.inquiry
+    is_told, is_asked = spare >= 0, spare > 0 or not tally.state.history.inquiry
     return Count(tuple(tally.lacking), is_told, is_asked) if tally.lacking and not (is_told and is_asked) else Count()
 
 
 def has_answered(state: State) -> bool:
     """Returns whether a count is under way, and more than half of the listed hypervisors have obeyed."""
-    if (obeyed := state.gaps.obeyed) is None:
+    if (obeyed := state.history.obeyed) is None:
         return False
     listed = _listed(state)
     return 2 * len(obeyed.intersection(listed)) > len(listed)
@@ -59,11 +59,11 @@ def has_answered(state: State) -> bool:
 
 def begin(state: State) -> None:
     """Begins the count, at an incident's first generation."""
-    state.gaps.obeyed = set()
+    state.history.obeyed = set()
 
 
 def note_report(tally: Tally, source: Source) -> None:
-    if (obeyed := tally.state.gaps.obeyed) is not None and source.obeys:
+    if (obeyed := tally.state.history.obeyed) is not None and source.obeys:
         obeyed.add(source.host)
         tally.lacking.pop(source.host, None)
 
@@ -71,7 +71,7 @@ def note_report(tally: Tally, source: Source) -> None:
 def tick(tally: Tally) -> None:
     """Ends the count once enough hypervisors have obeyed. Until the rebuild settles, a list may be yet to come."""
     state = tally.state
-    if state.gaps.obeyed is not None and (state.map.backup_hosts or state.epoch.has_settled):
+    if state.history.obeyed is not None and (state.map.backup_hosts or state.epoch.has_settled):
         found = count(tally)
         if found.is_told and found.is_asked:
-            state.gaps.obeyed = None
+            state.history.obeyed = None

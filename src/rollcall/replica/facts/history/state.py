@@ -8,7 +8,8 @@ BY_AN_OPERATOR, BY_AN_OVERRIDE = "*", "**"  # In place of a host in `rolled_back
 class Suspension(msgspec.Struct):
     """What counts again once enough agents have vouched. See `suspension`."""
 
-    witnesses: dict[str, int]  # By host: the position that it remembers must be before this.
+    # By host: the position that it remembers must be before this.
+    guarantors: dict[str, int] = msgspec.field(name="witnesses")
     needed: int
     vouched: set[str] = set()
     attested: set[str] = set()
@@ -25,7 +26,7 @@ class Inquiry(msgspec.Struct):
     has_old_words: bool = True  # The operator had said something of a host that a lost history may have undone.
 
 
-class Gaps(msgspec.Struct):
+class HistoryState(msgspec.Struct):
     era: str = ""  # A random name, so that no two histories have one era in common.
     cold: int = 0  # Where it began.
     may_hide_grants: bool = False  # A lost history, or another store, may have had a generation and made VMs.
@@ -43,20 +44,20 @@ class Gaps(msgspec.Struct):
     forgetful: set[str] = set()  # Hosts that may have a lost history's step under way, and keep no record of it.
     # By source: the last session of an agent with the credentials of its last report. It has its steps there.
     recovered: dict[int, int] = {}
-    # The rest is of `witnesses`.
-    witnesses: set[str] = set()
+    # The rest is of `guarantors`.
+    guarantors: set[str] = msgspec.field(default_factory=set, name="witnesses")
     obeyed: set[str] | None = None  # The hosts that have in this incident, until they are a `majority`.
     to_vouch: dict[str, int] = {}  # By host: the position that it remembers must be before this.
     unsearched: int = 0  # The last cold start that may have lost a history, until an incident has found all its VMs.
     is_upgraded: bool = False  # From a release that served ids with no era, as it may have in a lost history too.
 
     def assume_a_loss(self) -> None:
-        """Takes the last cold start to have lost a history, so that no witness need vouch any more."""
+        """Takes the last cold start to have lost a history, so that no guarantor need vouch any more."""
         self.unsearched, self.to_vouch = self.cold, {}
 
-    def note_later_history(self, witness: str) -> None:
+    def note_later_history(self, host: str) -> None:
         """Closes the store until the epoch is advanced, on the word of this host or of `BY_AN_OPERATOR`."""
-        self.rolled_back = witness
+        self.rolled_back = host
 
     def note_kept_credentials(self, source: int, session: int) -> None:
         self.recovered[source] = session

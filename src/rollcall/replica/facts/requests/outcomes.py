@@ -46,7 +46,7 @@ _AUDITED = {
 def is_of_another_era(state: State, request: Provision) -> bool:
     """Tells whether it is barred from acting now, as an id with no era always is."""
     era = era_of(request.request)
-    return not era or era != state.gaps.era
+    return not era or era != state.history.era
 
 
 def job_of(state: State, request: Provision) -> Job | None:
@@ -109,7 +109,7 @@ def ask(facts: Facts, entry: entries.Ask) -> None:
     """Opens a job for the request, unless it is a repeat, is of another era, or names another request's VM id."""
     state, request, id = facts.state, entry.request, entry.request.request
     job = new_job(state, request, state.index, sys.intern(entry.who))
-    is_current = not 0 < entry.judged_at < state.gaps.cold
+    is_current = not 0 < entry.judged_at < state.history.cold
     if entry.found and is_current and _save_found(facts, job, *entry.found):
         state.raise_barrier()  # The leader may have ruled on the same reports.
         return

@@ -27,7 +27,7 @@ def make(facts: Facts, job: Job, project: str) -> None:
     facts.reserved.remove(job)
     del state.requests.jobs[job.request.vm]
     parts = job.ips, job.proofs, job.addresses, job.volume_ids
-    made = Reservation(job.request, job.host, *parts, job.who, job.left, state.at, state.index, state.gaps.era)
+    made = Reservation(job.request, job.host, *parts, job.who, job.left, state.at, state.index, state.history.era)
     _begin(facts, replace(made, project=project, keepers=notes.choose_keepers(facts, made)), "Reserved")
 
 

@@ -49,13 +49,13 @@ class Leases:
     def take_over(self) -> None:
         """Counts the time since the last list. It calls every holder silent, so the next leader counts this term."""
         member = self._member
-        gap = 0.0 if member.listed_by is None else member.clock - member.listed_by
+        leaderless_s = 0.0 if member.listed_by is None else member.clock - member.listed_by
         self._took_over, self._listed_at = True, member.clock
         last = leases.decode(member.last_list) or leases.Holders(0, None)
         self._dated, self._clocks = inherited(last, member.boot), last.clocks
-        if gap < leases.RUN_OUT_S:  # Or else every gateway has started again under a new name.
+        if leaderless_s < leases.RUN_OUT_S:  # Or else every gateway has started again under a new name.
             self._patient_until += PATIENCE_S
-        holders = leases.Holders(0, None, {}, _A_MOMENT_S, gap, dates=last.dates, clocks=last.clocks)
+        holders = leases.Holders(0, None, {}, _A_MOMENT_S, leaderless_s, dates=last.dates, clocks=last.clocks)
         self.awaited = self._add("member", leases.encode(holders))
 
     def admits_a_read(self) -> bool:

@@ -62,7 +62,7 @@ def page(world: World, wanted: FeedQuery) -> FeedPage:
 
 def _every_vm(world: World, past: Past, cursor: Cursor, limit: int) -> Iterable[_Touch]:
     """Those that the listing may have next: more than `limit`, unless they are all."""
-    noted = list(zip([*world.missing.gaps, *(turn.vm for turn in past.turns)]))
+    noted = list(zip([*world.missing.disappearances, *(turn.vm for turn in past.turns)]))
     sides = world.claims.columns, world.backup.columns
     hashes = [*(view(side.keys["vms"]) for side in sides), hash_keys(noted)]
     left = np.unique(np.concatenate(hashes))

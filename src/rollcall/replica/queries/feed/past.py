@@ -7,7 +7,7 @@ from operator import attrgetter
 from rollcall.model.feed import VmAddress, VmChange
 from rollcall.model.rows import VmRow
 from rollcall.replica.facts.backup import blanks
-from rollcall.replica.facts.missing import Address, Gap, Turn
+from rollcall.replica.facts.missing import Address, Disappearance, Turn
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries.lookups import Lookups
 from rollcall.replica.rules.addresses import of_a_vm
@@ -37,27 +37,27 @@ class Past:
             first = min(copies, key=lambda copy: (_LIVELIEST_FIRST.index(power_of(copy)), copy.row))
             change.hosts, change.power = sorted({copy.source.host for copy in copies}), power_of(first)
             return self._fill(change, first.row, of_a_vm.addresses(self._world, vm, index, stood))
-        gap, ended = self._gap(vm, index)
-        if not gap:
+        disappearance, ended = self._disappearance(vm, index)
+        if not disappearance:
             return None
 
-        change.state = "unknown" if ended != index else "deleted" if gap.since else "absent"
-        change.left_at = gap.at
-        return self._fill(change, gap.row, of_a_vm.left_with(self._world, gap))
+        change.state = "unknown" if ended != index else "deleted" if disappearance.since else "absent"
+        change.left_at = disappearance.at
+        return self._fill(change, disappearance.row, of_a_vm.left_with(self._world, disappearance))
 
-    def _gap(self, vm: str, index: int) -> tuple[Gap | None, int]:
+    def _disappearance(self, vm: str, index: int) -> tuple[Disappearance | None, int]:
         """With where it ended, if it has."""
         notes = self._world.missing
-        if not 0 < notes.seeded <= index:  # A gap that began with the backup did not exist yet.
+        if not 0 < notes.seeded <= index:  # A disappearance that began with the backup did not exist yet.
             listed = sorted(self._world.backup.find("vms", (vm,)))
-            otherwise = Gap(listed[-1]) if listed else None
+            otherwise = Disappearance(listed[-1]) if listed else None
         else:
             otherwise = None
         for turn in self._by_vm.get(vm, ()):
-            if turn.gap and turn.gap.since <= index <= turn.index:
-                return turn.gap, turn.index
-        gap = notes.gaps.get(vm)
-        return gap if gap and gap.since <= index else otherwise, 0
+            if turn.disappearance and turn.disappearance.since <= index <= turn.index:
+                return turn.disappearance, turn.index
+        disappearance = notes.disappearances.get(vm)
+        return disappearance if disappearance and disappearance.since <= index else otherwise, 0
 
     def _fill(self, change: VmChange, row: VmRow, addresses: Iterable[Address]) -> VmChange:
         row = VmRow._make(blanks.completed("vms", row, min(self._world.backup.find("vms", row[:1]), default=None)))

@@ -26,7 +26,7 @@ def action_items(world: World) -> Iterator[QueueItem]:
         commands = [command("abandon", name) for name in names[:3]]
         title = f"Changes that may yet take effect: {len(found):,}"
         yield make_item("uncertain-actions", "", title, [f"{each}." for each in found[:10]] + _ADVICE, commands)
-    if hosts := sorted(world.state.gaps.forgetful & world.topology.hosts.keys()):
+    if hosts := sorted(world.state.history.forgetful & world.topology.hosts.keys()):
         lines = [f"{forgotten.doubt(host, 'take effect')}." for host in hosts[:10]]
         title = f"Hosts that may have forgotten a step: {len(hosts):,}"
         commands = [command("abandon", host) for host in hosts[:10]]

@@ -17,7 +17,7 @@ from rollcall.replica.queries.queue.items import blocking, command, make_item, s
 from rollcall.replica.queries.scopes import ONLY_A_FOLDER, UNPROVEN_SERIAL, UNSURE_GUEST
 from rollcall.replica.rules.cover.cables import UNLISTED
 from rollcall.replica.rules.cover.cover import unknown_rack
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.verdicts import foreign, unsure, verdicts
 from rollcall.replica.rules.world import World
 
@@ -66,7 +66,7 @@ _HOST_ADVICE = {
 
 def store_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     state = world.state
-    if state.gaps.rolled_back:
+    if state.history.rolled_back:
         title = "The store was rolled back, and provisions nothing"
         item = make_item("rolled-back", "", title, [verdicts.why_not_counting(world)], [command("epoch", "advance")])
         yield blocking(item, list(scopes.values()))
@@ -81,7 +81,7 @@ def store_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueIte
 def _roster_item(world: World, scopes: dict[str, ScopeView]) -> QueueItem:
     racks = world.cover.unlisted_racks()
     evidence = [f"{len(world.topology.hosts):,} hosts are on record, have connected or are named by a witness."]
-    evidence += [_SUSPENDED] * world.state.gaps.list_in_doubt
+    evidence += [_SUSPENDED] * world.state.history.list_in_doubt
     evidence += [f"{f'Rack {rack}' if rack else 'With no rack'}: {why}." for rack, why in list(racks.items())[:5]]
     evidence += [f"Further racks that are not accounted for: {len(racks) - 5:,}."] * (len(racks) > 5)
     commands = [command("hosts"), command("roster", "confirm")]
@@ -126,7 +126,7 @@ def _host_cause(world: World, view: HostView) -> tuple[str, str] | None:
         cabled = next((known.rack for switch in switches if (known := world.topology.hosts.get(switch))), "")
         return view.status, view.rack or cabled
     if view.status == "declined":
-        return None if world.state.gaps.rolled_back else ("declined", "")
+        return None if world.state.history.rolled_back else ("declined", "")
     if view.attested:
         return "returned", view.rack
     source = world.topology.agent(view.host)
@@ -214,7 +214,7 @@ def _dispute_items(world: World) -> list[QueueItem]:
     for name in world.cover.disputed():
         rack, row = topology.hosts[name].rack, world.state.map.roster_hosts.get(name)
         if not (row and row.rack == rack):
-            said[name] = f"{name}: {proofs.describe_dispute(rack, world.cover.rival_racks(name))}."
+            said[name] = f"{name}: {checks.describe_dispute(rack, world.cover.rival_racks(name))}."
     if not said or not any(subnet.racks for subnet in map(topology.subnet, topology.subnet_names()) if subnet):
         return []
     title, evidence = f"Hosts whose rack is in dispute: {some(list(said))}", [*list(said.values())[:8], *_DISPUTE]

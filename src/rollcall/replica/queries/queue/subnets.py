@@ -8,7 +8,7 @@ from rollcall.model.views import QueueItem, ScopeView
 from rollcall.replica.queries.queue.items import blocking, command, make_item, some
 from rollcall.replica.queries.scopes import awaiting_seal
 from rollcall.replica.rules.addresses import crossings
-from rollcall.replica.rules.grants import proofs
+from rollcall.replica.rules.grants import checks
 from rollcall.replica.rules.world import World
 
 _ORPHAN_ADVICE = [
@@ -31,7 +31,7 @@ _MOST_NAMED = 20  # In a command.
 
 def _unfiltered_items(world: World, scopes: dict[str, ScopeView]) -> Iterator[QueueItem]:
     """Those that lack more than a seal come up once that is mended."""
-    proven = ((subnet.name, proofs.cover_proof(world, subnet)) for subnet in awaiting_seal(world))
+    proven = ((subnet.name, checks.cover_proof(world, subnet)) for subnet in awaiting_seal(world))
     if names := [name for name, proof in proven if isinstance(proof, str) or proof.call != ()]:
         hosts = sorted({host for each in world.topology.unfiltered.by_owner.values() for host in each})
         title = f"Subnets in which a guest has a port with no address filter: {len(names):,}"

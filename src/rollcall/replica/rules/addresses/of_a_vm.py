@@ -5,7 +5,7 @@ from math import inf
 
 from rollcall.model.rows import IpRow, PortRow
 from rollcall.replica.columns.hashing import hash_keys
-from rollcall.replica.facts.missing import Address, Gap
+from rollcall.replica.facts.missing import Address, Disappearance
 from rollcall.replica.facts.rows import second_hand
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
@@ -42,15 +42,21 @@ def _is_anothers(world: World, address: Address, index: int) -> bool:
     )
 
 
-def left_with(world: World, gap: Gap) -> list[Address]:
+def left_with(world: World, disappearance: Disappearance) -> list[Address]:
     """Returns the addresses that the VM had when it left, or the backup's if no host has reported it."""
 
     def left(_: str, claim: Claim) -> bool:
-        return bool(claim.ending and claim.ending.log_index == gap.since)
+        return bool(claim.ending and claim.ending.log_index == disappearance.since)
 
-    if not gap.since:
-        return [each for port in world.backup.children("ports", gap.row.vm) for each in _listed(world, port.port)]
-    return list(addresses(world, gap.row.vm, gap.since, left)) if gap.addresses is None else gap.addresses
+    if not disappearance.since:
+        return [
+            each for port in world.backup.children("ports", disappearance.row.vm) for each in _listed(world, port.port)
+        ]
+    return (
+        list(addresses(world, disappearance.row.vm, disappearance.since, left))
+        if disappearance.addresses is None
+        else disappearance.addresses
+    )
 
 
 def _reserved(world: World, port: PortRow) -> list[Address]:

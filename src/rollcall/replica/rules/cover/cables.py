@@ -37,7 +37,7 @@ def roster_counts(state: State) -> bool:
 
     While one is suspended, cables must account for each rack, as if there were none.
     """
-    return state.operator.roster and not state.gaps.list_in_doubt
+    return state.operator.roster and not state.history.list_in_doubt
 
 
 class Cables:
@@ -54,13 +54,13 @@ class Cables:
         self._put_off: dict[Host, None] = {}  # Those that were rewired in a storm.
         self._silent: dict[Host, None] = {}
         self._racks_of_switch = defaultdict[str, set[str]](set)  # All that have ever depended on it.
-        self._gaps: dict[str, list[str]] = {}  # Why a rack's cables are not whole: silent switches, or else UNLISTED.
+        self._holes: dict[str, list[str]] = {}  # Why a rack's cables are not whole: silent switches, or else UNLISTED.
         self._lost: dict[str, list[str]] = {}
         self._blank: set[str] = set()  # Racks whose switches list nothing, which matters once a subnet reaches them.
         self._reach_changes = -1
         self._few: dict[str, list[str]] = {}
         self._unpicked: dict[str, list[str]] = {}  # By switch, of `_heard_behind`.
-        self._untraced: set[str] = set()  # Racks whose entries in `_gaps` and `_lost` may be out of date.
+        self._untraced: set[str] = set()  # Racks whose entries in `_holes` and `_lost` may be out of date.
 
     def refresh(self) -> bool:
         """Brings the answers up to date, and returns whether one may have changed. Call it before asking."""
@@ -77,7 +77,7 @@ class Cables:
         self.recount(len(topology.rewired))
         racks, self._untraced = self._untraced, set()
         for rack in racks:
-            for found, names in zip((self._gaps, self._lost), self._trace(rack), strict=True):
+            for found, names in zip((self._holes, self._lost), self._trace(rack), strict=True):
                 if names:
                     found[rack] = names
                 else:
@@ -92,16 +92,16 @@ class Cables:
         """
         return self._serving[rack] or self._uplinks[rack]
 
-    def gaps(self, racks: Iterable[str] | None = None) -> list[str]:
+    def holes(self, racks: Iterable[str] | None = None) -> list[str]:
         """Returns what keeps these racks, or any rack, from being accounted for."""
         if self._roster:
             return []
-        gaps = self._gaps.values() if racks is None else (self._gaps.get(rack, ()) for rack in racks)
-        return sorted(set(chain.from_iterable(gaps)), key=lambda gap: (gap == UNLISTED, gap))
+        holes = self._holes.values() if racks is None else (self._holes.get(rack, ()) for rack in racks)
+        return sorted(set(chain.from_iterable(holes)), key=lambda hole: (hole == UNLISTED, hole))
 
     def unlisted(self) -> dict[str, str]:
         """Returns the racks that more than a silent switch keeps from being accounted for, each with the reason."""
-        racks = [] if self._roster else [rack for rack, gaps in self._gaps.items() if UNLISTED in gaps]
+        racks = [] if self._roster else [rack for rack, holes in self._holes.items() if UNLISTED in holes]
         return {rack: self._why_unlisted(rack) for rack in sorted(racks)}
 
     def strangers(self, racks: tuple[str, ...]) -> list[str]:
@@ -130,8 +130,8 @@ class Cables:
         return sorted(host for host in found if hosts[host].rack not in racks)
 
     def _may_hold_unplaced(self, racks: list[str]) -> bool:
-        """With no roster, a rack's gaps block it anyway."""
-        return self._roster and any(rack in self._gaps for rack in racks)
+        """With no roster, a rack's holes block it anyway."""
+        return self._roster and any(rack in self._holes for rack in racks)
 
     def rival_racks(self, name: str) -> dict[str, str]:
         """Returns the other racks in which a roster or a cable puts the host, each with who says so.
@@ -317,7 +317,7 @@ class Cables:
         return tuple(facts)
 
     def _trace(self, rack: str) -> tuple[list[str], list[str]]:
-        """Its gaps, and the hosts that it has lost."""
+        """Its holes, and the hosts that it has lost."""
         topology, off = self._topology, self._state.operator.attested
         self._blank.discard(rack)
         if rack not in topology.racks:
@@ -331,11 +331,11 @@ class Cables:
             lost = list(self._missed[rack])
         else:  # A second switch that serves no known hypervisor may have left.
             lost = [name for name in silent if name in self._missed[rack] and len(silent) == 1 < len(switches)]
-        gaps = [switch for switch in silent if not off.get(switch)]
+        holes = [switch for switch in silent if not off.get(switch)]
         partial = self._uncabled[rack] or topology.map.retired_uncabled.get(rack) or self._forgetful(rack)
-        if not gaps and (silent or partial or self._lacks_list(rack)) and not self._is_off(rack, silent):
-            gaps = [UNLISTED]
-        return gaps, lost
+        if not holes and (silent or partial or self._lacks_list(rack)) and not self._is_off(rack, silent):
+            holes = [UNLISTED]
+        return holes, lost
 
     def _forgetful(self, rack: str) -> str:
         """A switch of the rack that lists only the hosts which are on."""

@@ -81,10 +81,10 @@ class _Group(NamedTuple):
     windows: Windows
     parts: tuple[Part, ...] = ()
 
-    def lacking(self, gaps: list[str]) -> "_Group":
-        if not gaps:
+    def lacking(self, holes: list[str]) -> "_Group":
+        if not holes:
             return self
-        return _Group(self.windows._replace(missing=tuple(dict.fromkeys((*self.windows.missing, *gaps)))), self.parts)
+        return _Group(self.windows._replace(missing=tuple(dict.fromkeys((*self.windows.missing, *holes)))), self.parts)
 
     def timing(self) -> "_Group":
         """They must answer the roll call, but hold nothing."""
@@ -224,8 +224,8 @@ class Cover:
             groups.append(_Group(self.hosts(host for host in others if host not in present)))
         if switches := self._witnesses(racks):
             groups.append(_of(self._roll.part(switches)).timing())
-        gaps = self._cables.gaps(racks) + [UNLISTED] * self._state.gaps.retired_in_doubt
-        return _together(*groups).lacking(gaps)
+        holes = self._cables.holes(racks) + [UNLISTED] * self._state.history.retired_in_doubt
+        return _together(*groups).lacking(holes)
 
     def _witnesses(self, racks: tuple[str, ...]) -> list[str]:
         """The switches on whose cables it rests that the racks hold nobody else. They too must answer a roll call."""
@@ -324,13 +324,15 @@ class Cover:
         One that is attested as off, with its switch, is only excused.
         """
         self._refresh_cables()
-        return not self._fleet_gaps() and (roster_counts(self._state) or not self.kinds("switch").attested)
+        return not self._fleet_holes() and (roster_counts(self._state) or not self.kinds("switch").attested)
 
-    def _fleet_gaps(self) -> list[str]:
+    def _fleet_holes(self) -> list[str]:
         """With neither backup nor roster, whole racks may be unheard of."""
         state = self._state
-        gaps = [*map(unknown_rack, self._topology.empty_racks()), *([STORM] if self._storm else self._cables.gaps())]
-        return gaps + [UNLISTED] * (state.gaps.retired_in_doubt or not (roster_counts(state) or state.map.backup_hosts))
+        holes = [*map(unknown_rack, self._topology.empty_racks()), *([STORM] if self._storm else self._cables.holes())]
+        return holes + [UNLISTED] * (
+            state.history.retired_in_doubt or not (roster_counts(state) or state.map.backup_hosts)
+        )
 
     def everyone(self) -> Windows:
         """Returns the windows of all known hosts."""
@@ -368,7 +370,7 @@ class Cover:
             found = _together(found, _Group(Windows(attested=switches.attested, baseline=switches.baseline), parts))
         doubters = sorted({*self._topology.unsure, *self._topology.unsure_guests.by_owner})
         unsure = [host for host in doubters if self._is_unsure(host, table)]
-        return self._finished(found, [*unsure, *(self.waits() if table != "volumes" else ()), *self._fleet_gaps()])
+        return self._finished(found, [*unsure, *(self.waits() if table != "volumes" else ()), *self._fleet_holes()])
 
     def reach(self, subnet: Subnet | None) -> Windows:
         """Returns the windows of all who could hold one of the subnet's addresses.
@@ -433,7 +435,7 @@ class Cover:
         waits = self._state.moves.waits.items()
         return [departed_from(host, wait) for host, wait in waits if not racks or wait.rack in ("", *racks)]
 
-    def _finished(self, group: _Group, gaps: list[str]) -> _Group:
+    def _finished(self, group: _Group, holes: list[str]) -> _Group:
         """Witnesses that are about to answer for the first time may yet name someone."""
         state = self._state
         fresh = (
@@ -443,7 +445,7 @@ class Cover:
         )
         if state.recall_from > group.windows.baseline:
             group = _Group(group.windows._replace(baseline=state.recall_from), group.parts)
-        return group.lacking([*gaps, *fresh])
+        return group.lacking([*holes, *fresh])
 
     def trusts_reach(self, subnet: Subnet) -> bool:
         """Returns whether the subnet's addresses can be in use only in the racks of its reach.
@@ -511,7 +513,7 @@ class Cover:
         storm = not state.epoch.has_settled and self._roll.owing > STORM_HOSTS
         if topology.unlocated or self._roll.is_stale or storm != self._storm:
             self._note_storm()
-        listed = roster_counts(state), not state.map.backup_hosts, state.gaps.retired_in_doubt
+        listed = roster_counts(state), not state.map.backup_hosts, state.history.retired_in_doubt
         premises = (listed, state.epoch.has_settled, self._storm, state.recall_from, topology.reach_changes)
         if (not self._storm and self._cables.refresh()) or premises != self._premises:
             self._premises = premises

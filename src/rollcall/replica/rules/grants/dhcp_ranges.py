@@ -4,7 +4,7 @@ from rollcall.model.requests import Provision
 from rollcall.replica.facts.fleet import ranges
 from rollcall.replica.facts.fleet.catalogue import Subnet
 from rollcall.replica.facts.requests.state import Job
-from rollcall.replica.rules.grants.proofs import Grant, Obstacle, is_unnamed
+from rollcall.replica.rules.grants.checks import Grant, Obstacle, is_unnamed
 from rollcall.replica.rules.world import World
 
 _FEW = 256  # More addresses than this are not searched while a host is chosen.

@@ -14,7 +14,7 @@ from rollcall.replica.rules.world import World
 
 def _creators(world: World) -> Iterator[str]:
     """A script may have queued the order, but libvirt's create ends with its program."""
-    for name in sorted(world.state.gaps.forgetful):
+    for name in sorted(world.state.history.forgetful):
         host = world.topology.hosts.get(name)
         if host and host.kind in ("hypervisor", "") and attribute(host.row, "migrations") != "overlap":
             yield name
@@ -30,7 +30,7 @@ def against_volume(world: World, node: str, volume: str) -> str:
 
     Its node may yet export or unexport it. An export comes before any create, but not every node shows it.
     """
-    if node in world.state.gaps.forgetful:
+    if node in world.state.history.forgetful:
         return node
     rows = (claim.row for claim in world.claims.current("volumes", (volume,)))
     return host if (host := creator(world)) and any(map(may_hide_clients, rows)) else ""
@@ -42,11 +42,11 @@ def against_subnet(world: World, subnet: Subnet) -> str:
     Its registrar may yet bind or unbind any address. With none, no binding holds the address of a create.
     """
     if subnet.registrar and subnet.registrar not in world.topology.map.retired:
-        return subnet.registrar if subnet.registrar in world.state.gaps.forgetful else ""
+        return subnet.registrar if subnet.registrar in world.state.history.forgetful else ""
     if not creator(world):
         return ""
     members = world.cover.members(subnet)
-    reach = world.state.gaps.forgetful.intersection(world.topology.hosts if members is None else members)
+    reach = world.state.history.forgetful.intersection(world.topology.hosts if members is None else members)
     return next((name for name in _creators(world) if name in reach), "")
 
 

@@ -30,7 +30,7 @@ from rollcall.replica.rules.world import World
 _GONE = "the side that was to stay has gone or changed"
 
 
-class Witnesses(NamedTuple):
+class Respondents(NamedTuple):
     windows: Windows
     hosts: list[str] | None  # Whom to call. None: everyone.
 
@@ -86,16 +86,16 @@ def is_open_to_all(world: World, export: ExportRow) -> bool:
     return any(unpack_attributes(claim.row.attributes).get("exports") == "volatile" for claim in volumes)
 
 
-def on_multiattach(world: World, volume: str) -> Witnesses:
+def on_multiattach(world: World, volume: str) -> Respondents:
     """Returns who can tell whether two VMs may share the volume: its node, or any that could have it.
 
     A backup may predate a retype.
     """
     key = world.claims.names.own("volumes", (volume,))
     if nodes := sorted({claim.source.host for claim in world.claims.current("volumes", key)}):
-        return Witnesses(world.cover.hosts(nodes, table="hosts"), nodes)
+        return Respondents(world.cover.hosts(nodes, table="hosts"), nodes)
     listed = absences.unheard_holders(world, "volumes", world.backup.find("volumes", key))
-    return Witnesses(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
+    return Respondents(join([world.cover.hosts(listed, table="hosts"), absences.anywhere(world, "volumes")]), None)
 
 
 def _is_said_to_be_shared(world: World, volume: str) -> bool:
@@ -137,11 +137,11 @@ class Grounds:
         self._world, self._promised = world, Promised(world, granted_only=is_sent)
         self._tidies = is_leftover(first)  # Other plans remove the exports that their own earlier steps have freed.
 
-    def witnesses(self, step: Approval) -> Witnesses:
+    def respondents(self, step: Approval) -> Respondents:
         """Returns the hosts that must answer before this step is sent, with their windows."""
         world, cover = self._world, self._world.cover
         if step.action == "start":
-            return Witnesses(starts.windows(world, step.rows), None)
+            return Respondents(starts.windows(world, step.rows), None)
         hosts, anywhere = {_host(table, row) for table, row in _kept(step)}, []
         for _, _, port, *_ in _rows(step.rows, "ips") if step.action == "unbind" else ():
             if holders := world.claims.current("ports", (port,)):
@@ -161,7 +161,7 @@ class Grounds:
                 anywhere.append(nodes.windows)
             hosts.update(nodes.hosts or ())
         named = cover.hosts(sorted(hosts), table="hosts")  # `objection` knows what they may be unsure of.
-        return Witnesses(join([named, *anywhere]), None if anywhere else sorted(hosts))
+        return Respondents(join([named, *anywhere]), None if anywhere else sorted(hosts))
 
     def _contested(self, step: Approval) -> list[str]:
         """The volumes that it takes from one VM because another has them."""
@@ -184,16 +184,16 @@ class Grounds:
                     return source.host
         return ""
 
-    def objection(self, step: Approval, witnesses: Witnesses, *, repeated: bool) -> str:
+    def objection(self, step: Approval, respondents: Respondents, *, repeated: bool) -> str:
         """Returns why the step may not be sent, or an empty text.
 
-        Ask once the witnesses have answered. A step that is `repeated` may have ended its conflict already.
+        Ask once the respondents have answered. A step that is `repeated` may have ended its conflict already.
         """
         if step.action == "start":
             return starts.objection(self._world, step.rows)
         if step.kept:
             return self._to_duplicate(step, repeated)
-        if self._tidies and (hosts := witnesses.windows.unfenced):
+        if self._tidies and (hosts := respondents.windows.unfenced):
             return f"an old management daemon on {hosts[0]} may be about to use what it would {step.action}"
         if self._tidies and (host := forgotten.creator(self._world)):
             return forgotten.objection(host, f"create a VM that needs what it would {step.action}")
@@ -217,7 +217,7 @@ class Grounds:
                 return "the link of the side that was to stay is down"
             if self._may_yet_go(step, table, row):
                 return "another plan's step may yet remove the side that was to stay, so only that side can be removed"
-            if (host := _host(table, row)) in world.state.gaps.forgetful:
+            if (host := _host(table, row)) in world.state.history.forgetful:
                 return forgotten.objection(host, "remove the side that was to stay")
             is_over = is_over and self._trouble(table, key) != "conflict"  # Its binding may be in another subnet.
         if is_over:

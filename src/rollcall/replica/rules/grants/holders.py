@@ -49,7 +49,7 @@ def stays_down(world: World, port: PortRow) -> bool:
     orders = (task.order for source in sources for task in source.tasks if task.order.action == "link-up")
     rising = [world.joins.row("ports", row) for order in orders for row in order.rows.get("ports", ())]
     rising += [each.row for source in sources for each in pending.of(world, source) if each.action == "link-up"]
-    is_sure = port.host not in world.state.gaps.forgetful
+    is_sure = port.host not in world.state.history.forgetful
     return is_link_down(port) and is_sure and all(row[0] != port.port for row in rising)
 
 

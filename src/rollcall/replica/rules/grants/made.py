@@ -19,7 +19,7 @@ from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.ordered import is_ordered
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.grants import proofs, reservations
+from rollcall.replica.rules.grants import checks, reservations
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -48,7 +48,7 @@ def is_in_backup(world: World, job: Job) -> bool:
 def _made_nothing_before(world: World, job: Job) -> int:
     """Up to its era's end, this history has all that a request did. An id with no era may be of any."""
     era = era_of(job.ids[0])
-    return job.asked if era and job.asked else world.state.gaps.ended.get(era, 0)
+    return job.asked if era and job.asked else world.state.history.ended.get(era, 0)
 
 
 def is_anothers(world: World, job: Job) -> bool:
@@ -61,7 +61,7 @@ def is_anothers(world: World, job: Job) -> bool:
     had = {each.row.port for each in ports} | {made_with(each.row.attributes)[0] for each in copies}
     if not had.isdisjoint(job.ports) or is_in_backup(world, job):
         return False
-    if world.state.gaps.is_first_to_serve and not (era_of(job.ids[0]) or job.host):
+    if world.state.history.is_first_to_serve and not (era_of(job.ids[0]) or job.host):
         return True
     first_sent, kept = _made_nothing_before(world, job), {each.row.port for each in ports if not each.ending}
     is_older = world.backup.find("vms", (vm,)) or any(
@@ -90,7 +90,7 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
         return "confirm"
     if job.phase is not Phase.UNHEARD:
         return ""
-    can_order = isinstance(proofs.commandable(world, job.host, "hypervisor"), Source) and world.state.may_order
+    can_order = isinstance(checks.commandable(world, job.host, "hypervisor"), Source) and world.state.may_order
     if can_order and _awaits_start(world, job):
         return "order-again"
     if not is_nowhere(world, job):
@@ -98,13 +98,13 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
     agent = world.topology.agent(job.host) if job.had_leave else None
     if not (agent and would_show(world, agent)):
         return "requeue"
-    return "order-again" if can_order and proofs.still_holds(world, job) else ""
+    return "order-again" if can_order and checks.still_holds(world, job) else ""
 
 
 def may_begin(world: World, job: Job) -> bool:
     """Returns whether the job's create may be given leave to begin."""
     is_again = job.orders[0][1].again
-    return proofs.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
+    return checks.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
 
 
 def _is_unstarted(vm: VmRow) -> bool:
@@ -139,7 +139,7 @@ def would_show(world: World, source: Source) -> bool:
     return _says(world, source, "migrations", "overlap")
 
 
-def misspelt(world: World, request: Provision, host: str) -> proofs.Obstacle | None:
+def misspelt(world: World, request: Provision, host: str) -> checks.Obstacle | None:
     """Returns an obstacle if the host would report the reserved VM's id in another spelling.
 
     libvirt takes a UUID in several spellings and reports one, so no report would name a VM reserved in another. A
@@ -151,7 +151,7 @@ def misspelt(world: World, request: Provision, host: str) -> proofs.Obstacle | N
         return None
     if (usual := str(UUID(digits))) == request.vm:
         return None
-    return proofs.Obstacle("vm-id-invalid", f"{host} would report VM {request.vm} as {usual}", "Ask with that id.")
+    return checks.Obstacle("vm-id-invalid", f"{host} would report VM {request.vm} as {usual}", "Ask with that id.")
 
 
 def _says(world: World, source: Source, name: str, word: str) -> bool:
@@ -222,7 +222,7 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
 
 def _maker_has_told(world: World, job: Job) -> bool:
     """Only the host of a create knows that it broke off. A lost history may have chosen any."""
-    cold, named = world.state.gaps.cold, world.topology.sources.get(job.request.host, ())
+    cold, named = world.state.history.cold, world.topology.sources.get(job.request.host, ())
     if named and all(source.baseline > cold for source in named):
         return True
     return absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round > cold

@@ -10,8 +10,8 @@ from rollcall.replica.facts.requests import outcomes, released, terms
 from rollcall.replica.facts.requests.state import Job
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cables import UNLISTED
-from rollcall.replica.rules.grants import forgotten, made, novelty, proofs
-from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.grants import checks, forgotten, made, novelty
+from rollcall.replica.rules.grants.checks import Obstacle
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -49,7 +49,7 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
 
     An order of an ended era makes none after that.
     """
-    if closed := proofs.open_for_business(world):
+    if closed := checks.open_for_business(world):
         return closed._replace(code=CODE)
     vm = job.request.vm
     parts = [("ports", port) for port in ports(world, job)] + [("vms", vm)] * (not made.is_anothers(world, job))
@@ -66,7 +66,7 @@ def may_have_a_vm(world: World, job: Job) -> Obstacle | None:
 
 def may_have_been_served(world: World, job: Job) -> Obstacle | None:
     """Returns why an earlier release may have begun a request whose id has no era, and of which nothing is saved."""
-    return may_have_a_vm(world, job) if world.state.gaps.is_upgraded else _may_yet_be_made(world, job.request.vm)
+    return may_have_a_vm(world, job) if world.state.history.is_upgraded else _may_yet_be_made(world, job.request.vm)
 
 
 def _may_yet_be_made(world: World, vm: str) -> Obstacle | None:
@@ -92,7 +92,7 @@ def unheard_keepers(world: World) -> tuple[str, ...]:
 
     def has_reported(host: str) -> bool:
         reports = (source.last_report for source in world.topology.sources.get(host, ()))
-        return any(each and each.log_index > world.state.gaps.cold for each in reports)
+        return any(each and each.log_index > world.state.history.cold for each in reports)
 
     everyone = world.cover.everyone()
     return tuple(host for host in dict.fromkeys(everyone.missing + everyone.fresh) if not has_reported(host))
@@ -108,7 +108,7 @@ def _may_be_reserved(world: World, job: Job) -> Obstacle | None:
 
 def _unanswered(world: World) -> Obstacle | None:
     """None if every hypervisor has answered one roll call of this era. A VM may have left its subnet's reach."""
-    if novelty.searched(world) > world.state.gaps.cold:
+    if novelty.searched(world) > world.state.history.cold:
         return None
     windows = absences.anywhere(world, "vms")
     silent = windows.missing + windows.attested

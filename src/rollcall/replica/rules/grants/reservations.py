@@ -21,7 +21,7 @@ from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.rules.addresses import unseen
 from rollcall.replica.rules.cover import absences
 from rollcall.replica.rules.cover.cover import join
-from rollcall.replica.rules.grants import holders, proofs
+from rollcall.replica.rules.grants import checks, holders
 from rollcall.replica.rules.verdicts import verdicts
 from rollcall.replica.rules.world import World
 
@@ -141,7 +141,7 @@ def objection(world: World, held: Reservation) -> str:
 
     To be told `reserved` is a leave to build, so it needs a create's checks.
     """
-    request, subnets = held.request, proofs.subnets_of(world, held.request)
+    request, subnets = held.request, checks.subnets_of(world, held.request)
     job = outcomes.new_job(world.state, request, held.index)
     job.host, job.ips, job.exported, job.phase = held.host, held.ips, held.volume_ids, Phase.ORDERED
     if not subnets:
@@ -153,17 +153,17 @@ def objection(world: World, held: Reservation) -> str:
     for volume in request.all_volumes if not held.built else ():
         if node := _not_exporting(world, volume, held.host):
             return f"{node} does not export volume {volume} to {held.host}"
-    found: list[object] = [proofs.check_owners(world, request)]
-    found += [proofs.lost_proof(world, *each) for each in zip(subnets, held.ips, held.proofs, strict=True)]
+    found: list[object] = [checks.check_owners(world, request)]
+    found += [checks.lost_proof(world, *each) for each in zip(subnets, held.ips, held.proofs, strict=True)]
     if is_defined := bool(world.claims.find("vms", (request.vm,))):  # Its own rows would fail a grant's checks.
-        host = proofs.check_host(world, subnets, held.host, job)
+        host = checks.check_host(world, subnets, held.host, job)
         found.append(None if host and host.code == "no-room" and world.claims.current("vms", (request.vm,)) else host)
     else:
-        found.append(proofs.check_host(world, subnets, held.host, job))
-        found += [proofs.check_address(world, subnets[at], ip, job, at) for at, ip in enumerate(held.ips)]
-    nodes = [proofs.storage_node(world, job, volume) for volume in request.all_volumes]
+        found.append(checks.check_host(world, subnets, held.host, job))
+        found += [checks.check_address(world, subnets[at], ip, job, at) for at, ip in enumerate(held.ips)]
+    nodes = [checks.storage_node(world, job, volume) for volume in request.all_volumes]
     found += [each for each in nodes if not is_defined or getattr(each, "code", "") == "volume-unknown"]
-    obstacles = (each.message for each in found if isinstance(each, proofs.Obstacle) and each.call == ())
+    obstacles = (each.message for each in found if isinstance(each, checks.Obstacle) and each.call == ())
     return next(obstacles, "") or (_rival(world, held) if is_defined else "")
 
 
@@ -195,7 +195,7 @@ def built_unrecorded(world: World, request: Provision) -> tuple[str, list[str]] 
     ran = [each for each in world.claims.find("vms", (request.vm,)) if has_run(each.row) or not each.ending]
     if not (ran and (has_derived_vm(request) or _has_a_card(world, request))):
         return None
-    if absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round <= world.state.gaps.cold:
+    if absences.last_proof(world, absences.anywhere(world, "vms"), "vms").round <= world.state.history.cold:
         return None
     ports = world.claims.children_of("ports", request.vm)
     had, macs = [each.row for each in _claimed(world, ports)], {each.row.port: each.row.mac for each in ports}

@@ -83,7 +83,7 @@ def _objections(world: World, rows: Tables) -> Iterator[str]:
         if action := records.against_address(world, unbinding.subnet_of(world, address), address.ip, address.port):
             yield f"{records.objection(action)}, unless you `abandon` that"
     yield from _uncertain_starts(world, rows)
-    if world.state.gaps.forgetful:
+    if world.state.history.forgetful:
         yield from _forgotten_steps(world, rows)
     if hosts := absences.anywhere(world, "vms").unfenced:
         yield f"an old management daemon on {hosts[0]} may be about to start a copy"
@@ -122,7 +122,7 @@ def _uncertain_starts(world: World, rows: Tables) -> Iterator[str]:
 
 def _forgotten_steps(world: World, rows: Tables) -> Iterator[str]:
     names, own = at_stake(world, rows), {row[:2] for row in rows.get("vms", ())}
-    for host in sorted(world.state.gaps.forgetful):
+    for host in sorted(world.state.history.forgetful):
         for source in world.topology.sources.get(host, ()):
             for vm in sorted(world.claims.rows_of(source).get("vms", ())):
                 if vm[:2] not in own and (shared := names & at_stake(world, _as_it_is_now(world, source, vm))):

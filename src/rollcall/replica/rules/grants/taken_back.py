@@ -1,7 +1,7 @@
 """A copy from before the rebuild may have a host as retired, and would not wait for it. See `history.suspension`."""
 
 from rollcall.replica.facts.history import majority
-from rollcall.replica.rules.grants.proofs import Obstacle
+from rollcall.replica.rules.grants.checks import Obstacle
 from rollcall.replica.rules.world import World
 
 

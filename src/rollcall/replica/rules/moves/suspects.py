@@ -104,7 +104,7 @@ def unreported(world: World, stretch: slice = ALL) -> Numbers:
 
 
 def vanished_lately(world: World) -> set[str]:
-    """Returns the VMs that left a host with no cause after some witness last answered."""
+    """Returns the VMs that left a host with no cause after some trace holder last answered."""
     numbers = [number for number, ending in traces.unheard_ends(world) if ending.why in NO_CAUSE]
     return {claim.row.vm for claim in world.claims.at("vms", numbers)}
 

@@ -1,4 +1,4 @@
-"""For a census or a release: all that traces, open flights and unheard witnesses keep from being absent."""
+"""For a census or a release: all that traces, open flights and unheard trace holders keep from being absent."""
 
 from collections.abc import Iterator, Set
 from dataclasses import dataclass
@@ -10,8 +10,8 @@ from rollcall.model.tables import Key
 from rollcall.replica.columns.column import Hashes, view
 from rollcall.replica.columns.hashing import hash_texts
 from rollcall.replica.facts.rows.chains import Flags, within
-from rollcall.replica.rules.moves import suspects, traces, tracker, unwitnessed
-from rollcall.replica.rules.moves.unwitnessed import child_rows
+from rollcall.replica.rules.moves import suspects, traces, tracker, unheard
+from rollcall.replica.rules.moves.unheard import child_rows
 from rollcall.replica.rules.world import World
 
 _TABLES = ("vms", "ports", "ips", "attachments")
@@ -22,7 +22,7 @@ class Traced:
     vms: list[str]
     subnets: set[str]  # Where an address of theirs, or of a VM in flight, is on no host.
     held: dict[str, Hashes]  # By table: the keys of all those VMs, and of all that they had. See `Tracker`.
-    awaited: dict[str, Hashes]  # The same for VMs whose witnesses have yet to answer,
+    awaited: dict[str, Hashes]  # The same for VMs whose trace holders have yet to answer,
     kept: set[Key]  # and their addresses.
 
     def holds(self, table: str, keys: Hashes) -> Flags:
@@ -58,9 +58,9 @@ def _search(world: World) -> Traced:
     found = tracker.up_to_date(world)
     held, awaited = _of_the_backup(world, suspects.hashed([*found.plain])), {}
     flying = (vm for (vm,) in world.troubles.flying["vms"])
-    had = [traces.belongings(world, vm) for vm in (*found.vms - found.plain, *found.unwitnessed, *flying)]
-    unseen = unwitnessed.vms(world) | _left_lately(world)
-    waiting = [traces.belongings(world, vm) for vm in unseen if traces.witnesses_of(world, vm)]
+    had = [traces.belongings(world, vm) for vm in (*found.vms - found.plain, *found.awaiting, *flying)]
+    unseen = unheard.vms(world) | _left_lately(world)
+    waiting = [traces.belongings(world, vm) for vm in unseen if traces.holders_to_ask(world, vm)]
     for table in _TABLES:
         ours, awaited[table] = (
             np.array([hash_texts(key) for each in those for key in each[table]], np.uint64) for those in (had, waiting)
@@ -80,6 +80,6 @@ def _of_the_backup(world: World, vms: Hashes) -> dict[str, Hashes]:
 
 
 def _left_lately(world: World) -> set[str]:
-    """The VMs that left a host, other than by deletion, after some witness last answered."""
+    """The VMs that left a host, other than by deletion, after some trace holder last answered."""
     numbers = [number for number, ending in traces.unheard_ends(world) if traces.is_in_doubt(ending)]
     return {claim.row.vm for claim in world.claims.at("vms", numbers)}

@@ -45,7 +45,7 @@ def _users(world: World, table: str, key: Key, rows: list[Claim], backup: Sequen
     return sorted({vm for port in parents for vm in owners(world, port)} if table == "ips" else parents)
 
 
-def unheard_witnesses(world: World) -> set[str]:
+def unheard_trace_holders(world: World) -> set[str]:
     """Returns the hosts that could have a trace, and have never answered or are unsure of their rows."""
     windows = world.cover.kinds("", *_NO_VMS)
     silent = {host for host in windows.unheard + windows.attested if not absences.has_answered(world, host)}
@@ -53,7 +53,7 @@ def unheard_witnesses(world: World) -> set[str]:
 
 
 def _unsure(world: World) -> set[str]:
-    """Witnesses that may hold more traces than they report. None of their answers counts."""
+    """Trace holders that may hold more traces than they report. None of their answers counts."""
     hosts, hidden = world.topology.hosts, {"switch": {"ips", TRACES}, "storage": {"volumes", "attachments", TRACES}}
     return {host for host, tables in world.topology.unsure.items() if set(tables) & hidden.get(hosts[host].kind, set())}
 
@@ -64,7 +64,7 @@ def _is_unlisted(world: World) -> bool:
 
 
 def heard_until(world: World) -> int:
-    """Returns the last call that every possible witness has answered, or 0 if one is unsure or may be unknown."""
+    """Returns the last call that every possible trace holder has answered, or 0 if one is unsure or may be unknown."""
     if _unsure(world) or _is_unlisted(world):
         return 0
     windows = world.cover.kinds("", *_NO_VMS)
@@ -72,7 +72,7 @@ def heard_until(world: World) -> int:
 
 
 def unheard_ends(world: World) -> Iterator[tuple[int, Ending]]:
-    """Yields the VMs' rows, by number, that ended or ceased to be held after some witness last answered."""
+    """Yields the VMs' rows, by number, that ended or ceased to be held after some trace holder last answered."""
     heard, endings = heard_until(world), world.claims.notes.endings["vms"]
     return ((number, end) for number, end in endings.items() if (end.held or end.log_index) >= heard)
 
@@ -91,12 +91,12 @@ def awaited(world: World, table: str, key: Key, rows: list[Claim], backup: Seque
     """Returns the hosts that may have a trace of this unclaimed resource's VM, and have not answered since it left."""
     heard = world.cover.kinds("", *_NO_VMS).whole(world.state.fleet.removed_index) and not _unsure(world)
     for vm in () if heard and not _is_unlisted(world) else _users(world, table, key, rows, backup):
-        if (hosts := witnesses_of(world, vm)) and key in belongings(world, vm)[table]:
+        if (hosts := holders_to_ask(world, vm)) and key in belongings(world, vm)[table]:
             return hosts
     return ()
 
 
-def witnesses_of(world: World, vm: str) -> tuple[str, ...]:
+def holders_to_ask(world: World, vm: str) -> tuple[str, ...]:
     """Returns the VM's registrars and storage nodes that have answered no call since it left, if nobody saw it deleted.
 
     An earlier report may be older than the binding or the export.

@@ -13,7 +13,7 @@ from rollcall.model.rows import ExportRow
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.reported import BINDING
-from rollcall.replica.rules.moves import latecomers, suspects, traces, unwitnessed
+from rollcall.replica.rules.moves import latecomers, suspects, traces, unheard
 from rollcall.replica.rules.moves.departures import Leaving
 from rollcall.replica.rules.world import World
 
@@ -32,9 +32,9 @@ class Tracker:
         world = self._world
         self.vms: set[str] = set()
         self.plain: set[str] = set()  # Those of `vms` whose ports and attachments only the backup names.
-        self.unwitnessed: set[str] = set()  # Those that nobody saw deleted, and whose witnesses have yet to answer.
+        self.awaiting: set[str] = set()  # Those that nobody saw deleted, and whose trace holders have yet to answer.
         self.subnets = Counter[str]()  # Where an address of any of these, or of a VM in flight, is on no host.
-        self._witnesses: dict[str, tuple[int, set[str]]] = {}  # The last call that each answered, and who waits for it.
+        self._holders: dict[str, tuple[int, set[str]]] = {}  # The last call that each answered, and who waits for it.
         self._subnets_of: dict[str, set[str]] = {}
         self._seen, self._flying = self._counts(), set[str]()
         self._index = -1
@@ -48,7 +48,7 @@ class Tracker:
         )
         self._news += [("ips", number) for number, _ in ended if world.claims.role[number] == BINDING]
         self._following = len(self._news)  # Those do not count as new rows.
-        self._due.update(suspects.vanished_lately(world) | unwitnessed.vms(world) if world.state.reports_count else ())
+        self._due.update(suspects.vanished_lately(world) | unheard.vms(world) if world.state.reports_count else ())
         sides = (suspects.among_unreported, world.backup.columns), (suspects.among_departed, world.claims.columns)
         self._searches: list[tuple[Callable[[World, slice], suspects.Suspects], slice]] = [
             (search, slice(first, first + _STRETCH))
@@ -123,8 +123,8 @@ class Tracker:
             self._exports = cache(partial(_one_export, world, cache(partial(traces.unexplained_exports, world))))
             flying = {vm for (vm,) in world.troubles.flying["vms"]}
             self._due.update(flying ^ self._flying)
-            for host in [host for host, (call, _) in self._witnesses.items() if traces.last_call(world, host) != call]:
-                self._due.update(self._witnesses.pop(host)[1])
+            for host in [host for host, (call, _) in self._holders.items() if traces.last_call(world, host) != call]:
+                self._due.update(self._holders.pop(host)[1])
             self._flying, self._index = flying, world.state.index
 
     def _rows_since(self, counts: dict[str, tuple[int, int]]) -> Iterator[tuple[str, int]]:
@@ -156,10 +156,10 @@ class Tracker:
         self.plain.discard(vm)
         found = traces.of(world, vm, self._exports) if world.state.reports_count else []
         (self.vms.add if found else self.vms.discard)(vm)
-        hosts = traces.witnesses_of(world, vm) if world.state.reports_count else ()
-        (self.unwitnessed.add if hosts else self.unwitnessed.discard)(vm)
+        hosts = traces.holders_to_ask(world, vm) if world.state.reports_count else ()
+        (self.awaiting.add if hosts else self.awaiting.discard)(vm)
         for host in hosts:
-            self._witnesses.setdefault(host, (traces.last_call(world, host), set()))[1].add(vm)
+            self._holders.setdefault(host, (traces.last_call(world, host), set()))[1].add(vm)
         wanted = found or hosts or (world.state.reports_count and traces.is_flying(world, vm))
         addresses = traces.belongings(world, vm)["ips"] if wanted else ()
         if any(trace.ending for trace in found):

@@ -133,12 +133,12 @@ def in_any_subnet(world: World, key: Key) -> Verdict | None:
 def why_not_counting(world: World) -> str:
     """Returns, as a clause, why reports do not count towards cover. Ask only while they do not."""
     state = world.state
-    if state.gaps.rolled_back == BY_AN_OPERATOR:
+    if state.history.rolled_back == BY_AN_OPERATOR:
         return "this store was restored from a snapshot"
-    if state.gaps.rolled_back == BY_AN_OVERRIDE:
+    if state.history.rolled_back == BY_AN_OVERRIDE:
         return "this store went on by an override, and the replicas that it left out have not been fenced off"
-    if state.gaps.rolled_back:
-        return f"this store was rolled back: {state.gaps.rolled_back} remembers a later history"
+    if state.history.rolled_back:
+        return f"this store was rolled back: {state.history.rolled_back} remembers a later history"
     if not state.epoch.ordered:
         return "no rebuild has been ordered"
     if state.stands_by:
@@ -288,8 +288,8 @@ def yet_to_answer(world: World, subnet: Subnet) -> tuple[str, ...]:
         return ()
     if world.cover.in_storm():
         return (STORM,)
-    if witnesses := world.cover.kinds("switch", "storage").fresh:
-        return witnesses
+    if holders := world.cover.kinds("switch", "storage").fresh:
+        return holders
     return (world.cover.racks(("", *subnet.racks)) if subnet.racks else world.cover.kinds("", *KINDS)).fresh
 
 

@@ -1,4 +1,4 @@
-"""Finding the VMs on no host whose witnesses have never answered, without a Python call for each."""
+"""Finding the VMs on no host whose trace holders have never answered, without a Python call for each."""
 
 import numpy as np
 
@@ -20,7 +20,7 @@ def _ids(side: Columns, table: str, rows: Numbers) -> set[str]:
 
 def vms(world: World) -> set[str]:
     """Returns the VMs on no host that may have had a volume or an address of a host that has never answered."""
-    if not (unheard := traces.unheard_witnesses(world)):
+    if not (unheard := traces.unheard_trace_holders(world)):
         return set()
     claims, listed, found = world.claims.columns, world.backup.columns, set[str]()
     subnets = filter(None, map(world.topology.subnet, world.topology.subnet_names()))

@@ -42,7 +42,7 @@ class _Latest(GenerationFile):
         return False
 
 
-class Witness(_Latest):
+class KernelCopy(_Latest):
     def __init__(self, credentials: Path, folder: Path, begun_at: float, lasts_from: float = 0.0) -> None:
         super().__init__(credentials, folder)
         self.begun_at = begun_at  # It knows nothing of earlier times. A container's restart may empty /run.
@@ -186,7 +186,7 @@ def _lasts_from(place: Path, begun_at: float) -> float:
     return begun_at
 
 
-def find(credentials: Path) -> Witness | None:
+def find(credentials: Path) -> KernelCopy | None:
     """A /run that is no tmpfs comes last, since it may be part of a container's image."""
     for place in sorted(PLACES, key=lambda place: _file_system(place, "self") != "tmpfs"):
         with suppress(OSError, ValueError):
@@ -197,6 +197,6 @@ def find(credentials: Path) -> Witness | None:
                     (own / BEGUN_LINK).symlink_to(f"{time.time():.3f}")
                 (folder := folder_for(credentials, place)).mkdir(parents=True, exist_ok=True)
                 begun_at = float(os.readlink(own / BEGUN_LINK))
-                return Witness(credentials, folder, begun_at, _lasts_from(place, begun_at))
+                return KernelCopy(credentials, folder, begun_at, _lasts_from(place, begun_at))
     log.warning("cannot write in /run or /dev/shm, so a restore of this agent's files would go unnoticed")
     return None

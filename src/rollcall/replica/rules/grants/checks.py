@@ -58,9 +58,9 @@ def open_for_business(world: World) -> Obstacle | None:
     state = world.state
     if state.reports_count:
         return None
-    passing = not state.gaps.rolled_back and (state.epoch.signed is not None or not state.epoch.ordered)
-    next_step = "Run `rollcall epoch advance`." if state.gaps.rolled_back else "Run `rollcall rebuild`."
-    code = "rolled-back" if state.gaps.rolled_back else "not-rebuilt"
+    passing = not state.history.rolled_back and (state.epoch.signed is not None or not state.epoch.ordered)
+    next_step = "Run `rollcall epoch advance`." if state.history.rolled_back else "Run `rollcall rebuild`."
+    code = "rolled-back" if state.history.rolled_back else "not-rebuilt"
     return Obstacle(code, f"Provisioning is closed: {verdicts.why_not_counting(world)}", next_step, passing=passing)
 
 
@@ -111,7 +111,7 @@ def answering(world: World, host: str, role: str, after: int) -> Obstacle | None
         return source
     if (
         role == "hypervisor"
-        and (since := world.state.gaps.returned.get(host))
+        and (since := world.state.history.returned.get(host))
         and world.cover.progress().round <= since
     ):
         message = f"{host} has just come back, and not every agent has been told"
@@ -128,7 +128,7 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
     was in service."""
     if obstacle := answering(world, host, "hypervisor", job.asked):
         return obstacle
-    if not (since := novelty.unwitnessed(world, job.request, host)):
+    if not (since := novelty.unguaranteed(world, job.request, host)):
         return None
     message = f"{host} has come back, and no agent that was in service before it has been told"
     if called := novelty.to_call(world):
@@ -137,7 +137,7 @@ def ready_for(world: World, job: Job, host: str) -> Obstacle | None:
         "Restore one of those. If all are gone for good, retire them, start an agent under one's name, "
         "and run `rollcall epoch renew`."
     )
-    silent = tuple(sorted(world.state.gaps.witnesses))
+    silent = tuple(sorted(world.state.history.guarantors))
     if novelty.untold_return(world, host):
         return Obstacle("host-slow", message, next_step, silent)
     return Obstacle(
@@ -253,8 +253,8 @@ def _forgotten_address(world: World, subnet: Subnet) -> Obstacle | None:
 def _has_not_vouched(world: World, host: str) -> bool:
     reports = (source.last_report for source in world.topology.sources.get(host, ()))
     if host == UNLISTED:
-        return world.state.gaps.list_in_doubt
-    has_reported = any(each and each.log_index > world.state.gaps.cold for each in reports)
+        return world.state.history.list_in_doubt
+    has_reported = any(each and each.log_index > world.state.history.cold for each in reports)
     return host in world.topology.hosts and (not has_reported or "ips" in world.topology.unsure.get(host, ()))
 
 
@@ -271,7 +271,7 @@ def was_added_unused(world: World, subnet: Subnet) -> bool:
 def _sealed_proof(world: World, subnet: Subnet) -> str | Obstacle:
     """A seal may rest on the word that a host is off or gone. Once it is on again, its first report must come first."""
     state = world.state
-    if state.operator.sealed[subnet.name] < state.gaps.cold and not verdicts.trusted_registrar(world, subnet):
+    if state.operator.sealed[subnet.name] < state.history.cold and not verdicts.trusted_registrar(world, subnet):
         silent = world.cover.reach(subnet).missing
         if any(_has_not_vouched(world, host) for host in silent):
             message = (
@@ -575,7 +575,7 @@ def _silent_hypervisors(world: World, table: str) -> tuple[str, ...]:
 
 
 def describe_dispute(rack: str, rivals: dict[str, str]) -> str:
-    others = ", and ".join(f"{witness} puts it in {other}" for other, witness in rivals.items())
+    others = ", and ".join(f"{who} puts it in {other}" for other, who in rivals.items())
     return f"it is on record in rack {rack}, but {others}"
 
 

@@ -1,0 +1,24 @@
+# One meaning for each word
+
+## Problem
+
+An independent reviewer (a model) could not read the ledger's rules. Listing the words for docs/ledger.md then showed seven meanings of "witness",
+five of "gap" and four of "proof", often two in one file.
+
+## Choice
+
+The meaning that users already see keeps the word, since a public name cannot change.
+
+| Word | Keeps | Its other meanings are now |
+| --- | --- | --- |
+| Witness | A word at second hand, on an address or a host (`witness=true`, `needs_witness`, `known_from`) | Guarantor, trace holder, respondent, and the agent's kernel copy |
+| Gap | A migration's time on no host (`gap_s`) | `State.history`, disappearance, hole, `leaderless_s` and the agent's `lapses` |
+| Proof | What shows that nobody has a thing (`Proof`, and an address's `proof`) | Nonce and `ChallengeReply`. `rules/grants/proofs.py` is `checks.py` |
+
+Stored and sent names stay, by `name=` and `tag=`, and tests/formats compares them with the last release's. Earlier pages of this journal keep the old words.
+
+## Not taken
+
+- The reviewer would have kept "witness" for the hosts that vouch for a history, and called the rows hearsay. But scripts write `witness=true`, so the rows would have had two names.
+- "Basis" for an address's proof fails likewise, since answers and exports have a `proof`. "Absence" for a VM's time on no host would have clashed with `absent`, which such a VM need not be.
+- "Hold" and "release" keep several meanings. Two of each are public, and which one a line means cannot be told mechanically.
