@@ -22,3 +22,5 @@ Stored and sent names stay, by `name=` and `tag=`, and tests/formats compares th
 - The reviewer would have kept "witness" for the hosts that vouch for a history, and called the rows hearsay. But scripts write `witness=true`, so the rows would have had two names.
 - "Basis" for an address's proof fails likewise, since answers and exports have a `proof`. "Absence" for a VM's time on no host would have clashed with `absent`, which such a VM need not be.
 - "Hold" and "release" keep several meanings. Two of each are public, and which one a line means cannot be told mechanically.
+- Five phrases are stored or sent, and then compared, such as `allowance.SPENT`. The reviewer asked for codes in their place. But released stores, agents and repaired databases hold the phrases,
+  so each would have needed a code, a new format, and the old comparison as well. The phrases are the codes instead, and tests/formats/test_phrases.py fails if one is reworded.

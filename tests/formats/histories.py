@@ -6,12 +6,12 @@ gather candidates with `tests.formats.harvest`, then run `python -m tests.format
 
 import io
 import sys
-from importlib.metadata import version
 from pathlib import Path
 
 import msgspec
 import zstandard
 
+from rollcall import __version__
 from rollcall.model.errors import RollcallError
 from rollcall.model.protocol import agent, gateway, log
 from rollcall.model.requests import Provision, Ref
@@ -159,4 +159,4 @@ def record(candidates, folder):
 
 
 if __name__ == "__main__":
-    record(Path(sys.argv[1]), Path(__file__).parent / version("rollcall"))
+    record(Path(sys.argv[1]), Path(__file__).parent / __version__)

@@ -8,9 +8,9 @@ import re
 import shutil
 import tempfile
 import threading
-from importlib.metadata import version
 from pathlib import Path
 
+from rollcall import __version__
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.estate import random_id, row
 from tests.outsider.small_cloud import VOLUME, guest, in_backup, roll_call
@@ -101,4 +101,4 @@ def record(folder):
 
 
 if __name__ == "__main__":
-    record(Path(__file__).parent / version("rollcall") / "killed")
+    record(Path(__file__).parent / __version__ / "killed")

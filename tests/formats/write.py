@@ -5,9 +5,9 @@ Run it once for each release. Never run it again for a released version, whose f
 
 import io
 from collections import deque
-from importlib.metadata import version
 from pathlib import Path
 
+from rollcall import __version__
 from rollcall.agent.core.memory import Memory
 from rollcall.agent.memory import write_memory
 from rollcall.client.plans import PlanFile
@@ -143,4 +143,4 @@ def write(folder):
 
 
 if __name__ == "__main__":
-    write(Path(__file__).parent / version("rollcall"))
+    write(Path(__file__).parent / __version__)

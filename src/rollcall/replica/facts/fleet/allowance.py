@@ -13,7 +13,8 @@ from rollcall.replica.facts.fleet.state import Source
 
 MAX_BYTES = 1 << 30  # Two of the largest reports, unpacked.
 _AUDIT_RECORD_BYTES = 500
-_SPENT = "it has reported over 1 GiB. If you trust it, run `rollcall epoch renew` or load a standby's next backup"
+# It is stored, and compared as a code, so it may not be reworded.
+SPENT = "it has reported over 1 GiB. If you trust it, run `rollcall epoch renew` or load a standby's next backup"
 
 
 def admits(facts: Facts, source: Source, report: Report) -> bool:
@@ -25,7 +26,7 @@ def admits(facts: Facts, source: Source, report: Report) -> bool:
         size += sum(map(blocks.stated_size, chain(*report.pending.values()))) + sum(map(len, report.notes.values()))
     spent = facts.state.fleet.spent
     if (total := spent.get(source.host, 0) + size) > MAX_BYTES:
-        sessions.end_session(facts, source, Blinded(_SPENT))
+        sessions.end_session(facts, source, Blinded(SPENT))
     elif size:
         spent[source.host] = total
     return total <= MAX_BYTES
@@ -34,6 +35,6 @@ def admits(facts: Facts, source: Source, report: Report) -> bool:
 def refill(facts: Facts) -> None:
     """Renews every host's allowance, and has those that had spent it connect again."""
     facts.state.fleet.spent = {}
-    for source in [each for each in facts.state.fleet.sources.values() if each.lapse and each.lapse.why == _SPENT]:
+    for source in [each for each in facts.state.fleet.sources.values() if each.lapse and each.lapse.why == SPENT]:
         if connection := sessions.connection_of(facts.state, source):
             sessions.drop(facts, connection, "it may report again")
