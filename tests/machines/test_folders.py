@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import struct
 
 import pytest
@@ -130,4 +131,42 @@ def test_nor_does_a_disk_that_is_not_mounted_below_it(node, tmp_path, monkeypatc
     with monkeypatch.context() as patch:
         patch.setattr(mounts.disks, "mounts_of", lambda pid: [*real(pid), (str(pool), "xfs")])
         assert "unsure" not in one(whole(agent), "hosts")
+    assert one(whole(agent), "hosts", unsure="volumes")
+
+
+def test_a_mount_is_remembered_by_the_next_agent(node, tmp_path, monkeypatch):
+    """A file that was written while the disk was away keeps its mount point from being empty."""
+    real, files = mounts.disks.mounts_of, {"pool/stray": b"x"}
+    with monkeypatch.context() as patch:
+        patch.setattr(mounts.disks, "mounts_of", lambda pid: [*real(pid), (str(tmp_path / "pool"), "xfs")])
+        assert "unsure" not in one(whole(node(files)), "hosts")
+    why = one(whole(node(files)), "hosts", unsure="volumes")["unsure_why"]
+    os.remove(re.search(r"delete (\S+),", why)[1])
+    assert "unsure" not in one(whole(node(files)), "hosts")
+
+
+@pytest.mark.parametrize("remedy", ["remove", "mark", "fill"])
+def test_a_folder_that_was_empty_from_the_start_may_be_a_mount_point(node, tmp_path, remedy):
+    (pool := tmp_path / "disks/pool").mkdir(parents=True)
+    agent = node({})
+    for _ in range(2):
+        assert "disks/pool" in one(whole(agent), "hosts", unsure="volumes")["unsure_why"]
+    {"remove": lambda: os.removedirs(pool), "mark": (pool / ".keep").touch, "fill": (pool / "a").touch}[remedy]()
+    assert "unsure" not in one(whole(agent), "hosts")
+
+
+def test_one_that_was_seen_to_be_made_or_emptied_is_none_nor_one_that_could_have_no_volume(node, tmp_path):
+    (tmp_path / "dump").mkdir()
+    agent = node({"images/a": b"x"}, name="images/{volume}")
+    agent.scan()
+    for change in ((tmp_path / "images/a").unlink, (tmp_path / "images/new").mkdir):
+        change()
+        assert "unsure" not in one(whole(agent), "hosts")
+
+
+def test_but_one_that_a_server_shows_in_place_of_another_may_be(node, tmp_path):
+    agent = node({"pool/a": b"x"})
+    agent.scan()
+    (tmp_path / "pool").rename(tmp_path / ".away")
+    (tmp_path / "pool").mkdir()
     assert one(whole(agent), "hosts", unsure="volumes")

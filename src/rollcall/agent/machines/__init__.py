@@ -60,7 +60,7 @@ def _open(host: str, source: settings.AnySource, state: Path) -> Source:
         case settings.Folder():
             from rollcall.agent.machines.storage.folders import Folder
 
-            return Folder(host, source)
+            return Folder(host, source, state)
 
 
 def _open_libvirt(host: str, source: settings.Libvirt, state: Path) -> Source:

@@ -17,6 +17,7 @@ from rollcall.agent.machines.hypervisor import disks, formats, overlays
 _THREADS = 16  # Each waits for the server.
 _LOCK = struct.Struct("hhqqi4x")
 _SOLE_WRITER = 201  # QEMU locks this byte of an image to which it lets nobody else write.
+KEEP = ".keep"  # The operator's word that a folder is no mount point.
 _SIZE = struct.Struct(">4s20xQ")  # Of qcow2.
 
 
@@ -46,6 +47,8 @@ class Answer(msgspec.Struct):
     files: dict[str, Entry] = {}  # By their paths below the folder.
     unread: dict[str, str] = {}  # Folders, with the reason.
     is_locked: bool = False
+    folders: dict[str, tuple[int, int]] = {}  # Those below it, each with its device and inode.
+    empty: list[str] = []  # Those of them in which nothing is listed, unless they have `KEEP`.
 
 
 def main() -> None:
@@ -80,7 +83,7 @@ def _was_denied(answer: Answer) -> bool:
 
 def _look(request: Request) -> Answer:
     answer = Answer()
-    names = list(_walk(request.folder, "", answer.unread))
+    names = list(_walk(request.folder, "", answer))
     with ThreadPoolExecutor(_THREADS) as threads:
         shares = threads.map(
             lambda at: [(name, _entry(request, name)) for name in names[at::_THREADS]], range(_THREADS)
@@ -93,18 +96,22 @@ def _look(request: Request) -> Answer:
     return answer
 
 
-def _walk(top: str, below: str, unread: dict[str, str]) -> Iterator[str]:
+def _walk(top: str, below: str, answer: Answer) -> Iterator[str]:
     """Passes over hidden names, under which servers keep their snapshots and the files that were deleted in use."""
     try:
         with os.scandir(os.path.join(top, below)) as listing:
             found = [(each.name, each.is_dir(follow_symlinks=False)) for each in listing]
+        own = os.stat(os.path.join(top, below))
     except OSError as error:
-        unread[_text(below)] = error.strerror or str(error)
+        answer.unread[_text(below)] = error.strerror or str(error)
         return
-    for name, is_folder in found:
-        if not name.startswith(".") and name != "lost+found":
-            path = os.path.join(below, name)
-            yield from _walk(top, path, unread) if is_folder else [path]
+    listed = [(name, is_folder) for name, is_folder in found if not name.startswith(".") and name != "lost+found"]
+    if below:
+        answer.folders[_text(below)] = own.st_dev, own.st_ino
+        answer.empty += [] if listed or (KEEP, False) in found else [_text(below)]
+    for name, is_folder in listed:
+        path = os.path.join(below, name)
+        yield from _walk(top, path, answer) if is_folder else [path]
 
 
 def _entry(request: Request, name: str) -> Entry | None:

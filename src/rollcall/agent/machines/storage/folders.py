@@ -8,6 +8,7 @@ import re
 import sys
 import time
 from collections import Counter
+from pathlib import Path
 
 import msgspec
 
@@ -26,7 +27,6 @@ from rollcall.model.tables import Tables
 
 GRANT_S = 60  # There is no export to make. A granted one is only remembered, until its VM has had time to appear.
 _PROGRAM = f"import sys; sys.path[:] = sys.argv[1:]; from {folder_probe.__name__} import main; main()"
-_UNMOUNTED = "it seems not to be mounted. If it is gone, remove it from fstab and exports, and restart the agent"
 _NO_IMAGE = re.compile(r".*\.(iso|xml|json|ya?ml|txt|md|conf|cfg|log|sh|info|lock|sha\d*|md5)")
 
 
@@ -34,7 +34,7 @@ class Folder(Source):
     actions = ("export", "unexport")
     may_act_late = False
 
-    def __init__(self, host: str, described: settings.Folder) -> None:
+    def __init__(self, host: str, described: settings.Folder, state: Path) -> None:
         self._host, self._described = host, described
         before, _, after = described.name.partition("{volume}")
         self._pattern = re.compile(f"{re.escape(before)}(.+){re.escape(after)}", re.DOTALL)
@@ -42,7 +42,7 @@ class Folder(Source):
         self._files: dict[str, str] = {}  # By volume, at the last reading.
         self._grants: dict[tuple[str, str], float] = {}  # Volume and client -> when it lapses.
         self._must_reread = self._was_mounted = False
-        self._mounts = Mounts()
+        self._mounts = Mounts(state)
 
     def reread(self) -> None:
         self._must_reread = True
@@ -96,10 +96,10 @@ class Folder(Source):
         if not is_mounted and (self._was_mounted or not answer.files):
             raise Blind(f"{path} is no longer mounted" if self._was_mounted else f"{path} is empty, as if not mounted")
         self._was_mounted = is_mounted
-        answer.unread |= {os.path.relpath(each, top): _UNMOUNTED for each in self._mounts.missing(top, answer.files)}
+        missing = self._mounts.missing(top, answer, self._described.name.partition("{volume}")[0])
         headers = ((name, each.header or self._headers.get(name)) for name, each in answer.files.items())
         self._headers = {name: header for name, header in headers if header}
-        return answer
+        return msgspec.structs.replace(answer, unread=answer.unread | missing)
 
     def _volumes(self, files: dict[str, Entry]) -> tuple[dict[str, str], dict[str, str]]:
         """Returns each volume's file, and why any file may not be given out."""
