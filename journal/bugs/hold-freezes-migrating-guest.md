@@ -40,7 +40,11 @@ The agent counts its 15 minutes only while it has a lease, and keeps a hash of t
 A longer fixed time lost: it would let a store wake a daemon long after a good hold, and still be too short for some outage. A hold that ends by itself unless it is confirmed lost too, since each failure of the store would wake daemons.
 The guest is paused until the agent is back, which costs time and nothing else. The plan's message says that SIGCONT ends that sooner. Such a plan does not delay a hand-back.
 
-**What remains.** An agent that has lost its `state` no longer knows which processes it stopped, and the plan says to send SIGCONT. A migration between two silent hosts is not seen.
+**An agent that has lost its `state`,** or has an old copy, no longer knew which processes it had stopped. A second file under /run would go with a container. Waking every stopped daemon would end earlier, good holds.
+Now the kernel keeps the record, and the list has left daemons-1.json. A hold first sends SIGSTOP to each daemon that is stopped already. That signal stays pending, shows in /proc, and is discarded by SIGCONT.
+So the last hold's daemons are those that are stopped with none pending. One that is slow to stop gets no second signal, which would mark it. If the file is lost, scripts are told to wake theirs as well.
+
+**What remains.** A migration between two silent hosts is not seen.
 A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.

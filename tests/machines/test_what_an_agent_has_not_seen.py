@@ -14,7 +14,6 @@ from rollcall.agent.machines import legacy, processes
 from rollcall.agent.machines.daemons import restarting, shell, supervisors
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.machine import ActionFailed
-from tests.open_bugs import bug
 from tests.outsider.cloud import until
 
 # Each says when its daemon has ended, and starts it again at a line of input.
@@ -160,6 +159,17 @@ def test_an_agent_that_has_restarted_can_take_its_hold_back(start, daemon, tmp_p
     assert not Legacy([daemon.name], tmp_path).last_hold()
 
 
+def test_one_that_has_lost_its_state_also_leaves_an_earlier_hold(start, daemon):
+    pids = []
+    for _ in range(2):
+        pids.append(int(start(*SHELL, sys.executable, daemon)[1]))
+        Legacy([daemon.name]).hold()
+    Legacy([daemon.name]).take_back()
+    assert list(map(processes.is_stopped, pids)) == [True, False]
+    Legacy([daemon.name]).unhold()
+    assert until(lambda: not any(map(processes.is_stopped, pids)))
+
+
 @pytest.mark.parametrize(("command", "is_sure"), [(SHELL, True), (SECRETIVE, False)], ids=["a loop", "any parent"])
 def test_a_hold_fails_only_for_a_daemon_that_is_sure_to_return(start, daemon, monkeypatch, command, is_sure):
     """One may have been stopped for good. Its host is still not fenced until that is known."""
@@ -194,7 +204,7 @@ def test_a_program_that_only_reads_the_daemons_file_does_not(start, daemon):
     assert not Legacy([daemon.name]).survey().free
 
 
-@pytest.mark.parametrize("state", ["kept", bug("lost", "hold-freezes-migrating-guest")])
+@pytest.mark.parametrize("state", ["kept", "lost"])
 def test_a_hold_is_taken_back_whatever_has_become_of_the_agents_state(start, daemon, tmp_path, state):
     pid = int(start(*SHELL, sys.executable, daemon)[1])
     for name in ("kept", "lost"):

@@ -230,7 +230,7 @@ class Machine:
             script.act("hold", {})
         self._legacy.hold()
         if scripted:
-            self._legacy.note_scripts()
+            self._legacy.note_scripts(are_held=True)
         try:
             if free or scripted:
                 self._check_hold(daemons, has_daemons=True)
@@ -244,10 +244,9 @@ class Machine:
 
     def _take_back(self) -> None:
         """Wakes what the last hold stopped. Those that were held before stay held."""
-        if not (hold := self._legacy.last_hold()):
-            raise ActionFailed("this host has no record of a hold, so no daemon was woken")
+        has_scripts = self._legacy.may_hold_scripts()
         self._legacy.take_back()
-        for script in (each for each in self._sources if hold.has_scripts and each.offers("unhold", {})):
+        for script in (each for each in self._sources if has_scripts and each.offers("unhold", {})):
             script.act("unhold", {})
 
     def _check_hold(self, daemons: list[int] | None, *, has_daemons: bool) -> None:

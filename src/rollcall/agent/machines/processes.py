@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import os
 import re
+import signal
 import stat
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -189,7 +190,24 @@ def machine() -> str:
 def is_stopped(pid: int) -> bool:
     """Whether every thread is stopped by a signal. A process that has ended cannot act either."""
     try:
-        states = [path.read_bytes().rpartition(b") ")[2][:1] for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+        states = _states_of_threads(pid)
     except (FileNotFoundError, ProcessLookupError):
         return not arguments_of(pid)  # Or else one of its threads has just ended, so it runs.
     return all(state in (b"T", b"Z", b"X") for state in states)
+
+
+def has_stop_pending(pid: int) -> bool:
+    """Returns whether a SIGSTOP waits for it. One that is sent to a stopped process waits until SIGCONT discards it."""
+    found = re.search(r"^ShdPnd:\s*(\w+)", text_of(Path(f"/proc/{pid}/status")), re.MULTILINE)
+    return bool(found and int(found[1], 16) >> (signal.SIGSTOP - 1) & 1)
+
+
+def is_stopping(pid: int) -> bool:
+    """Returns whether a SIGSTOP is on its way to it, or has stopped any of its threads."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return has_stop_pending(pid) or b"T" in _states_of_threads(pid)
+    return False
+
+
+def _states_of_threads(pid: int) -> list[bytes]:
+    return [path.read_bytes().rpartition(b") ")[2][:1] for path in Path(f"/proc/{pid}/task").glob("*/stat")]

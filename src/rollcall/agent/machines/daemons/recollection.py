@@ -39,16 +39,13 @@ class Life(NamedTuple):
     process: Known
 
 
-class LastHold(NamedTuple):
-    stopped: list[Known]
-    has_scripts: bool  # They were told to hold their daemons too.
-
-
 class _Kept(msgspec.Struct, omit_defaults=True):
     machine: str = ""
     workers: list[KnownWorker] = []
     lives: list[Life] = []
-    hold: LastHold | None = None
+    holds_scripts: bool | None = (
+        None  # The last hold told scripts to hold their daemons too. None if that is not known.
+    )
 
 
 class Recollection:
