@@ -26,11 +26,24 @@ Subfolders are read, since leaving them out would make their volumes absent. For
 
 **Two holes** were found by an independent tester (a model). Hypervisors left nova's own disks out of `files`, but a node listed them, so a stopped VM's root disk could be reserved. One test now decides both sides, and the node doubts such a file.
 And only `path` was checked for its mount, so the volumes of a missing disk below it read absent. The agent now heeds fstab, the NFS server's exports and the mounts that it has seen.
-A disk that none of those shows, and that went missing before the agent started, leaves an empty folder like any other.
+
+**A disk that none of those shows,** and that went missing before the agent started, leaves an empty folder like any other.
+
+| Option | Outcome |
+| --- | --- |
+| Remember the mounts across restarts | Built, as files in `mounts-1`. Alone it does nothing for a first start |
+| Doubt every empty subfolder | Lost. Each deletion of a VM's last disk would raise a doubt |
+| **Doubt an empty subfolder unless this agent saw it being made or emptied** | Built. Its device and inode tell an emptied folder from an uncovered one, also on a server. `.keep` ends the doubt, and a folder that `name` rules out raises none |
+| Remember the harmless ones too | Lost. A disk can come and go there while no agent runs |
+
+A disk that no agent saw, that no table names, and whose mount point was removed or has other files, has left no trace on the machine. Its volumes are not in the folder, and read as deleted ones do.
 
 **Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
 With 90,000 files in memory, the first scan took 4.5 s of processor time, and later ones 2.8 s. A server adds its own time.
 
-**Not seen.** A stopped VM whose disk is a link on the share, outside the listed folder and under another name, is known by that name alone. Its host is then unsure, unless a serial or the backup names the disk. In that case the volume is given out, which the lab shows as an expected failure.
+**Links outside the folder.** A stopped VM's disk may be a link on the share, outside the listed folder and under another volume's name. It was known by that name alone, so the file behind it was given out.
+Now the process that reads headers also follows each unopened disk's links, and the name that it reaches joins `files`. A local link with a volume's name had the same hole.
+A link that cannot be followed, on a share that hangs or is not mounted, puts `*` there. That withholds only folders' volumes. Making the host unsure would have withheld every volume of the cloud, for any stopped VM on a dead server.
+It costs one more request to that process for each such disk at each scan.
 
 **Tests.** tests/machines/test_folders.py, and tests/real/machines/test_shared_folders.py with a store and guests. No real NFS server was used.

@@ -14,6 +14,7 @@ from rollcall.agent.machines.hypervisor.rows import Describer
 from rollcall.agent.machines.processes import open_files
 from rollcall.model import requests
 from rollcall.model.errors import Refused
+from rollcall.replica.rules.verdicts.unsure import hosts_resting_on
 from tests.ledger.desk import Desk, host_row, rows
 from tests.ledger.test_grounds import LEFTOVERS, answer, approved, ending, sent, start
 from tests.machines.samples import SUBNET
@@ -109,6 +110,34 @@ def test_a_chain_on_a_file_server_is_followed_and_its_templates_raise_no_doubt(s
     (server / "snapshot").write_bytes(overlay_on(f"volume-{VOLUME}"))
     found = under(server / "top")
     assert [disk.volume for disk in found] == ["", VOLUME] and not unmatched(found, is_novas=False)
+
+
+def linked(path, within_s=600):
+    with contextlib.closing(file_servers.FileServers(within_s)) as servers:
+        return list(overlays.linked_names([Disk(protocol="file", source=str(path), volume=VOLUME)], servers))
+
+
+@pytest.mark.parametrize("is_on_the_server", [True, False])
+def test_a_link_that_has_a_volumes_name_shows_the_name_of_its_file(server, tmp_path, is_on_the_server):
+    (server / "my data").touch()
+    (server / "between").symlink_to("my data")
+    (link := (server if is_on_the_server else tmp_path) / f"volume-{VOLUME}").symlink_to(server / "between")
+    assert (linked(link), linked(server / "my data")) == (["my%20data"], [])
+
+
+def test_one_that_cannot_be_followed_may_lead_to_any_file(server, tmp_path):
+    (tmp_path / "unmounted").mkdir()
+    assert linked(server / "slow", within_s=0) == linked(tmp_path / "unmounted/data") == ["*"]
+
+
+@pytest.mark.parametrize(("files", "is_free"), [("other", True), ("data", False), ("*", False)])
+def test_which_keeps_only_a_folders_volumes_from_being_given_out(files, is_free):
+    desk = Desk(rows(hosts=[host_row("a"), host_row("st")]))
+    desk.connect("a")
+    desk.report("a", rows(hosts=[host_row("a") | {"files": files}]))
+    desk.join("st", rows(volumes=[{"volume": "v", "host": "st", "file": "sub/data"}, {"volume": "w", "host": "st"}]))
+    desk.settle()
+    assert [not hosts_resting_on(desk.world, volume) for volume in "vw"] == [is_free, True]
 
 
 def test_a_base_is_no_template_if_it_is_a_link_to_a_volume(server, tmp_path):

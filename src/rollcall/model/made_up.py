@@ -24,6 +24,7 @@ UNNAMED_DISKS = "unnamed_disks"
 GUESSED = "?"  # In a host's `bases`, before a serial that alone names its disk's volume. No quoted id starts so.
 FILE = "file"  # A volume's path below its shared folder, which is the same wherever that is mounted.
 FILES = "files"  # Of a hypervisor: the last parts of its VMs' disks' paths, quoted.
+ANY_FILE = "*"  # Among those: a disk may be a link to a file of any name.
 _DOUBTS = ("unsure", "unsure_why")
 # The columns that may be made up, each with its place.
 ID_COLUMNS = {

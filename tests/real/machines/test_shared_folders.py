@@ -65,19 +65,13 @@ def test_no_volume_of_a_listed_folder_is_given_out_twice(hv1, bare, name):
 
 
 @pytest.mark.usefixtures("mounted")
-@pytest.mark.parametrize(
-    "path",
-    [
-        "listed/data.img",
-        pytest.param(f"volume-{A.vm}", marks=pytest.mark.xfail(strict=True, reason="journal/shared-folders.md")),
-    ],
-)
+@pytest.mark.parametrize("path", ["listed/data.img", f"volume-{A.vm}"])
 def test_nor_one_that_a_stopped_guest_reaches_through_a_link_outside_the_folder(hv1, bare, path):
     """The node has the share's files under another path."""
     folder = Path(tempfile.mkdtemp())
     hv1.run("mkdir", "-p", "/run/served/listed")
     for each in (folder, "/run/served/listed"):
-        hv1.run("truncate", "-s", "8M", f"{each}/data.img")
+        hv1.run("truncate", "-s", "8M", f"{each}/data.img", f"{each}/free.img")
     hv1.run("ln", "-sf", "listed/data.img", f"/run/served/volume-{A.vm}")
     disk = f"<disk type='file'><source file='{MOUNT}/{path}'/><serial>{A.vm}</serial><target dev='vdb'/></disk>"
     virsh(hv1, "define", "/dev/stdin", input=B.xml(version=None, interface="", disks=disk))
@@ -85,3 +79,4 @@ def test_nor_one_that_a_stopped_guest_reaches_through_a_link_outside_the_folder(
     with Site({hv1: hypervisor(), bare: node}) as site:
         roll_call(site)
         assert provision(site, volume="data.img", reserve=True).outcome == "refused"
+        assert provision(site, volume="free.img", reserve=True).outcome == "reserved"

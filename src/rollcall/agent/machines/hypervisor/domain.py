@@ -56,6 +56,7 @@ class Domain:
     nics: list[Nic] = field(default_factory=list)
     disks: list[Disk] = field(default_factory=list)
     further_disks: list[Disk] = field(default_factory=list)  # Each has a role.
+    linked_names: set[str] = field(default_factory=set)  # Of the files that its unopened disks are links to.
     next_nics: list[Nic] = field(default_factory=list)  # Of the definition that it will next start with.
     # Port -> fixed addresses, as nova last wrote them. It is a cache: a later change to the port does not show.
     listed: dict[str, list[str]] = field(default_factory=dict)

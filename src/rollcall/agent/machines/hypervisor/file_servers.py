@@ -139,6 +139,10 @@ class FileServers:
         self.outdated += answer.at < self._reread_at
         return answer.content
 
+    def target_of(self, mount: str, path: str) -> str:
+        """Returns where the path leads, through any links on the server."""
+        return self.start_of(mount, path, header_reader.TARGET).decode(errors="replace")
+
     def _refresh(self, mount: str, header: _Header) -> None:
         if mount not in self._servers:
             self._servers[mount] = _Server(mount)

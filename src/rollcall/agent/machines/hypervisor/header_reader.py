@@ -2,6 +2,7 @@
 
 Each request is a JSON line of a mount point, a path, a size, the file's last known stamp and who has mounted it.
 Each answer is a line: `UNREAD`, or the present stamp, a space, and the bytes in hex unless the stamp is as before.
+With `TARGET` as the size, those bytes are the path to which the file's links lead.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ from collections.abc import Sequence
 from typing import BinaryIO, cast
 
 UNREAD = "-"
+TARGET = -1
 _MOST_OWNERS = 8  # Of the folders on the way, and of the file.
 _MOST_DEPUTIES = 16
 _CLOCK_TICK_S = 2  # Two writes within one tick of a file system leave the same times.
@@ -24,6 +26,10 @@ _deputies: dict[tuple[Sequence[int], ...], tuple[int, BinaryIO]] = {}
 
 def _read(path: str, size: int, known: str) -> str:
     """It opens the file each time, since only that makes NFS ask its server."""
+    if size == TARGET:
+        with contextlib.suppress(FileNotFoundError):
+            os.stat(path)  # It raises what `realpath` would pass over.
+        return f" {os.fsencode(os.path.realpath(path)).hex()}"
     with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
         found = os.fstat(file.fileno())
         is_settled = stat.S_ISREG(found.st_mode) and time.time() > found.st_mtime + _CLOCK_TICK_S

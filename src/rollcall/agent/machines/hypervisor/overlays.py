@@ -7,6 +7,7 @@ import re
 import struct
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import partial
+from urllib.parse import quote
 
 from rollcall.agent.machines.hypervisor import home
 from rollcall.agent.machines.hypervisor.disks import (
@@ -15,6 +16,7 @@ from rollcall.agent.machines.hypervisor.disks import (
     Role,
     behind_links,
     behind_mounts,
+    is_in_novas_folder,
     is_local_file,
     is_novas_own,
     located,
@@ -23,6 +25,7 @@ from rollcall.agent.machines.hypervisor.disks import (
     volumes_in,
 )
 from rollcall.agent.machines.hypervisor.file_servers import FileServers, Unread
+from rollcall.model.made_up import ANY_FILE
 
 _HEADER = struct.Struct(">4sIQI")  # Magic, version, and the place and length of the backing image's name.
 _MAGIC = b"QFI\xfb"
@@ -92,7 +95,7 @@ def unmounted(disks: Iterable[Disk]) -> Iterator[Disk]:
 
 
 def _is_bare(folder: str) -> bool:
-    with contextlib.suppress(FileNotFoundError), os.scandir(home.path(folder)) as entries:
+    with contextlib.suppress(OSError), os.scandir(home.path(folder)) as entries:
         return next(entries, None) is None
     return True
 
@@ -118,6 +121,22 @@ def other_names(disks: Iterable[Disk]) -> Iterator[Disk]:
                 image = _behind(each, "link-target", *located(target))
                 if image.volume or not each.volume:  # Otherwise the link names it.
                     yield image
+
+
+def linked_names(disks: Iterable[Disk], servers: FileServers) -> Iterator[str]:
+    """Yields the quoted names of the files to which links lead, or `ANY_FILE` for a path that cannot be followed."""
+    for disk in (each for each in disks if each.path.startswith("/")):
+        mount, path = on_server(disk.path)
+        try:
+            name = os.path.basename(servers.target_of(mount, path) if mount else path)
+        except Unread:
+            yield ANY_FILE
+            continue
+        may_be_away = not mount and disk.kind in ("disk", "lun") and not is_in_novas_folder(path)
+        if may_be_away and _is_bare(os.path.dirname(path)):
+            yield ANY_FILE
+        elif name != disk.name:
+            yield quote(name)
 
 
 def open_images(files: Mapping[str, bool], known: Collection[Disk]) -> Iterator[Disk]:

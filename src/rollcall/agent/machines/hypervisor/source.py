@@ -37,7 +37,7 @@ from rollcall.agent.machines.network.service_ports import add_switch
 from rollcall.agent.machines.network.witnesses import add_links
 from rollcall.agent.machines.source import Reading, Source, fields_of
 from rollcall.model.machine import ERASED, RESIZING, UNWITNESSED, Blind
-from rollcall.model.made_up import FILES
+from rollcall.model.made_up import ANY_FILE, FILES
 from rollcall.model.signed import Action
 from rollcall.model.tables import Tables, make_row, spread
 
@@ -178,8 +178,11 @@ class Hypervisor(Source):
         self._files_until = {name: until for name, until in self._files_until.items() if now < until}
         for domain in domains:
             own = (*domain.disks, *(domain.dormant or ()), *domain.further_disks)
-            self._files_until |= dict.fromkeys(disks.file_names(own, domain.manager == "nova"), now + _BASE_STAYS_S)
-        return sorted(self._files_until)
+            names = (*disks.file_names(own, domain.manager == "nova"), *domain.linked_names)
+            self._files_until |= dict.fromkeys(names, now + _BASE_STAYS_S)
+        found = sorted(self._files_until)
+        self._files_until.pop(ANY_FILE, None)  # It ends as soon as each link has been followed.
+        return found
 
     def add_unfinished(self, reading: Reading, free: Collection[str], held: Collection[str]) -> None:
         if self._watch and not free:

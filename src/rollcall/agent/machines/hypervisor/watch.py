@@ -305,7 +305,9 @@ def _read(
     naming.mark(domain)
     if not domain.has_disks_open:
         unopened += domain.disks
-    domain.further_disks += list(overlays.bases(unopened, servers))
+    bases = list(overlays.bases(unopened, servers))
+    domain.further_disks += bases
+    domain.linked_names = set() if is_leftover else set(overlays.linked_names(unopened + bases, servers))
     domain.further_disks += list(overlays.other_names(domain.disks + domain.further_disks + (domain.dormant or [])))
     if domain.manager != "nova":
         domain.leases = leases.of(handle, domain)

@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
-from rollcall.model.made_up import FILE, attribute, reported_id
+from rollcall.model.made_up import ANY_FILE, FILE, attribute, reported_id
 from rollcall.model.rows import VmRow, VolumeRow
 from rollcall.model.tables import Key
 from rollcall.replica.facts.backup.joins import is_uuid
@@ -101,9 +101,10 @@ def hosts_with_serial(world: World, volume: str) -> set[str]:
 
 
 def hosts_with_file(world: World, volume: str) -> set[str]:
-    """Returns where a disk has the name of this volume's file in a shared folder, and is not known as this volume."""
+    """Returns where a disk may be this volume's file in a shared folder, and is not known as this volume."""
     files = {attribute(claim.row, FILE) for claim in world.claims.current("volumes", (volume,))} - {""}
-    hosts = {host for name in files for host in world.topology.with_file[quote(name.rpartition("/")[2])]}
+    names = [quote(name.rpartition("/")[2]) for name in files] + [ANY_FILE] * bool(files)
+    hosts = {host for name in names for host in world.topology.with_file[name]}
     return hosts and hosts - {claim.source.host for claim in world.claims.current("attachments", (volume,))}
 
 
