@@ -40,7 +40,11 @@ MOVED = (
 # The victim runs on hv1. Each has its statements, and by host what is foreseen.
 HARMS = {
     "a start finishes a deletion": ([SET("task_state = 'deleting'")], {"hv1": "task deleting"}),
-    "a start clears up after an evacuation": ([MOVED("'hv1', 'hv2', 'evacuation', 'done'")], {"hv1": "as evacuated"}),
+    # In two steps, since the guard that an earlier test has left refuses a new evacuation.
+    "a start clears up after an evacuation": (
+        [MOVED("'hv1', 'hv2', NULL, 'done'"), "UPDATE nova.migrations SET migration_type = 'evacuation'"],
+        {"hv1": "as evacuated"},
+    ),
     "powering off": ([SET("vm_state = 'stopped'")], {"hv1": "power off"}),
     "destroying": ([SET(f"{DELETED}, cleaned = 1")], {"hv1": "destroy"}),
     "reclaiming": ([SET("vm_state = 'soft-delete'")], {"hv1": "reclaim"}),
