@@ -68,6 +68,7 @@ Every hand-back of a large cloud does this, so no mark has to survive an interru
 
 A distributed floating IP gets its `external_mac` when its port comes up. Without it, traffic goes through the gateway, and works. Raising the floating IP's revision would have neutron's maintenance mend it,
 but 2026.2's `update_floatingip` deletes the rule in one transaction and adds it in the next. That would break a running guest's traffic unasked, so the command names the address instead.
+At first it printed a line for each, which at full size buried the hand-back's own lines under thousands. They now go to a file.
 
 Not put right: `neutron:host_id` in OVN, nova's cached `active`, and a stale MAC binding for a floating IP that is made in that minute. Changes of chassis and virtual ports are lost as in any stop of neutron.
 

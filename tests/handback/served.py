@@ -67,9 +67,13 @@ class Served(Incident):
 
     liaison = None
 
-    def start_command(self, plane):
+    def start_command(self, plane, require_stamps=bool):
         def submit(function, *arguments):
-            (done := Future()).set_result(function(*arguments))
+            done = Future()
+            try:
+                done.set_result(function(*arguments))
+            except BadInput as error:
+                done.set_exception(error)
             return done
 
         def decide(what):
@@ -77,7 +81,8 @@ class Served(Incident):
                 raise Refused(answer.message)
 
         self.plane, self.said = plane, []
-        self.liaison = Liaison(SimpleNamespace(decide=decide), plane, SimpleNamespace(submit=submit), self.said.append)
+        self.client, self.pool = SimpleNamespace(decide=decide), SimpleNamespace(submit=submit)
+        self.liaison = plane and Liaison(self.client, plane, self.pool, self.said.append, require_stamps)
 
     def work(self, seconds):
         for _ in range(seconds):

@@ -13,10 +13,10 @@ from rollcall.client.plans import PlanFile
 from rollcall.database import applied
 from rollcall.model import blocks, requests
 from rollcall.model.errors import Refused
+from rollcall.model.signed import sign
 from rollcall.model.views import Problem
 from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, merged, vm
-from tests.open_bugs import bug
 from tests.standby.test_cycle import Cycle
 
 RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
@@ -75,7 +75,7 @@ def test_the_same_options_again_only_follow_it(desk):
     assert desk.command("--backup=right", "--except=hv01", "--watch=5") == 0 and desk.held == {"hv01"}
 
 
-@pytest.mark.parametrize("option", ["--repair=repair", bug("--why=resumed", "gate-opens-on-an-unrepaired-database")])
+@pytest.mark.parametrize("option", ["--repair=repair", "--why=resumed"])
 def test_a_release_goes_on_only_with_the_repaired_databases(desk, monkeypatch, option):
     """They may have been lost again, and the command would invite neutron into whatever has their names."""
     verdict = Verdict(desk.state.epoch.generation, "", [], [], {}, stamp=applied.Stamp("placement", "stamp"))
@@ -83,8 +83,25 @@ def test_a_release_goes_on_only_with_the_repaired_databases(desk, monkeypatch, o
     monkeypatch.setattr(applied, "_has", lambda *_: False)
     monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)
     monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.progress)
-    desk.hand_back(control_plane="openstack")
+    desk.hand_back(control_plane="openstack", stamps=sign(applied.Stamps([verdict.stamp]), KEY))
     assert desk.command(option) == "database-differs"
+
+
+def test_the_release_is_signed_with_the_repairs_stamp(desk, monkeypatch):
+    verdict = Verdict(desk.state.epoch.generation, "", [], [], {}, stamp=applied.Stamp("panel", "stamp", "sqlite"))
+    monkeypatch.setattr(command, "verdict_of", lambda *_: verdict)
+    monkeypatch.setattr(applied, "_has", lambda *_: True)
+    monkeypatch.setattr(command.handback_records, "write", lambda *_: None)
+    monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.progress)
+    desk.command("--repair=repair")
+    assert command.procedure.stamps_of(desk.client, desk.progress) == [verdict.stamp]
+
+
+def test_advice_on_thousands_of_floating_ips_takes_one_line(tmp_path, capsys):
+    advise, commands = command.control_plane.FloatingAdvice(tmp_path), "openstack floating ip set\n" * 500
+    for _ in range(4):
+        advise(commands)
+    assert capsys.readouterr().err.count("\n") == 1 and (tmp_path / "floating-ips.txt").read_text() == commands * 4
 
 
 def test_records_that_a_killed_command_had_put_off_are_written_by_the_next(desk, tmp_path, monkeypatch):

@@ -1,8 +1,8 @@
 """Which control plane `rollcall handback` speaks for."""
 
 import os
-from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, cast
@@ -12,8 +12,12 @@ import typer
 from rollcall.cli.common import say
 from rollcall.client import Client
 from rollcall.client.control_plane import ControlPlane
+from rollcall.client.handback import stamps_of
 from rollcall.client.scripted_plane import ScriptedPlane, run_script
-from rollcall.model.errors import BadInput, Refused
+from rollcall.client.stamps import StampWatch
+from rollcall.database.applied import Stamp
+from rollcall.model.errors import BadInput, Refused, RollcallError
+from rollcall.model.handback import HandBack
 
 if TYPE_CHECKING:
     from rollcall.backup.verdict import Verdict
@@ -55,8 +59,63 @@ def choose(
     return ScriptedPlane(partial(run_script, Path(named))) if named else None
 
 
-def attending_its_start(plane: ControlPlane | None, client: Client) -> AbstractContextManager[Callable[[], None]]:
-    """Returns a context for the release. It gives a function that waits for whatever is left to do at the end."""
-    if plane and plane.kind == OPENSTACK:
-        return cast("OpenStack", plane).parking.attending(client.port_states, partial(say, stderr=True))
-    return nullcontext(lambda: None)
+def stamp(plane: ControlPlane | None) -> list[Stamp]:
+    """Leaves a stamp of this release in the control plane's database, if that is OpenStack's, and returns it."""
+    return cast("OpenStack", plane).parking.stamp() if plane and plane.kind == OPENSTACK else []
+
+
+def unfinished(client: Client, progress: HandBack, defaults_file: Path | None, neutron: str) -> ControlPlane | None:
+    """Returns OpenStack if its last release has ended, but the command was interrupted before it had tidied up."""
+    if not progress.stamps or not (progress.stage == "released" or not progress.in_incident):
+        return None
+    from rollcall.openstack.live.invitation import RING
+
+    with suppress(RollcallError):  # This machine may have no way to that server, and needs none.
+        own = [each for each in stamps_of(client, progress) if each.table == RING]
+        if own and StampWatch(own, "", defaults_file).are_shown():
+            return choose(OPENSTACK, "", defaults_file, neutron, "")
+    return None
+
+
+class FloatingAdvice:
+    """Adds the commands for floating IPs to a file, and names that once. A large cloud has thousands."""
+
+    def __init__(self, out: Path) -> None:
+        self._path, self._is_named = out / "floating-ips.txt", False
+
+    def __call__(self, commands: str) -> None:
+        try:
+            self._path.parent.mkdir(parents=True, exist_ok=True)
+            with self._path.open("a") as file:
+                file.write(commands)
+        except OSError as error:
+            say(f"Cannot write {self._path} ({error.strerror}), which would have had:\n{commands}", stderr=True)
+        if not self._is_named:
+            say(
+                "If floating IPs are distributed, some may go through their gateway until their port next comes up. "
+                f"{self._path} has a command for each that ends this, with a moment's break.",
+                stderr=True,
+            )
+        self._is_named = True
+
+
+@contextmanager
+def attending_its_start(
+    plane: ControlPlane | None, client: Client, watch: StampWatch, out: Path
+) -> Iterator[Callable[[], None]]:
+    """Is the context of a release. It gives a function that does whatever is left to do once that has ended."""
+    if not plane or plane.kind != OPENSTACK:
+        yield lambda: None
+        return
+    parking, has_ended = cast("OpenStack", plane).parking, False
+
+    def end() -> None:
+        nonlocal has_ended
+        finish()
+        has_ended = True
+
+    with parking.attending(client.port_states, partial(say, stderr=True), watch.require, FloatingAdvice(out)) as finish:
+        yield end
+    if has_ended:  # Last, since the stamp is how a later command knows that something is left to do.
+        with suppress(RollcallError):
+            parking.remove_stamps(watch.stamps)

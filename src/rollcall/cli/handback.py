@@ -27,9 +27,11 @@ from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOpt
 from rollcall.client import Client
 from rollcall.client import handback as procedure
 from rollcall.client.control_plane import LOOKS_AT_ONCE, ControlPlane, Liaison
+from rollcall.client.stamps import IF_LOST_AGAIN, StampWatch
+from rollcall.database.applied import require_applied
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, RollcallError
-from rollcall.model.handback import HandBack, Terms
+from rollcall.model.handback import OTHER_DATABASE, HandBack, Terms
 
 if TYPE_CHECKING:
     from rollcall.backup import Backup
@@ -89,7 +91,7 @@ def handback(
     accepted = differences.read_accepted(accept, findings) if accept else set()
     client, reloaded = connect(config), compare.read(backup, unchecked, exact_ids) if backup else None
     progress, releases, show = client.handback(), bool(backup or repair), _Lines()
-    kind = progress.control_plane
+    kind, place = progress.control_plane, (database, defaults_file)
     if cancel:
         _cancel(client, why, partial(control_plane.choose, script, kind, defaults_file, neutron, database))
         released = "`rollcall plan hold` holds" if progress.in_incident else "A standby cannot hold"
@@ -97,9 +99,9 @@ def handback(
     has_work = _has_work(client, progress, releases, again)
     verdict = verdict_of(client, repair) if repair and (has_work or progress.stage == "releasing") else None
     if verdict and verdict.stamp and (has_work or verdict.is_openstacks):
-        from rollcall.database.applied import require_applied
-
         require_applied(verdict.stamp, database, defaults_file)
+    stamps = StampWatch(procedure.stamps_of(client, progress) if progress.stage == "releasing" else [], *place)
+    stamps.require()
     if verdict and (unverified := _still_held(client, verdict)):
         kept, stay = [*(kept or ()), *unverified], True
     if has_work and releases:
@@ -119,6 +121,8 @@ def handback(
             matched_at = _gate(client, progress, reloaded, accepted, findings, json, has_closed=was_open)
         if releases:
             despite = progress.stop.index if progress.stop else 0
+            stamps.stamps = control_plane.stamp(plane) + ([verdict.stamp] if verdict and verdict.stamp else [])
+            stamps.require()
             procedure.release(
                 client,
                 watch_s=requests.WATCH_S if watch is None else watch,
@@ -131,6 +135,7 @@ def handback(
                 matched_at=matched_at,
                 control_plane=plane.kind if plane else "",
                 by_evidence=bool(plane) and watch is None and not resume,  # A woken daemon has no first round.
+                stamps=stamps.stamps,
             )
     elif progress.stage == "releasing" and progress.terms:
         _check_terms(
@@ -147,8 +152,10 @@ def handback(
         say("The release is under way already." + " This backup is not compared." * bool(backup), stderr=True)
     is_due = handback_records.are_due(out) and progress.in_incident
     records = partial(handback_records.write, client, out, repair) if is_due else lambda: None
-    with control_plane.attending_its_start(plane, client) as finish:
-        progress = _follow(client, plane, show, records)
+    if not is_needed and (plane := control_plane.unfinished(client, progress, defaults_file, neutron)):
+        stamps.stamps = procedure.stamps_of(client, progress)
+    with control_plane.attending_its_start(plane, client, stamps, out) as finish:
+        progress = _follow(client, plane, stamps, show, records)
         if progress.stage == "released" or not progress.in_incident:
             finish()
     if progress.stop:
@@ -173,18 +180,24 @@ def _cancel(client: Client, why: str, choose: Callable[[], ControlPlane | None])
 
 
 def _follow(
-    client: Client, plane: ControlPlane | None, show: procedure.OnProgress, records: Callable[[], None]
+    client: Client,
+    plane: ControlPlane | None,
+    stamps: StampWatch,
+    show: procedure.OnProgress,
+    records: Callable[[], None],
 ) -> HandBack:
     """Waits for the release's end, and meanwhile speaks for the control plane and writes the records."""
-    with ThreadPoolExecutor(LOOKS_AT_ONCE + 1) as pool:
+    with ThreadPoolExecutor(LOOKS_AT_ONCE + 2) as pool:
         written = pool.submit(records)
-        liaison = plane and Liaison(client, plane, pool, partial(say, stderr=True))
+        tell = partial(say, stderr=True)
+        liaison = plane and Liaison(client, plane, pool, tell, stamps.require)
 
         def attend(progress: HandBack) -> None:
             show(progress)
             # The return to standby, which ends what they are made from, waits for the last hosts to be put back.
             if written.done() or (progress.released and not progress.batch):
                 written.result()
+            stamps.attend(client, progress, pool, tell)
             if liaison and progress.duties:
                 liaison.serve(progress.duties)
 
@@ -309,7 +322,7 @@ def _conclude(progress: HandBack, releases: bool, *, stderr: bool) -> None:
         held = (
             f"Hosts that may run unwatched: {len(progress.unheld):,}" if progress.unheld else "Its batch is held again"
         )
-        next_step = "Mend the cause, then run this with --again."
+        next_step = IF_LOST_AGAIN if stop.why == OTHER_DATABASE else "Mend the cause, then run this with --again."
         if progress.to_hold:
             commands = ", then ".join(f"`{each}`" for each in progress.to_hold)
             next_step = f"Only you can hold them. Run {commands}, and approve and apply the plan. {next_step}"

@@ -119,8 +119,18 @@ class _Call(NamedTuple):
 
 
 class Liaison:
-    def __init__(self, client: Client, plane: ControlPlane, pool: Executor, say: Callable[[str], None]) -> None:
-        """`pool` looks at the daemons, so that no question waits for a slow answer about them."""
+    def __init__(
+        self,
+        client: Client,
+        plane: ControlPlane,
+        pool: Executor,
+        say: Callable[[str], None],
+        require_stamps: Callable[[], None],
+    ) -> None:
+        """`pool` looks at the daemons, so that no question waits for a slow answer about them.
+
+        `require_stamps` raises unless the database is the one that the release began with."""
+        self._require_stamps = require_stamps
         self._client, self._plane, self._pool, self._say = client, plane, pool, say
         self._seen: dict[str, _Seen] = {}  # By lane.
         self._calls: dict[str, _Call] = {}  # Likewise.
@@ -157,6 +167,8 @@ class Liaison:
         self._said[lane] = line
 
     def _send(self, word: requests.ControlPlaneSays) -> None:
+        if word.daemons not in ("harmful", "lapsed"):  # Any other word may let a batch begin or pass.
+            self._require_stamps()
         with contextlib.suppress(Refused):  # That release is over.
             self._client.decide(word)
 
@@ -189,6 +201,7 @@ class Liaison:
             to_open = {}
         if (to_close or to_open) and not (duties.needs_start and self._unstarted):
             if to_open:
+                self._require_stamps()
                 self._plane.open(to_open)
             self._send(requests.ControlPlaneSays(release=duties.release, closed=bool(to_close), opened=[*to_open]))
 

@@ -6,13 +6,16 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Literal
 
+import msgspec
+
 from rollcall.client import Client
 from rollcall.client.rebuild import new_generation, operator_key, wait_settled
+from rollcall.database.applied import Stamp, Stamps
 from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.handback import HandBack
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE
-from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, Warrant, sign
+from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, Warrant, sign, verify
 
 POLL_S = 0.2
 PERMIT_S = 86_400
@@ -77,6 +80,11 @@ def closed_for_a_repair(client: Client, timeout_s: float = 600) -> Iterator[int]
         raise
 
 
+def stamps_of(client: Client, progress: HandBack) -> list[Stamp]:
+    """Returns the stamps that the last release was signed with."""
+    return verify(progress.stamps, Stamps, operator_key(client.config).public_key()).stamps if progress.stamps else []
+
+
 def release(
     client: Client,
     *,
@@ -90,12 +98,14 @@ def release(
     matched_at: int = 0,
     control_plane: Literal["", "openstack", "script"] = "",
     by_evidence: bool = False,
+    stamps: Sequence[Stamp] = (),
 ) -> None:
     """Signs the release, and the hold of any host that it leaves for later. The store carries it out.
 
     It is refused if anyone has cancelled the hand-back since the log position `compared_at`. A host that has changed
     since `matched_at` stays held. With a `control_plane`, the release goes on only while a `Liaison` serves it.
     `by_evidence` then lets the roles go side by side, and its evidence end a watch before `watch_s`.
+    With `stamps`, each further batch waits for a `StampWatch` to see them.
     """
     status, expires_at = client.status(allow_stale=False), time.time() + PERMIT_S
     permit = Permit(
@@ -106,6 +116,7 @@ def release(
     what = requests.HandBack(
         permit=sign(permit, key),
         warrants=[sign(Warrant(status.store, status.generation, share), key) for share in shares],
+        stamps=sign(Stamps([*stamps]), key) if stamps else msgspec.UNSET,
         watch_s=watch_s,
         despite=despite,
         stay=stay,

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from rollcall.model.requests import Kind
+from rollcall.model.signed import Signed
 from rollcall.model.views import View
 
 # open: there is none under way. draining: provisioning is closed, and requests or plans have yet to end.
@@ -15,6 +16,7 @@ Stage = Literal["open", "draining", "closed", "releasing", "stopped", "released"
 # kind of host, and this one for the hypervisors that have no guest.
 EMPTY = "empty hypervisor"
 Guests = dict[str, dict[str, str]]  # By host and VM: its power.
+OTHER_DATABASE = "the database is no longer the one that the release began with"  # As `Stop.why`.
 MOST_MEMBERS = 200  # In a question. A change of more is one of the firewall itself.
 
 
@@ -118,6 +120,9 @@ class HandBack(View, kw_only=True):
     control_plane: str = ""  # The kind that leaves hosts out for this hand-back, or for the last one.
     lanes: dict[str, int] = msgspec.field(default_factory=dict)  # The size of each one's batch.
     stopping: Stop | None = None  # One lane's, while the others end their watch.
+    release: int = 0  # The log position at which it was signed.
+    stamps: Signed | None = None  # Those of the last release, as its command gave them.
+    awaits_stamps: bool = False  # The next batch begins once the command has seen them again.
 
 
 class Change(View, kw_only=True):

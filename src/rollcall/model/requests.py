@@ -339,6 +339,8 @@ class HandBack(Act, frozen=True, kw_only=True):
     by_evidence: bool | msgspec.UnsetType = msgspec.UNSET
     # Each of a `Warrant`. The store uses those of the hosts that it leaves for later.
     warrants: list[Signed] | msgspec.UnsetType = msgspec.UNSET
+    # How the command knows the database again. With this, a batch begins only on the command's word.
+    stamps: Signed | msgspec.UnsetType = msgspec.UNSET
 
 
 class ControlPlaneSays(Act, frozen=True, kw_only=True):
@@ -347,6 +349,7 @@ class ControlPlaneSays(Act, frozen=True, kw_only=True):
     release: After
     closed: bool = False
     opened: list[Id] = []
+    stamps: Literal["", "shown", "gone"] = ""  # In its database. Only this counts if the release has no `Duties`.
     # By a question's id, its index.
     asked_for: dict[Known, After] = {}
     denied: dict[Known, After] = {}

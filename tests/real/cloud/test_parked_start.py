@@ -5,6 +5,7 @@
 import pytest
 
 from rollcall.backup.openstack.schema import DECOYS_HOST
+from rollcall.openstack.live import invitation
 from tests.real.cloud.scene import Scene
 from tests.real.lab.nodes import wait_for
 from tests.real.lab.openstack import together
@@ -64,7 +65,7 @@ def test_the_first_server_is_built_as_soon_as_its_host_is_open_and_no_port_is_sw
 
     def start_and_use():
         wait_for("the held hosts to be disabled", lambda: not is_open())
-        assert decoys(cloud)
+        assert cloud.database.rows("hostname", f"FROM neutron.ovn_hash_ring WHERE {invitation.DECOYS}")
         cloud.start_control_plane()
         # neutron hears of neither in OVN, unless it has been very slow to answer.
         (subnet,) = cloud.api.get("network", f"/networks/{scene.blue}")["subnets"]

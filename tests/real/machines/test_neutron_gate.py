@@ -80,7 +80,7 @@ class Gate:
     @contextlib.contextmanager
     def handing_back(self):
         parked = parking.Parking(LiveDatabases(self._database), bool)
-        with parked.attending(lambda: PortStates(up=[], down=[]), print):
+        with parked.attending(lambda: PortStates(up=[], down=[]), print, bool, print):
             parked.invite()
             yield
 

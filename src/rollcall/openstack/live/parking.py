@@ -8,14 +8,16 @@ Workers that have read OVN behind a gate need no parking. They are invited in, a
 """
 
 import math
+import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 from rollcall.backup.openstack.schema import DECOYS_HOST
+from rollcall.database.applied import Stamp
 from rollcall.database.mysql import sql
 from rollcall.model.errors import RollcallError
 from rollcall.model.views import PortStates
@@ -84,18 +86,25 @@ class Parking:
         return [worker for (worker,) in self._databases.select("neutron", [_WORKER], rows)]
 
     @contextmanager
-    def attending(self, read_ovn: Callable[[], PortStates], say: Callable[[str], None]) -> Iterator[Callable[[], None]]:
+    def attending(
+        self,
+        read_ovn: Callable[[], PortStates],
+        say: Callable[[str], None],
+        require_stamps: Callable[[], None],
+        advise: Callable[[str], None],
+    ) -> Iterator[Callable[[], None]]:
         """Parks a large cloud's neutron, unless it is in use. In another thread it then unparks, and corrects statuses.
 
-        Yields a function that waits for all that. A later run does whatever this one leaves undone."""
-        decoys, statuses = self._decoys_needed(), Statuses(self._databases, read_ovn, say)
+        Yields a function that waits for all that. A later run does whatever this one leaves undone.
+        `require_stamps` raises unless the database is the release's own. `advise` is as for `Statuses`."""
+        decoys, statuses = self._decoys_needed(), Statuses(self._databases, read_ovn, advise)
         with ThreadPoolExecutor(3) as pool:
             try:
                 self._is_deaf = bool(decoys)
                 if decoys and not self._is_in_use() and not self._early_workers():
                     self._park(decoys)
                     self._is_parked = True
-                pool.submit(self._keep_inviting)
+                pool.submit(self._keep_inviting, require_stamps)
                 attended = pool.submit(self._attend, pool, statuses, say)
 
                 def finish() -> None:
@@ -114,12 +123,26 @@ class Parking:
     def unpark(self) -> None:
         self._change(f"DELETE FROM ovn_hash_ring WHERE {DECOYS};")
 
-    def _keep_inviting(self) -> None:
+    def stamp(self) -> list[Stamp]:
+        """Leaves a new stamp in neutron's database. The repair's would also be in a fresh copy of the repaired dump."""
+        self._change(invitation.stamping(name := secrets.token_hex(16)))
+        return [Stamp(each, name, table=invitation.RING, column="node_uuid") for each in self._databases.of("neutron")]
+
+    def remove_stamps(self, stamps: Collection[Stamp]) -> None:
+        """Removes these stamps of a release, and those of any earlier one."""
+        self._change(invitation.unstamping([each.name for each in stamps]))
+
+    def clear(self) -> None:
+        """Removes every row of ours, also those of a command that was killed."""
+        self._change(f"DELETE FROM ovn_hash_ring WHERE {OURS};")
+
+    def _keep_inviting(self, require_stamps: Callable[[], None]) -> None:
         renewed = -math.inf
         while not self._stop.wait(PULSE_S / 10):
             if self._is_inviting.is_set() and time.monotonic() > renewed + _RENEWAL_S:
                 renewed = time.monotonic()
                 with suppress(RollcallError):
+                    require_stamps()
                     self._change(invitation.INVITE)
         with suppress(RollcallError):
             self._change(invitation.WITHDRAW)
@@ -149,6 +172,8 @@ class Parking:
     def _attend(self, pool: ThreadPoolExecutor, statuses: Statuses, say: Callable[[str], None]) -> None:
         while not (self._is_deaf or self._has_early_workers()):  # A small cloud's neutron sets the statuses itself.
             if self._is_ending.is_set():
+                with suppress(RollcallError):  # Any twins are of workers that have ended since.
+                    self._change(f"DELETE FROM {invitation.TWINS} AND NOT {_IS_ALIVE};")
                 return
             self._is_ending.wait(_RENEWAL_S)
         if self._is_parked:

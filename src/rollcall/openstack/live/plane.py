@@ -60,7 +60,7 @@ class OpenStack:
         scheduling.enable(self._databases, _names(hosts))
 
     def open_all(self, hosts: Collection[str]) -> None:
-        self.parking.unpark()
+        self.parking.clear()
         deletions.cancel(self._databases)
         scheduling.enable(self._databases, None)
 

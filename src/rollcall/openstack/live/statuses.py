@@ -29,9 +29,10 @@ class _Lag(NamedTuple):
 
 class Statuses:
     def __init__(
-        self, databases: LiveDatabases, read_ovn: Callable[[], PortStates], say: Callable[[str], None]
+        self, databases: LiveDatabases, read_ovn: Callable[[], PortStates], advise: Callable[[str], None]
     ) -> None:
-        self._databases, self._read_ovn, self._say = databases, read_ovn, say
+        """`advise` gets commands, one for each floating IP whose port came up while neutron did not hear it."""
+        self._databases, self._read_ovn, self._advise = databases, read_ovn, advise
         self._before: set[_Lag] = set()
 
     def correct(self) -> int:
@@ -73,8 +74,5 @@ class Statuses:
         for name in map(sql.name, self._databases.of("neutron")):
             self._databases.server.execute([*sql.SESSION, f"USE {name};\n", "BEGIN;", *script, "COMMIT;"], "a status")
         floating = f"floatingips f JOIN ports p ON p.id = f.fixed_port_id WHERE {risen}"
-        for address, port in self._databases.select("neutron", ["f.floating_ip_address", "p.id"], floating):
-            self._say(
-                f"If floating IPs are distributed, {address} may go through its gateway until its port next comes up. "
-                f"`openstack floating ip set --port {port} {address}` ends that, with a moment's break."
-            )
+        if found := self._databases.select("neutron", ["f.floating_ip_address", "p.id"], floating):
+            self._advise("".join(f"openstack floating ip set --port {port} {address}\n" for address, port in found))

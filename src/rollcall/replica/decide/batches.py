@@ -59,7 +59,7 @@ def _next_step(world: World, watches: Watches) -> Ruling | None:
     if release.stop:
         return _hold_again(world, release.batches.values()) if is_signed else None
     if not is_signed:
-        return _stop_all(
+        return stop_all(
             world, "the store was restored, or has a new generation", ["So the signature can hold nothing."]
         )
     for lane, batch in release.batches.items():
@@ -76,7 +76,7 @@ def _next_step(world: World, watches: Watches) -> Ruling | None:
 
 
 def _next_batch(world: World, release: Release, watches: Watches) -> Ruling | None:
-    if release.to_close or (not release.by_evidence and (release.to_open or release.batches)):
+    if release.to_close or release.awaits_stamps or (not release.by_evidence and (release.to_open or release.batches)):
         return None
     now, waiting = clock.now(world.state), defaultdict[str, list[str]](list)
     for host in release.waiting:
@@ -233,12 +233,13 @@ def recall(world: World, hosts: Collection[str] | None = None) -> list[Effect]:
 def stop(world: World, release: Release, lane: str, why: str, evidence: list[str]) -> Ruling:
     """Holds this lane's batch again. The others end their watch, since to hold neutron's server is an outage."""
     if len(release.batches) == 1 and not release.to_open:
-        return _stop_all(world, why, evidence)
+        return stop_all(world, why, evidence)
     stopped = effects.BatchStopped(lane, why, evidence[:MAX_EVIDENCE])
     return Ruling([stopped, *recall(world, set(release.batches[lane].hosts)), _record_of_a_stop(why, evidence)])
 
 
-def _stop_all(world: World, why: str, evidence: list[str]) -> Ruling:
+def stop_all(world: World, why: str, evidence: list[str]) -> Ruling:
+    """Stops the release, and so has every lane's batch held again."""
     return Ruling(
         [effects.ReleaseStopped(why, evidence[:MAX_EVIDENCE]), *recall(world), _record_of_a_stop(why, evidence)]
     )

@@ -438,6 +438,16 @@ class WarrantsSigned(Message, frozen=True):
     hosts: dict[str, int]  # Each that the release may leave for later, with the place of its warrant.
 
 
+class StampsSigned(Message, frozen=True):
+    """For the release that has just begun."""
+
+    stamps: Signed
+
+
+class StampsShown(Message, frozen=True):
+    """The database is still the one that the release began with."""
+
+
 class HostsKept(Message, frozen=True):
     """They have changed since the database was compared, so this release passes them over."""
 
@@ -560,7 +570,7 @@ class IncidentEnded(Message, frozen=True):
 
 
 OfBatches = BatchBegan | DaemonsOrdered | BatchRan | BatchInterrupted | BatchCalled | BatchPassed
-OfReleases = ReleaseBegan | WarrantsSigned | HostsKept | ReleaseStopped | ReleaseEnded
+OfReleases = ReleaseBegan | WarrantsSigned | StampsSigned | StampsShown | HostsKept | ReleaseStopped | ReleaseEnded
 OfControlPlanes = ControlPlaneJoined | SchedulingSet | CausesAsked | CausesAnswered | DaemonsVouched
 OfLanes = LanesLaid | BatchStopped | BatchProposed | ProposalAnswered
 OfReturns = HandedBack | JobsEnded | IncidentEnded

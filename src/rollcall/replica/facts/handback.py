@@ -77,6 +77,7 @@ class Release(msgspec.Struct):
     watched_s: dict[str, float] = {}  # By lane: how long its last watch took.
     warrants: list[Signed] = []
     warranted: dict[str, int] = {}  # By host that it may leave for later: the place of its warrant.
+    awaits_stamps: bool = False  # Only with no control plane. One's every word says that they are shown.
 
     def __post_init__(self) -> None:
         if self.only_batch:
@@ -110,3 +111,4 @@ class HandBack(msgspec.Struct):
     control_plane: str = ""  # The kind that keeps its scheduler from hosts until a hand-back says otherwise.
     heard: set[str] | None = None  # The hosts that answered when provisioning was closed for an incident's end.
     warrants: dict[str, Signed] = {}  # By host that is left for later. Its agent holds any daemon that runs there.
+    stamps: Signed | None = None  # Of the last release. They outlast it, so that a later command can tidy up.

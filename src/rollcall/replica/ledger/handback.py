@@ -28,7 +28,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, acted=back.acted, warrants=back.warrants)
         case effects.ReleaseBegan(permit, watch_s, hosts, stays, compared):
             back.release = Release(permit, watch_s, hosts, clock.now(state), stays=stays, compared=compared)
-            back.release.began = state.index
+            back.release.began, back.stamps = state.index, None
             state.operator.sealed = {}  # The control plane gives out addresses from now on.
             resources.outdate_subnets(facts)
         case effects.HandedBack(left):
@@ -36,7 +36,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
                 _leave_for_later(facts, back.release, back.release.waiting)
             _end_warrants(facts, back.warrants.keys() - left.keys())
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left, warrants=back.warrants)
-            state.handback.control_plane = back.control_plane if left else ""
+            state.handback.control_plane, state.handback.stamps = back.control_plane if left else "", back.stamps
             if not back.is_late:
                 state.deeds.end_incident()
                 state.operator.handed_back_at = state.at
@@ -94,6 +94,10 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
             release.warrants, release.warranted = [*warrants], {**hosts}
             _end_warrants(facts, back.warrants.keys() - hosts.keys())
             _leave_for_later(facts, release, hosts.keys() - (set(release.waiting) - back.warrants.keys()))
+        case effects.StampsSigned(stamps):
+            back.stamps = stamps
+        case effects.StampsShown():
+            release.awaits_stamps = False
         case effects.DaemonsOrdered(sources, holds):
             for source in map(state.fleet.sources.__getitem__, sources):
                 if batch := release.batch_of(source.host):
@@ -164,6 +168,7 @@ def _of_a_batch(facts: Facts, release: Release, lane: str, effect: effects.OfHan
         case effects.BatchPassed():
             release.causes.questions *= release.causes.lane != lane
             release.since, back.released = now, back.released.union(release.batches.pop(lane).hosts)
+            release.awaits_stamps = bool(back.stamps and release.waiting and not release.control_plane)
             release.to_open += batch.hosts if release.control_plane else ()
             for host in batch.hosts:
                 _forget_daemons(back, host)

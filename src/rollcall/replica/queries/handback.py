@@ -153,6 +153,9 @@ def progress(world: World) -> HandBack:
         stopping=next(iter(release.stops), None) if release and not stop else None,
         lanes={lane: len(batch.hosts) for lane, batch in batches.items()},
         duties=_duties(world, release) if release and release.control_plane else None,
+        release=release.began if release else 0,
+        stamps=back.stamps,
+        awaits_stamps=bool(release and release.awaits_stamps),
     )
 
 

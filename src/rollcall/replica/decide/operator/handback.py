@@ -2,7 +2,7 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.model.handback import EMPTY
+from rollcall.model.handback import EMPTY, OTHER_DATABASE
 from rollcall.model.signed import Permit, Signed, Warrant, contents
 from rollcall.replica.decide import batches, lanes
 from rollcall.replica.decide.operator import order
@@ -52,6 +52,7 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
     ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, compared))
     closed = {*hosts, *handing_back.left(world, compared)}
+    ruling.effects += [effects.StampsSigned(what.stamps)] if what.stamps else []
     if what.warrants:
         ruling.effects.append(_warrants(world, what.warrants, closed, compared))
     if isinstance(what.control_plane, str) and what.control_plane:
@@ -78,8 +79,10 @@ def _warrants(world: World, warrants: list[Signed], hosts: set[str], compared: i
 def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Result:
     """Records the control plane's word, without whatever is about an earlier attempt or question."""
     release = world.state.handback.release
-    if not (release and release.control_plane and release.began == what.release):
+    if not (release and (release.control_plane or what.stamps) and release.began == what.release):
         raise Refused("That release is over.", code="overtaken", next_step="Run `rollcall handback`.")
+    if what.stamps:
+        return _hear_of_the_stamps(world, release, what.stamps == "shown", ruling)
     said = []
     if what.closed or what.opened:
         ruling.effects.append(effects.SchedulingSet(what.closed, what.opened))
@@ -93,6 +96,15 @@ def hear(world: World, what: requests.ControlPlaneSays, ruling: Ruling) -> Resul
         said += [f"nobody asked for {name_some([each.words for each in denied])}"] * bool(denied)
     said += _hear_of_a_lane(world, release, what, ruling) if not release.stop else []
     return f"The control plane says: {'; '.join(said) or 'nothing new'}", len(said)
+
+
+def _hear_of_the_stamps(world: World, release: Release, are_shown: bool, ruling: Ruling) -> Result:
+    if are_shown:
+        ruling.effects.append(effects.StampsShown())
+    elif not (release.stop or release.is_over):
+        passed = f"Hosts that have passed, and whose daemons may act on it: {len(world.state.handback.released):,}."
+        ruling.effects += batches.stop_all(world, OTHER_DATABASE, ["It lacks the release's stamp.", passed]).effects
+    return f"The control plane says: its database {'still has' if are_shown else 'lacks'} the release's stamp", 1
 
 
 def _hear_of_a_lane(world: World, release: Release, what: requests.ControlPlaneSays, ruling: Ruling) -> list[str]:
