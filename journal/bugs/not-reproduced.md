@@ -19,4 +19,3 @@ An independent tester (a model) recorded 358,000 requests through 500 faults, on
 
 - Reads took 15 and 19 s under heavy churn (seeds 12106 and 12109). It is probably overload, since a report costs as much as in 0.6.0.
 - A deleted VM (12104) and a detached volume (12108) stayed `moving` until they were abandoned.
-- A VM was created after its registrar had rebooted without its binding (12103).

@@ -6,7 +6,6 @@ from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway
 from rollcall.replica.queries import provisions
 from tests.ledger.desk import Desk, host_row, rows
-from tests.open_bugs import bug
 
 SUBNET = rows(subnets=[{"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}])
 
@@ -32,7 +31,7 @@ def answer_after_a_restore(request, deleted, is_trimmed):
     return provisions.answer(desk.world, request).outcome
 
 
-@pytest.mark.parametrize("history", ["kept", bug("trimmed", "lapsed-and-then-created")])
+@pytest.mark.parametrize("history", ["kept", "trimmed"])
 def test_a_request_gets_the_same_answer_after_each_restore(history):
     request = (lost := copy()).ask("web")
     lost.run(1, obey=False)

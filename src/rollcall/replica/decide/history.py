@@ -19,7 +19,7 @@ from rollcall.replica.facts.rows.claims import Claims
 from rollcall.replica.facts.rows.reported import JUDGED
 from rollcall.replica.rules.conflicts import latest
 from rollcall.replica.rules.cover import absences
-from rollcall.replica.rules.grants import owners
+from rollcall.replica.rules.grants import made, owners
 from rollcall.replica.rules.moves import traces
 from rollcall.replica.rules.world import World
 
@@ -174,6 +174,8 @@ def _spent(
     if table in ("vms", "attachments") and spent:
         uses = world.claims.children_of("attachments", key[0]) if table == "vms" else rows
         spent.difference_update(number for use in uses for kind, number in owning(use.row.volume) if kind == table)
+    if spent and not ageing.is_outlived(world, table, key, rows):
+        spent.difference_update(claim.number for claim in made.sole_record(world, table, rows))
     spent.difference_update(set(latest.needed(world.claims, table, rows, spent)))
     if table in ("vms", "ports") and 0 < len(spent) < len(rows):
         spent.difference_update(claim.number for claim in traces.travels(world, table, key[0]).needed())

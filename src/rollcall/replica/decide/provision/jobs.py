@@ -193,6 +193,8 @@ def _settle_create(world: World, job: Job, said: Said) -> list[Effect]:
 def _settle_order(world: World, job: Job, said: Said) -> list[Effect]:
     order, outcome = job.orders[0][1], said.outcome
     if outcome and outcome.done and checks.still_holds(world, job):
+        if job.request.reserve and not job.orders[1:] and checks.has_lost_a_binding(world, job):
+            return _requeue(world, job)
         return _issue(world, job, job.orders[1:])
     if not outcome or outcome.done or (said.unfit and not outcome.reason.startswith(UNCERTAIN)):
         return _requeue(world, job)

@@ -666,6 +666,15 @@ def still_holds(world: World, job: Job, *, host_is_asking: bool = False) -> bool
     return not obstacle or (host_is_asking and obstacle.code == "host-unreachable")
 
 
+def has_lost_a_binding(world: World, job: Job) -> bool:
+    """Returns whether a registrar has dropped a binding of the job's since it last asked, and still lacks it."""
+    for port, ip in zip(job.ports, job.ips, strict=False):
+        own = [each for each in world.claims.bindings_to(port, job.asked) if each.row.ip == ip]
+        if {each.row.subnet for each in own} != {each.row.subnet for each in own if not each.ending}:
+            return True
+    return False
+
+
 class Served(NamedTuple):
     storage: str
     volume: str  # The id that the storage node has for it.

@@ -1,6 +1,7 @@
 """What agents have reported of a job's VM. By itself that can prove that the VM was made, never that it was not."""
 
 import re
+from collections.abc import Iterable
 from operator import contains
 from typing import Literal
 from uuid import UUID
@@ -14,7 +15,7 @@ from rollcall.model.tables import row_key, unpack_attributes
 from rollcall.model.views import Problem
 from rollcall.replica.facts.fleet import pending, ranges
 from rollcall.replica.facts.fleet.state import Source
-from rollcall.replica.facts.requests import outcomes, released, unreported
+from rollcall.replica.facts.requests import outcomes, released, terms, unreported
 from rollcall.replica.facts.requests.state import Job, Phase
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.facts.rows.ordered import is_ordered
@@ -104,6 +105,8 @@ def next_step(world: World, job: Job) -> Literal["", "confirm", "order-again", "
 def may_begin(world: World, job: Job) -> bool:
     """Returns whether the job's create may be given leave to begin."""
     is_again = job.orders[0][1].again
+    if not is_again and checks.has_lost_a_binding(world, job):
+        return False
     return checks.still_holds(world, job, host_is_asking=True) or (is_again and _awaits_start(world, job))
 
 
@@ -218,6 +221,30 @@ def whole(world: World, job: Job) -> tuple[str, list[str]] | None:
     if not is_earlier or _is_released(job):
         return None
     return request.host or ran[0], [asked.ip or ips[0] for asked, ips in zip(request.all_ports, had, strict=True)]
+
+
+def sole_record(world: World, table: str, rows: list[Claim]) -> Iterable[Claim]:
+    """Returns those of a resource's rows that `whole` needs, if a request made its VM and has no saved outcome.
+
+    Without them that request would be told `lapsed`. See journal/bugs/lapsed-and-then-created.md.
+    """
+    last: dict[object, Claim] = {}
+    for claim in rows if table != "volumes" else ():
+        owner = claim.row.port if table == "ips" else claim.row.vm
+        if claim.role == "claim" or table == "ips":
+            last[owner, claim.source.host, claim.role, table == "vms" and has_run(claim.row)] = claim
+    return (claim for claim in last.values() if _has_no_outcome(world, table, claim))
+
+
+def _has_no_outcome(world: World, table: str, claim: Claim) -> bool:
+    """Returns whether the row belongs to a VM that some request has made, and that no saved outcome names."""
+    if table in ("ports", "ips"):
+        ports = world.claims.find("ports", (claim.row.port,)) if OUR_PORT.fullmatch(claim.row.port) else []
+        vms = {each.row.vm for each in ports}
+    else:
+        had = [each.row.port for each in world.claims.children_of("ports", claim.row.vm)]
+        vms = {claim.row.vm} if any(map(OUR_PORT.fullmatch, [*had, made_with(claim.row[-1])[0]])) else set()
+    return any(vm not in world.state.requests.created and not terms.is_spent_vm_id(world.state, vm) for vm in vms)
 
 
 def _maker_has_told(world: World, job: Job) -> bool:
