@@ -29,7 +29,9 @@ A clock is known by when it says the machine booted. The first that says over 5 
 Going by the boot and not by the replica's own time of day covers a guest whose clock is set right as it wakes. A wild clock delays only its own callers, and hides no later freeze.
 Provisions wait likewise, so a store that is resumed from an old copy of its memory grants nothing to such a caller before its agents have had time to object.
 
-**What is left.** A caller that sends no `Date`, that was frozen with the replicas, or whose clock is behind by the length of the freeze. 
+A caller with no `Date` goes by the replica's own time of day. That covers a guest whose clock is set right as it wakes, from that moment on.
+
+**What is left.** A caller that sends no `Date`, while the replica's clock stays wrong. Or one that was frozen with the replicas, or whose clock is behind by the length of the freeze. 
 Nothing that the replica has can end that. Take two runs. In one the host is alive, and a read comes just after its last sign of life. In the other the replicas are frozen at that same instant, the host dies,
 and the same read comes a minute later. Their memories, their clocks and the read's bytes are the same, and so is whatever the replicas then say to each other. The first must read `live`, so the second does.
 

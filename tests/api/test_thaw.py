@@ -39,6 +39,14 @@ def test_each_freeze_costs_one_wait(clock, is_set_right):
         assert is_answered(gate, clock, frozen_s)
 
 
+def test_a_caller_with_no_date_waits_once_the_replicas_own_clock_is_set_right(clock):
+    gate, clock.set_by = thaw.Thaw(), 60
+    with pytest.raises(Unavailable):
+        gate.admit("")
+    clock.up += 10
+    gate.admit("")
+
+
 def test_a_wild_clock_neither_delays_others_nor_hides_a_freeze(clock):
     gate = thaw.Thaw()
     assert not is_answered(gate, clock, 10**6)

@@ -1,7 +1,7 @@
 """Holds answers back after this replica's machine may have been frozen.
 
-All clocks of a paused VM stand still, so it wakes with leases that look fresh. Only a caller's `Date` can show that
-time has passed. See journal/bugs/suspended-leader-reads-live.md.
+All clocks of a paused VM stand still, so it wakes with leases that look fresh. Only a caller's `Date`, or its own time
+of day once that is set right, can show that time has passed. See journal/bugs/suspended-leader-reads-live.md.
 """
 
 import time
@@ -30,10 +30,10 @@ class Thaw:
 
     def admit(self, date: str) -> None:
         """Raises until all that the replica knew before it first met a clock so far ahead has run out."""
-        self._first_seen(time.time())  # Its own may have been set right since, and that was then.
-        if (left_s := self._first_seen(_unix(date)) + STALE_AFTER_S - _now()) > 0:
+        own = self._first_seen(time.time())  # Its own may have been set right since, and that was then.
+        if (left_s := (self._first_seen(_unix(date)) if date else own) + STALE_AFTER_S - _now()) > 0:
             raise Unavailable(
-                "Your clock is ahead of this replica's, whose machine may have been frozen. It first hears its hosts.",
+                "This replica's clock is or was behind, so its machine may have been frozen. It first hears its hosts.",
                 code="clock-behind",
                 next_step=f"Ask again in {left_s:.0f} s. If nothing was frozen, check both clocks.",
             )
