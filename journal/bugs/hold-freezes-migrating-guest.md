@@ -1,6 +1,6 @@
 # A hold leaves a migrating guest paused for good
 
-**Found by** an independent tester (a model). Fixed.
+**Found by** an independent tester (a model). Fixed, but for the holds of a hand-back.
 
 **How it showed.** An old daemon that is not nova led a migration, and was held. The guest ended up running nowhere.
 
@@ -44,7 +44,20 @@ The guest is paused until the agent is back, which costs time and nothing else. 
 Now the kernel keeps the record, and the list has left daemons-1.json. A hold first sends SIGSTOP to each daemon that is stopped already. That signal stays pending, shows in /proc, and is discarded by SIGCONT.
 So the last hold's daemons are those that are stopped with none pending. One that is slow to stop gets no second signal, which would mark it. If the file is lost, scripts are told to wake theirs as well.
 
-**What remains.** A migration between two silent hosts is not seen.
-A hand-back that holds a batch again makes no such call. This was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
+**Two silent hosts.** Their agents may be down while the daemon still reaches their libvirts, so no report shows the migration.
 
-**Tests.** tests/machines/test_harmless_actions.py. The tester's script `hold_freezes_migrating_guest` and its control pass.
+| Option | Outcome |
+| --- | --- |
+| Hold no such daemon while two hypervisors are silent | Lost. Any dark rack would keep the old controller free |
+| Dial the silent hosts from the controller | Lost. It proves nothing during a partition, which may heal |
+| **Ask to whom the held daemon is connected** | Built. Its host's `calls` lists the far ends on libvirt's ports, or of an `ssh`. If two are no answering host's, while two hypervisors are silent, the plan wakes it |
+
+A stopped process opens no connection, so this has no race. A manager that keeps an idle connection to two dead hosts is woken needlessly, until they are attested or it is stopped.
+
+**A hand-back that stops** held its batch again with no look at other hosts. Now such a daemon's hold waits while any guest of libvirt migrates, as it does for a migration on its own host.
+
+**What remains.** The holds that nobody has drafted have no last call: that of a stopped batch, and a [warrant's](../warrants.md). Either can freeze a migration that a daemon other than OpenStack's leads between two other hosts,
+the first only if no report has shown it yet. Waking such a daemon is no plain gain. It was just seen to do harm, or has a database that lacks its VMs, and a paused guest can be resumed where a deleted one cannot.
+All this was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
+
+**Tests.** tests/machines/test_harmless_actions.py, and tests/handback/test_stop_beside_a_migration.py with the expected failure. The tester's script `hold_freezes_migrating_guest` and its control pass.

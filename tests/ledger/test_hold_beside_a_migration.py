@@ -116,6 +116,34 @@ def test_it_stands_once_every_hypervisor_has_answered_with_none():
     assert ending(desk, file) == "done" and not orders(desk)
 
 
+@pytest.mark.parametrize(
+    ("calls", "attested", "is_woken"),
+    [
+        ("10.9.0.2 10.9.0.3", [], True),
+        ("10.9.0.2 ssh-77", [], True),
+        ("10.9.0.1 10.9.0.2", [], False),
+        ("", [], False),
+        ("10.9.0.2 10.9.0.3", ["c"], False),
+    ],
+)
+def test_it_is_taken_back_if_the_daemon_is_connected_to_two_silent_hosts(calls, attested, is_woken):
+    desk = Desk(rows(hosts=[host_row(host) for host in ("a", "b", "c", "sw-control")]))
+    desk.connect("a")
+    desk.report("a", rows(hosts=[host_row("a") | {"aliases": "10.9.0.1"}]))
+    desk.join("sw-control", legacy=["cloud-manager"])
+    desk.settle()
+    if attested:
+        desk.decide(requests.Attest(hosts=attested))
+    start(desk, file := approved(desk, requests.Goal(goal="hold")))
+    answer(desk)
+    (task,) = desk.source("sw-control").tasks
+    free, held = (rows(hosts=[host_row("sw-control") | it]) for it in ({}, {"held": "cloud-manager", "calls": calls}))
+    desk.report("sw-control", held, free, outcomes=[Outcome(task.order.id, True)])
+    answer(desk)
+    assert [order.action for order in orders(desk)] == ["wake"] * is_woken
+    assert ending(desk, file) == ("running" if is_woken else "done")
+
+
 def test_a_hold_of_openstacks_daemons_waits_for_no_call():
     desk, file, _ = just_held("neutron-server")
     assert ending(desk, file) == "done"

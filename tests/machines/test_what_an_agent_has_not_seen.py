@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import uuid
@@ -11,7 +12,7 @@ import uuid
 import pytest
 
 from rollcall.agent.machines import legacy, processes
-from rollcall.agent.machines.daemons import restarting, shell, supervisors
+from rollcall.agent.machines.daemons import connections, restarting, shell, supervisors
 from rollcall.agent.machines.legacy import Legacy
 from rollcall.model.machine import ActionFailed
 from tests.outsider.cloud import until
@@ -157,6 +158,19 @@ def test_an_agent_that_has_restarted_can_take_its_hold_back(start, daemon, tmp_p
     Legacy([daemon.name], tmp_path).take_back()
     assert list(map(processes.is_stopped, pids)) == [True, False]
     assert not Legacy([daemon.name], tmp_path).last_hold()
+
+
+def test_a_held_daemon_shows_which_libvirts_it_was_calling(start, daemon, monkeypatch):
+    with socket.create_server(("127.0.0.2", 0)) as libvirt, socket.create_server(("127.0.0.3", 0)) as database:
+        monkeypatch.setattr(connections, "PORTS", libvirt.getsockname()[1:])
+        dials = f"ends = [*map(socket.create_connection, {[libvirt.getsockname(), database.getsockname()]})]"
+        daemon.write_text(f"import socket; {dials}; {daemon.read_text()}")
+        start(*SHELL, sys.executable, daemon)
+        (found := Legacy([daemon.name])).survey()
+        assert found.calls() == []
+        found.hold()
+        found.survey()
+        assert found.calls() == ["127.0.0.2"]
 
 
 def test_one_that_has_lost_its_state_also_leaves_an_earlier_hold(start, daemon):

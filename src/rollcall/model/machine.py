@@ -25,6 +25,7 @@ POLLED = "polled"  # Likewise, of a storage node: a script does not list the exp
 ONLY_STORES = "only_stores"  # Likewise: none of its sources can report an address, and it has no daemon but cinder's.
 UNHOLDABLE = "unholdable"  # Likewise: the daemons that a script reports, and that nothing there can hold.
 DAEMONS_FAULT = "daemons_fault"  # Likewise: why its running daemons could not be held, or started anew afterwards.
+CALLS = "calls"  # Likewise: the addresses of the libvirts to which held daemons other than OpenStack's were connected.
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
 REREADING = "rereading"  # Likewise: how many of its readings are still from before an operator's last roll call.
 UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for which it says `needs_witness`.

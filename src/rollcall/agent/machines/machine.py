@@ -20,6 +20,7 @@ from rollcall.agent.machines.source import Reading, Source, fields_of, unnamed_d
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import (
     AGENT_VERSION,
+    CALLS,
     DAEMONS_FAULT,
     DEFAULT_DNS,
     MACHINE,
@@ -309,6 +310,7 @@ class Machine:
         fields[MACHINE], fields[AGENT_VERSION] = processes.machine(), __version__
         only_stores = described.kind == "storage" and all(isinstance(s, settings.Storage) for s in described.sources)
         fields[ONLY_STORES] = "true" * (only_stores and {*active, *held, *restarting} <= {"cinder-volume"})
+        fields[CALLS] = " ".join(self._legacy.calls())
         fields[SCRIPT_HOLDS] = "true" * ("unhold" in able)
         scripted = {name for reading in readings for name in reading.legacy}.difference(active, held)
         fields[UNHOLDABLE] = " ".join(sorted(scripted)) * ("hold" not in able)

@@ -14,6 +14,7 @@ from functools import partial
 
 from rollcall.model.machine import RESTARTING
 from rollcall.replica.decide import causes, lanes
+from rollcall.replica.decide.plans import migrations
 from rollcall.replica.facts import clock, effects, news
 from rollcall.replica.facts.effects import Effect, Ruling
 from rollcall.replica.facts.fleet.state import Source
@@ -220,6 +221,7 @@ def _hold_again(world: World, batches: Iterable[Batch]) -> Ruling | None:
     before = clock.now(world.state) - HOLD_AGAIN_S
     idle = ((source, batch.held_at.get(source.host)) for batch in batches for source in _idle(world, batch))
     due = [source for source, at in idle if at is None or (source.legacy and at < before)]
+    due = [source for source in due if not migrations.would_freeze(world, source)]
     return _order(world, due, holds=True) if due else None
 
 

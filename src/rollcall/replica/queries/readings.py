@@ -59,6 +59,7 @@ _MARKS = frozenset(
         "polled",
         "only_stores",
         "restarting",
+        "calls",
         "dhcp_ranges",
         "in_trash",
         "starts_at_boot",

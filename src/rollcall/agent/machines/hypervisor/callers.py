@@ -23,7 +23,7 @@ def connected_since(daemons: Collection[int], timeout_s: float) -> float:
     Infinity if there is none. As in `processes.started_at`.
     """
     servers = [each.pid for each in processes.find(lambda each: each.program in _SERVERS)]
-    clients = [pid for daemon in daemons for pid in _family(daemon)]
+    clients = [pid for daemon in daemons for pid in family(daemon)]
     with contextlib.suppress(ProgramFailed, OSError, psutil.AccessDenied):
         peers = dict(_UNIX_ENDS.findall(run(["ss", "-Hxn"], timeout_s).decode(errors="replace")))
         if servers:
@@ -43,11 +43,12 @@ def managers(timeout_s: float) -> set[str]:
 
 def _has_any(pid: int, sockets: set[str]) -> bool:
     with contextlib.suppress(OSError):
-        return not sockets.isdisjoint(_sockets(pid))
+        return not sockets.isdisjoint(sockets_of(pid))
     return False
 
 
-def _family(pid: int) -> list[int]:
+def family(pid: int) -> list[int]:
+    """Returns the process and its descendants."""
     with contextlib.suppress(psutil.NoSuchProcess):
         return [pid, *(each.pid for each in psutil.Process(pid).children(recursive=True))]
     return []
@@ -61,11 +62,12 @@ def _may_call(client: int, server: int, peers: dict[str, str]) -> bool:
         near, far = (psutil.Process(pid).net_connections("tcp") for pid in (client, server))
         called = {(each.laddr.port, each.raddr.port) for each in near if each.laddr and each.raddr}
         by_tcp = any((each.raddr.port, each.laddr.port) in called for each in far if each.laddr and each.raddr)
-        return by_tcp or not _sockets(server).isdisjoint(map(peers.get, _sockets(client)))
+        return by_tcp or not sockets_of(server).isdisjoint(map(peers.get, sockets_of(client)))
     return False
 
 
-def _sockets(pid: int) -> set[str]:
+def sockets_of(pid: int) -> set[str]:
+    """Returns the inodes of the process's sockets."""
     found = set()
     for number in os.listdir(f"/proc/{pid}/fd"):
         with contextlib.suppress(FileNotFoundError):

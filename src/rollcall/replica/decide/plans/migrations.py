@@ -1,11 +1,13 @@
 """Keeps a hold from freezing a migration that the daemon leads between two other hosts.
 
 The daemon may begin one at any moment up to its signal, and only those hosts see it. So they are called once more
-after a plan's holds, and the daemons are woken unless none migrates. See journal/bugs/hold-freezes-migrating-guest.md.
+after a plan's holds, and the daemons are woken unless none migrates. If both hosts are silent, only the daemon's
+connections tell. See journal/bugs/hold-freezes-migrating-guest.md.
 """
 
 from collections.abc import Iterable
 
+from rollcall.model.machine import CALLS
 from rollcall.model.made_up import attribute
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.decide.plans.last_calls import PATIENCE_S, LastCall
@@ -23,6 +25,11 @@ def may_lead(world: World, source: Source) -> str:
     return "" if is_exempt else _migrating(world, "migrating-out")
 
 
+def would_freeze(world: World, source: Source) -> bool:
+    """Returns whether it runs daemons other than OpenStack's while a guest migrates. A hand-back's hold then waits."""
+    return not _are_openstacks(source.legacy) and bool(_under_way(world))
+
+
 def confirm(world: World, run: Run, call: LastCall, places: Iterable[int]) -> Ruling | None:
     """Returns what is to be done about the holds among these steps, or None once the plan may end."""
     now = clock.now(world.state)
@@ -34,21 +41,36 @@ def confirm(world: World, run: Run, call: LastCall, places: Iterable[int]) -> Ru
         return None
     is_late = now > (call.waits_since or 0) + PATIENCE_S
     if call.why_waking:
-        return None if is_late and not _under_way(world) else _wake(world, run, call.leaders, call)
+        return None if is_late and not _at_stake(world, run, call.leaders) else _wake(world, run, call.leaders, call)
     hosts = world.topology.hosts
     asked = (each for each in world.state.fleet.sources.values() if each.reachable and each.host in hosts)
     behind = (each for each in asked if max(each.round, each.session) < call.index)
     late = [each for each in behind if hosts[each.host].kind == "hypervisor"]
-    if vm := _under_way(world):
-        why = f"VM {vm} is migrating"
-    elif late and is_late:
+    if not (why := _at_stake(world, run, call.leaders)):
+        if not late:
+            return None
+        if not is_late:
+            return Ruling([effects.Called(None)] if world.state.fleet.round < call.index else [])
         why = f"{late[0].host} did not say whether a VM is migrating"
-    elif late:
-        return Ruling([effects.Called(None)] if world.state.fleet.round < call.index else [])
-    else:
-        return None
     call.waits_since, call.why_waking = now, why
     return _wake(world, run, call.leaders, call)
+
+
+def _at_stake(world: World, run: Run, places: list[int]) -> str:
+    """Returns why the daemons that these steps have held may be leading a migration, or an empty text."""
+    if vm := _under_way(world):
+        return f"VM {vm} is migrating"
+    topology = world.topology
+    silent = {host for host in world.cover.kinds("hypervisor", "").missing if not topology.answers(host)}
+    for host in (run.step(place).host for place in places if len(silent) > 1):
+        peers = {peer: topology.hosts_named(peer) for peer in words(world, host, CALLS)}
+        unseen = sorted(peer for peer, named in peers.items() if not named or silent.intersection(named))
+        if unseen[1:]:
+            return (
+                f"A daemon on {host} is connected to {unseen[0]} and {unseen[1]}, which may be silent hypervisors. "
+                "Restore or `attest` those, or stop it. It may be migrating a VM between them"
+            )
+    return ""
 
 
 def _wake(world: World, run: Run, places: list[int], call: LastCall) -> Ruling | None:
