@@ -11,7 +11,7 @@ import numpy as np
 from rollcall.model.made_up import attribute, has_true_port
 from rollcall.model.request_ids import OUR_PORT
 from rollcall.model.rows import TYPED, IpRow, PortRow
-from rollcall.model.tables import COLUMNS, Key, Row
+from rollcall.model.tables import ANY_SUBNET, COLUMNS, Key, Row
 from rollcall.replica.columns.column import Hashes, Numbers, view
 from rollcall.replica.facts.backup import blanks
 from rollcall.replica.facts.facts import Facts
@@ -33,9 +33,20 @@ def kept_until(facts: Facts, rows: list[Claim[IpRow]], backup: list[IpRow]) -> i
 
     That is `STILL` if it is there, and 0 if there is none.
     """
-    owners = {row.port for row in backup} | {claim.row.port for claim in rows if claim.ending}
+    owners = {row.port for row in backup} | {
+        claim.row.port for claim in rows if claim.ending and not _is_placed(facts, claim)
+    }
     ports = (claim for port in owners if port for claim in facts.claims.find("ports", (port,)))
     return max((_until(facts, claim) for claim in ports if hides_addresses(claim.row)), default=0)
+
+
+def _is_placed(facts: Facts, ended: Claim[IpRow]) -> bool:
+    """Returns whether the row had no subnet, and its port has since shown that address in one, where it is now kept."""
+    subnet, ip, port, *_ = ended.row
+    if subnet != ANY_SUBNET or not (port and ended.ending):
+        return False
+    named = (each for each in facts.claims.claimed_or_held_for(port) if each.row.ip == ip and each.row.subnet != subnet)
+    return any(not each.ending or each.ending.log_index > ended.ending.log_index for each in named)
 
 
 def _until(facts: Facts, port: Claim[PortRow]) -> int:
@@ -98,6 +109,9 @@ def are_still_kept(facts: Facts, keys: Hashes) -> Flags:
     claims, found = facts.claims, np.zeros(len(keys), np.bool_)
     told, numbers = under(claims.columns.index["ips"], keys)
     ended = view(claims.status["ips"])[numbers] == ENDED
+    if ANY_SUBNET in claims.notes.subnet_numbers:
+        unplaced = np.flatnonzero(ended & np.isin(numbers, claims.addresses_in([ANY_SUBNET])))
+        ended[unplaced] = [not _is_placed(facts, each) for each in claims.at("ips", numbers[unplaced].tolist())]
     listed = facts.backup.columns
     for side, (at, rows) in (
         (listed, under(listed.index["ips"], keys)),
