@@ -476,6 +476,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
 - [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
 - [half-deleted-vm-looks-sound](half-deleted-vm-looks-sound.md)
+- [unseen-vms-newer-port-is-not-named](unseen-vms-newer-port-is-not-named.md)
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [held-volumes-owner-is-not-named](held-volumes-owner-is-not-named.md)

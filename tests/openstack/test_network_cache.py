@@ -45,6 +45,22 @@ def test_under_ovn_it_has_the_floating_ips_that_lead_to_it_now(tmp_path, repair)
     assert IDS["doomed"] in "".join(section(report, "Kept as in the dump"))
 
 
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_the_report_says_that_an_unseen_vms_copy_lacks_a_port_that_ovn_gives_it(tmp_path, repair, is_attached):
+    cloud = Tenants(tmp_path / "export")
+    vm, ids = cloud.vm("steady"), cloud.port("spare")["external_ids"]
+    device = {"neutron:device_id": vm, "neutron:device_owner": "compute:nova"}
+    ids[1] = list((dict(ids[1]) | (device if is_attached else {})).items())
+    cloud.save()
+    mac = cloud.one("ports", port=IDS["steady"])["mac"]
+    cloud.darken(cloud.one("vms", vm=vm)["host"])
+    _, report = repair(cloud, dump_text(), northbound=cloud.copy)
+    stated = json.loads((tmp_path / "out/report.json").read_text())["resources"]
+    listed = [each["value"] for each in stated if (each["id"], each["field"]) == (vm, "addresses")]
+    assert listed == [[[mac, "198.51.100.15"], [mac, "2001:db8:1::f5"]]] * is_attached
+    assert (f"nova lacks its port {IDS['spare']}" in report) == is_attached
+
+
 def test_a_copy_that_lagged_behind_neutron_in_the_dump_loses_its_floating_ip(complete, repair):
     stale = r"floating_ips\": [{\"address\": \"203.0.113.80\", \"type\": \"floating\"}]"
     script, _ = repair(complete, samples.dump_text().replace(r"floating_ips\": []", stale))

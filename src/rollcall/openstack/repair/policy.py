@@ -407,7 +407,7 @@ UNSHOWN_WITHOUT_OVN = {
 FIELDS = {
     kind: fields.split()
     for kind, fields in {
-        "server": "host vm_state power_state locked flavor image instance_name",
+        "server": "host vm_state power_state locked flavor image instance_name addresses",
         "service": "status forced_down",
         "volume": "status project_id volume_type multiattach group_id consistencygroup_id attached_by_project",
         "attachment": "host delete_on_termination",

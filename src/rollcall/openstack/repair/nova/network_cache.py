@@ -5,7 +5,7 @@ Every copy is made anew from neutron's repaired rows. Since 2025.1, nova refresh
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import cached_property, partial
 from itertools import islice, pairwise
 from typing import Any
 
@@ -15,6 +15,7 @@ from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.aside import is_large
 from rollcall.backup.openstack.dump.databases import Database
 from rollcall.common.forks import cores
+from rollcall.openstack.repair.entries import withheld
 from rollcall.openstack.repair.neutron.networks import TUNNELS, Subnet
 from rollcall.openstack.repair.neutron.ports import Plugged, Ports
 from rollcall.openstack.repair.nova.instances import GONE
@@ -83,6 +84,18 @@ class _Copies:
         if list(map(_effect, entries)) != list(map(_effect, dumped)):
             self.work.script.about(f"nova's copy of the ports of VM {vm}")
             sql.update("instance_info_caches", {"instance_uuid": vm}, {"network_info": entries})
+        if vm not in self.work.servers and (newer := sorted(self._in_ovn.get(vm, set()) - new.keys())):
+            about = f"VM {vm} is unseen, so nova lacks its port {' and '.join(newer)} until a later repair."
+            self.work.note(Topic.LOST, about, withheld("server", vm, addresses=_listed(entries)))
+
+    @cached_property
+    def _in_ovn(self) -> dict[str, set[str]]:
+        """By unseen VM, the ports that OVN gives it."""
+        found, northbound = defaultdict(set), self.work.northbound
+        for port, about in northbound.about.items() if northbound else ():
+            if about.device not in self.work.servers and about.owner.startswith("compute:"):
+                found[about.device].add(port)
+        return found
 
     def _of_unseen(self, port: str, old: Entry) -> Entry:
         row, network = self.ports.rows[port], old.get("network")
@@ -159,6 +172,17 @@ class _Copies:
 
 def _address(ip: str, kind: str) -> Entry:
     return {"address": ip, "type": kind, "version": 6 if ":" in ip else 4, "meta": {}}
+
+
+def _listed(cards: list[Entry]) -> list[list[str]]:
+    """Return each address that nova lists for these cards, after its card's MAC."""
+    return [
+        [card["address"], each["address"]]
+        for card in cards
+        for subnet in (card.get("network") or {}).get("subnets", ())
+        for fixed in subnet.get("ips", ())
+        for each in (fixed, *fixed.get("floating_ips", ()))
+    ]
 
 
 def _effect(card: Entry) -> tuple[object, ...]:
