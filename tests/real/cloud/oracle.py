@@ -188,6 +188,9 @@ def used(cloud, tenants, lost, second):
     is_used = lost.interrupted.vm in lost.domains and not is_erased
     tenants.vms = {label: vm for label, vm in tenants.vms.items() if vm != lost.interrupted.vm or is_used}
     if is_erased:
+        folder = f"/var/lib/nova/instances/{lost.interrupted.vm}"
+        assert not any(node.path(folder).exists() for node in cloud.hypervisors.values())
+        assert not any(lost.interrupted.vm in running for running in lost.guests.values())
         del lost.domains[lost.interrupted.vm]
 
     def use(label):
