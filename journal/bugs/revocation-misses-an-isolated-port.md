@@ -1,6 +1,6 @@
 # What a tenant revokes between two repairs stays on an isolated port
 
-Fixed. Under Open vSwitch, with a dark host. Found by an independent tester (a model), once, on 2026.2.
+Fixed, but for [what the flows cannot tell](#what-remains). Under Open vSwitch, with a dark host. Found by an independent tester (a model), once, on 2026.2.
 
 **How it showed.** Between the repairs a customer took a VM out of the default group. After the second, the ports of the host that had been dark still admitted its address, in a `recovered-…` group. The report named them.
 
@@ -25,18 +25,43 @@ A host that answers but stays held misses the same edits, so the table is writte
 And we took a list for a rule's if it was the nearest one for that traffic. A rule that had been deleted before the loss then claimed another group's list, and cut it. A list must now be the nearest of all the port's lists that have any of its members.
 And we trusted the table whenever a dump had it. Restoring an older dump leaves it behind, so it also says how many repairs the database has had.
 
-**What the flows cannot tell, and so is open.** If the port joined a group after the dump and no other host lists it there, its rules are those of a newer group just as well. They stay, and are named.
-If it had one rule from two groups, its host has one flow. Revoking the rule that the first repair knew then closes it.
-We first wrote that no repair could tell. An independent tester (a model) refuted that: the host's held agent still has each port's groups in its memory. Reading that has not been tried. Seed 9234 is an expected failure.
+## A second look
 
-| Of 600 fresh simulated clouds, with 3 to 6 calls between the repairs | Clouds |
+A first count found 12 of 600 simulated clouds wrong, and we had not read them. When we did, the measure was at fault in half. It counted traffic that a tenant had revoked and then admitted again by another rule.
+Seed 9234, the expected failure, was one of those. The test now makes the tenants' calls on the lost database too, and compares with that. It also covers ports that the first repair did not know at all, which the old one passed over.
+
+| What we then found | Fix |
 | --- | --- |
-| The port still passes some traffic that the first repair had admitted and a tenant revoked. There it came from a rule of a group that the first repair did not know it to be in | 1 |
-| It keeps a rule or member that was revoked from a group that the first repair did not tie to it, as far as we read such cases on earlier code | 8 |
-| It loses traffic that the lost database, less the revocations, would pass | 3 |
+| A port that was newer than the dump, and in no group, lost no member that had left | Every port of a host that was behind is narrowed |
+| Such a port, in a group with no list, kept a rule that was deleted from it. That is the plainest case: a new web server, and a rule for SSH | A port seems to be in a group if it shows all that group's rules, and its known groups lack one of them. It loses the rule, and the report says why |
+| A deleted rule for a group with no known member matched no list | It takes the lists for its traffic that no other rule makes |
+| A list was that of another project's group | It counts as that group's if the members are just the same, and more than one |
+| Two members had one allowed pair, and one left | The pair stays while a running port that has it is listed |
 
-We did not read those of the last two rows. Those like the last that we read on earlier code, and did not fix, were a rule that the port had twice, an edit of one of the repair's own groups, or a list that fitted two groups.
-One more cloud crashed the simulation, as it had before.
+Where two likely groups have a rule and one loses it, the port keeps it only if the other has a rule that nothing else explains. In doubt it closes.
+We also tried a looser fit for a list, and letting a nearer group overrule a rule's own. In 3,000 clouds that mended one and broke one, so we took it out.
+
+| Of 1,800 fresh clouds (seeds 30000 to 35400, with a dark host) | Before | After |
+| --- | --- | --- |
+| A port keeps ingress that no database would pass | 13 | 3 |
+| It keeps such egress | 4 | 4 |
+| It loses ingress that the lost database, less the revocations, would pass | 5 | 6 |
+| It loses such egress | 6 | 6 |
+
+In the two clouds that newly lose ingress, the tenant had deleted that very rule from the group that the first repair made for the port. So we take those for right, though the test counts them.
+
+## What remains
+
+We read some 40 failing clouds of the 3,000 on which we worked. Those that are left are of these kinds.
+
+| Kind | Why the flows cannot tell | Expected failure |
+| --- | --- | --- |
+| The port keeps all egress, which was deleted from a group that it had joined unseen | Every new group has that rule. Withholding it would cut off each newer VM of a project that locks down one group | Seed 12981 |
+| It keeps a rule or member of a group whose members or rules had changed much since the dump | Its list fits a newer group as well | Seed 17751 |
+| It keeps, or loses, an allowed pair of a stopped or spare port | A list does not say whose a pair is. No running port uses it | |
+| It loses a rule that it had from two groups, of which the first repair knew one | Its host has one flow for both. It ends as the database that the tenant saw has it | Seed 10911 |
+
+We first wrote that no repair could tell. An independent tester (a model) refuted that: the host's held agent still has each port's groups in its memory. Reading that has not been tried.
 
 **Cost.** For 20,000 groups of 300,000 ports, made up, the table took 5.4 s of processor time to write on busy cores, and is 21 MB of SQL. Under OVN there is none.
 

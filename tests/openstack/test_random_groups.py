@@ -11,6 +11,7 @@ from random import Random
 
 import pytest
 
+from rollcall.openstack.repair.work import Topic
 from tests.open_bugs import bug
 from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, covered
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
@@ -172,13 +173,76 @@ def test_what_tenants_revoke_between_the_repairs_reaches_an_isolated_port(seed, 
         assert passed_by(now, name).isdisjoint(passed_by(first, name) - passed_by(used, name) - passed_by(left, name))
 
 
-@pytest.mark.parametrize("seed", [9000, bug(9234, "revocation-misses-an-isolated-port")])
-def test_so_it_does_from_a_group_that_the_first_repair_did_not_know_it_to_be_in(seed, tmp_path):
-    incident = Incident(seed, tmp_path, calls=12)
+def never_lost(lost, first, used):
+    """The lost database, had tenants made the same calls on it. neutron deletes no group that has a port."""
+    cloud = copy.deepcopy(replace(lost, lagging={}))
+    for name, group in used.groups.items():
+        had, rules = first.groups.get(name, Group("")).rules, cloud.groups.setdefault(name, Group("")).rules
+        cloud.groups[name].rules = {key: rule for key, rule in rules.items() if key in group.rules or key not in had}
+        cloud.groups[name].rules |= {key: rule for key, rule in group.rules.items() if key not in had}
+    for name in first.ports.keys() - used.ports.keys():
+        cloud.ports.pop(name, None)
+    for name, port in used.ports.items():
+        if name not in first.ports:
+            cloud.ports[name] = port
+            continue
+        was = first.ports[name]
+        for true in (it for key, it in cloud.ports.items() if key == name or (not was.host and it.ips == was.ips)):
+            true.groups = true.groups - (was.groups - port.groups) | port.groups - (was.groups & lost.groups.keys())
+            true.pairs = true.pairs - (was.pairs - port.pairs) | port.pairs - was.pairs
+            true.ips = true.ips if port.ips == was.ips else port.ips
+    return cloud
+
+
+def unrevoked(lost, first, used):
+    """What is left of the lost database, with no additions. A port that has left a group counts as in none."""
+    cloud = never_lost(lost, first, used)
+    for name, group in cloud.groups.items():
+        group.rules = {key: it for key, it in group.rules.items() if key in lost.groups.get(name, Group("")).rules}
+    cloud.ports = {name: port for name, port in cloud.ports.items() if name in lost.ports}
+    for name, port in cloud.ports.items():
+        true, has_left = lost.ports[name], name in first.ports and first.ports[name].groups - used.ports[name].groups
+        port.groups &= set() if has_left else true.groups
+        port.ips, port.pairs = [ip for ip in port.ips if ip in true.ips], port.pairs & true.pairs
+    return cloud
+
+
+def kept_and_lost(seed, folder):
+    """What isolated ports keep that no database would pass any more, and what they lose that nobody has revoked."""
+    incident = Incident(seed, folder, calls=12)
     isolated, first, used, now = repair_twice(incident, calls=3 + seed % 4)
-    left = with_revocations(incident.lost, first, used)
-    for name in (name for name, port in isolated.items() if port.is_running and name in first.ports):
-        assert passed_by(now, name).isdisjoint(passed_by(incident.lost, name) - passed_by(left, name))
+    most, least = never_lost(incident.lost, first, used), unrevoked(incident.lost, first, used)
+    vacant = {*POOL} - {ip for port in incident.machines.ports.values() for ip in port.ips}
+    kept, lost = set(), set()
+    for name in (name for name, port in isolated.items() if port.is_running):
+        passed, known = passed_by(now, name), passed_by(used, name) if name in used.ports else set()
+        kept |= {(name, *it) for it in passed & passed_by(incident.lost, name) - passed_by(most, name) - known}
+        lost |= {(name, *it) for it in incident.flows[name] & passed_by(least, name) - passed if it[2] not in vacant}
+    return kept, lost
+
+
+OPEN = "revocation-misses-an-isolated-port"
+# It had joined a group unseen; a rule's group had no known member; it is newer; a list is of another project's group.
+KEPT = (9405, 12372, 12870, 11097, 12747, 10875, 11151, 12723, 9621, 13332)
+
+
+@pytest.mark.parametrize("seed", [9000, 9234, *KEPT, bug(12981, OPEN), bug(17751, OPEN)])
+def test_so_it_does_from_a_group_that_the_first_repair_did_not_know_it_to_be_in(seed, tmp_path):
+    """The open cases: a group with just the usual egress, and a group of which no host had listed a member."""
+    assert not kept_and_lost(seed, tmp_path)[0]
+
+
+@pytest.mark.parametrize("seed", [*SEEDS[::6], *KEPT, bug(10911, OPEN)])
+def test_an_isolated_port_loses_nothing_else(seed, tmp_path):
+    """The open case: it had a rule from two groups, and the first repair knew only the one that loses it."""
+    assert not kept_and_lost(seed, tmp_path)[1]
+
+
+def test_the_report_names_a_rule_that_goes_with_a_group_which_the_port_only_seems_to_be_in(tmp_path):
+    incident = Incident(12870, tmp_path, calls=12)
+    repair_twice(incident, calls=5)
+    (line,) = (each for each in incident.work.findings[Topic.LOST] if "loses its rule" in each)
+    assert "for all traffic from 192.0.2.0/24 in IPv4" in line and "security group dd16" in line
 
 
 @pytest.mark.parametrize("seed", SEEDS[::3])

@@ -30,6 +30,11 @@ class Rule(NamedTuple):
     def group(self) -> str:
         return self.remote[1:] if self.remote.startswith("@") else ""
 
+    @property
+    def is_usual(self) -> bool:
+        """Return whether it is for all egress. neutron gives each new group such rules, so they tell none apart."""
+        return self.direction == "egress" and not (self.protocol or self.remote)
+
     def is_within(self, others: Iterable["Rule"]) -> bool:
         """Return whether they pass all of its kind of traffic between them, whatever their remotes are."""
         alike = [each for each in others if each[:2] == self[:2] and each.protocol in ("", self.protocol)]

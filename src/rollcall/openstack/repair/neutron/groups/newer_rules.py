@@ -35,10 +35,8 @@ def unproven_gains(scene: Scene, lists: Lists, exact: Exact) -> set[tuple[str, s
         return port in model.running and any(is_witness(port, rule) for rule in own)
 
     def is_witness(port: str, rule: Rule) -> bool:
-        """neutron gives each new group the rules for all egress, so those tell none from another."""
-        is_usual = rule.direction == "egress" and not (rule.protocol or rule.remote)
         view = model.running[port].view
-        return not is_usual and bool(model.admitted(view, rule)[1]) and exact.shows(view, rule)
+        return not rule.is_usual and bool(model.admitted(view, rule)[1]) and exact.shows(view, rule)
 
     found = set()
     for group, rule in recent.rules:

@@ -99,7 +99,7 @@ class Writing:
         for (group, rule), doubted in sorted(self.plan.rules_withheld.items(), key=lambda item: item[0]):
             for row in self.dumped.rows[group][rule]:
                 ids[group].append(row.id)
-                about = f"Security group {group} lacks its rule {row.id}, {_in_words(rule)}: {doubted.value}."
+                about = f"Security group {group} lacks its rule {row.id}, {in_words(rule)}: {doubted.value}."
                 topic = Topic.LOST if doubted is Doubted.DELETED else Topic.HELD_RULES
                 self.work.note(topic, about, entries.withheld("security-group-rule", row.id, exists=False))
                 if doubted is not Doubted.DELETED:
@@ -248,7 +248,8 @@ class Writing:
                     self.work.note(Topic.LOST, f"Security group {group} admits {ip}, {why}.")
 
 
-def _in_words(rule: Rule) -> str:
+def in_words(rule: Rule) -> str:
+    """Return the rule as a report names it."""
     protocol = {"": "all traffic", "1": "ICMP", "6": "TCP", "17": "UDP", "58": "ICMP"}.get(rule.protocol)
     numbers = "-".join(dict.fromkeys(filter(None, (rule.first, rule.last))))
     whom = f"group {rule.group}" if rule.group else rule.remote or "anyone"
