@@ -38,6 +38,10 @@ on average, and by none with a chance of about e^-64. The cost is in sparse mesh
 1,000 tunnels is missed seven times in eight. These figures are arithmetic. Witnesses are the second defence, after the
 cables or the operator's roster.
 
+**A dark host was listed twice.** A host that has never reported has given no aliases, so its tunnel's end counted as a second silent host, with no rack. The queue and the roster had both.
+OVN's southbound database knows whose each end is, so the `ovn` source gives that with its link to the chassis. The address is not awaited while the chassis is, and counts again if the chassis reports without it.
+A row of `known_as` pairs would not hold 4,000. The dump has the Open vSwitch driver's ends, but is no evidence: an unlisted dark host may have been given such an address since. So there the second name stays.
+
 **Aliases are for the right agent.** A storage or network agent on a machine with guests must not clear that machine's name,
 or its VMs would pass for gone. So there only the hypervisor's agent gives aliases.
 

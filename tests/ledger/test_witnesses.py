@@ -40,6 +40,32 @@ def test_a_witnessed_name_is_expected_everywhere_until_a_host_answers_to_it(via)
     assert cloud(desk) == "complete" and desk.world.topology.hosts_named("192.0.2.9") == []
 
 
+@pytest.mark.parametrize("is_ovn_first", [True, False])
+def test_a_dark_chassis_is_awaited_once_and_not_by_its_tunnels_end_too(is_ovn_first):
+    def awaited():
+        desk.restart()
+        return sorted(desk.world.topology.hosts.keys() - before)
+
+    desk = fleet(WHOLE, dark=(), roster={})
+    before, chassis = {*desk.world.topology.hosts}, links("b", "dark", via="chassis", tunnel_ends="192.0.2.9")
+    for report in [("b", chassis), ("a", links("a", "192.0.2.9", via="tunnel"))][:: 1 if is_ovn_first else -1]:
+        desk.report(*report)
+    assert desk.world.topology.hosts.keys() - before == {"dark"} and awaited() == ["dark"] and cloud(desk) == "blocked"
+    desk.report("b", removed=chassis)
+    assert "192.0.2.9" in desk.world.topology.hosts and awaited() == ["192.0.2.9", "dark"]
+    desk.report("b", chassis)
+    desk.join("dark")  # As a storage agent does, which cannot speak for the guests on its machine.
+    assert "192.0.2.9" in desk.world.topology.hosts and cloud(desk) == "blocked"
+    restate(desk, "dark", aliases="192.0.2.9")
+    assert cloud(desk) == "complete"
+
+
+def test_two_chassis_that_name_each_other_are_both_awaited():
+    desk = fleet(WHOLE, dark=(), roster={})
+    desk.report("a", merged(*(links("a", x, via="chassis", tunnel_ends=y) for x, y in ("xy", "yx"))))
+    assert desk.world.topology.hosts.keys() >= {"x", "y"} and cloud(desk) == "blocked"
+
+
 def test_a_link_that_is_no_cable_accounts_for_no_rack_and_places_nobody():
     desk = fleet(WHOLE | {"sw1": "a", "sw2": ""})
     desk.report("sw2", links("sw2", "b", "x", via="tunnel"))

@@ -29,6 +29,7 @@ CALLS = "calls"  # Likewise: the addresses of the libvirts to which held daemons
 RESTARTING = "restarting"  # Likewise: the free daemons that have no process, and are about to be started.
 REREADING = "rereading"  # Likewise: how many of its readings are still from before an operator's last roll call.
 UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for which it says `needs_witness`.
+TUNNEL_ENDS = "tunnel_ends"  # An attribute of a link to a chassis: the addresses by which tunnels reach that.
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
 RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.

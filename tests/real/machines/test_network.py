@@ -229,6 +229,7 @@ def test_a_followed_northbound_database_reads_like_a_fresh_one_after_each_change
         ovn.run("ovn-sbctl", "chassis-add", "c7", "geneve", "192.0.2.77", "--", "set", "Chassis", "c7", "hostname=hv7")
         whole = follower.whole()
     assert [link["peer"] for link in find(whole, "links", via="chassis")] == ["hv7", "hv8", "hv9"]
+    assert one(whole, "links", peer="hv7")["tunnel_ends"] == "192.0.2.77"
     assert "ovn" in one(whole, "hosts")["aliases"].split()
 
 

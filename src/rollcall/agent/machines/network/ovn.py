@@ -13,7 +13,7 @@ from rollcall.agent.machines.network.addresses import add_subnets, add_witnessed
 from rollcall.agent.machines.network.northbound import OURS, Mirror
 from rollcall.agent.machines.network.ovsdb import Operation, Ovsdb, Rejected, select
 from rollcall.agent.machines.network.relay import Relay
-from rollcall.agent.machines.network.southbound import Southbound, network_id
+from rollcall.agent.machines.network.southbound import Chassis, network_id
 from rollcall.agent.machines.source import Fields, Reading, Source, fields_of
 from rollcall.model.ids import as_uuid, mac_for, subnet_id
 from rollcall.model.machine import NORTHBOUND, ActionFailed, Blind, StillReading
@@ -43,7 +43,7 @@ class Northbound(Source):
         self.actions = ("bind", "unbind") if described.is_registrar(host) else ()
         self._leader = Ovsdb(described.northbound, "OVN_Northbound", described.timeout_s)
         self._mirror: Mirror | None = None
-        self._southbound = described.southbound and Southbound(described.southbound, "Chassis")
+        self._southbound = described.southbound and Chassis(described.southbound)
         self._relay: Relay | None = None
         self._switches: dict[str, _Described] = {}
         self._whole: Reading | None = None
@@ -60,10 +60,12 @@ class Northbound(Source):
         if self._whole is None:
             self._whole = self._describe(mirror, deadline)
         self._subnets = self._whole.subnets
-        reading = Reading(self._host, self._whole.tables | {"links": list(self._whole.tables.get("links", ()))})
         if self._southbound is None and os.path.exists(containers.find(_LOCAL_SOUTHBOUND, "ovsdb-server")):
-            self._southbound = Southbound(_LOCAL, "Chassis")
-        witnesses.add_links(reading, "chassis", self._southbound.chassis() if self._southbound else ())
+            self._southbound = Chassis(_LOCAL)
+        chassis = self._southbound.read() if self._southbound else {}
+        only_requested = [link for link in self._whole.tables.get("links", ()) if link[1] not in chassis]
+        reading = Reading(self._host, self._whole.tables | {"links": only_requested})
+        witnesses.add_chassis(reading, chassis)
         witnesses.add_surroundings(reading, (), (), self._described.timeout_s)
         reading.say("aliases", witnesses.OVN)
         if mirror.digest:

@@ -24,6 +24,7 @@ _TURN_S = 0.0003
 _BLANK: dict[str, Record] = {
     "Port_Binding": {"logical_port": "", "parent_port": [], "type": "", "mac": [], "datapath": "", "external_ids": {}},
     "Chassis": {"name": "", "hostname": ""},
+    "Encap": {"ip": "", "chassis_name": ""},
 }
 _PORT_SECURITY = "port_security"  # Older schemas lack it, and a monitor that names an unknown column is refused whole.
 
@@ -68,8 +69,9 @@ class Southbound:
         self._hosts = 0
         self._turn_at: float | None = None
 
-    def chassis(self) -> set[str]:
-        return {row["hostname"] or row["name"] for row in self._follow([True])}
+    def all_rows(self) -> list[Record]:
+        """Returns the whole table."""
+        return self._follow([True])
 
     def bindings(self, ports: set[str], hosts: int) -> dict[str, Binding]:
         """Of these ports and their subports, at least. `hosts` is how many others may be asking."""
@@ -136,6 +138,24 @@ class Southbound:
                 self._rows[uuid] = modified(self._rows[uuid], plain_row(change["modify"]))
             else:
                 self._rows.pop(uuid, None)
+
+
+class Chassis:
+    """Follows the chassis, and the addresses at which their tunnels end."""
+
+    def __init__(self, server: Database) -> None:
+        self._chassis, self._ends = Southbound(server, "Chassis"), Southbound(server, "Encap")
+        self._last_ends: list[Record] = []
+
+    def read(self) -> dict[str, set[str]]:
+        """Returns those addresses, by the host's name."""
+        hosts = {row["name"]: row["hostname"] or row["name"] for row in self._chassis.all_rows()}
+        if not self._chassis.trouble:  # One wait for a dead server is enough.
+            self._last_ends = self._ends.all_rows()
+        found: dict[str, set[str]] = {host: set() for host in hosts.values()}
+        for row in (each for each in self._last_ends if each["chassis_name"] in hosts):
+            found[hosts[row["chassis_name"]]].add(row["ip"])
+        return found
 
 
 def modified(row: Record, difference: Record) -> Record:

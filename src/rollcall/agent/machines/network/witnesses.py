@@ -11,7 +11,7 @@ import ipaddress
 import json
 import os
 import socket
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 import psutil
@@ -21,6 +21,7 @@ from rollcall.agent.machines.hypervisor import qemu
 from rollcall.agent.machines.network.addresses import addresses_in
 from rollcall.agent.machines.programs import ProgramFailed, run
 from rollcall.agent.machines.source import Reading, Source
+from rollcall.model.machine import TUNNEL_ENDS
 
 OVN = "ovn"  # The name under which a cloud that uses OVN waits for an agent that reads its northbound database.
 # In a full mesh every host has a tunnel to every other. See journal/what-a-source-cannot-see.md.
@@ -64,6 +65,12 @@ def add_surroundings(
 def add_links(reading: Reading, via: str, peers: Iterable[str]) -> None:
     for peer in sorted(set(peers) - {"", reading.host}):
         reading.add("links", {"peer": peer, "via": via})
+
+
+def add_chassis(reading: Reading, ends: Mapping[str, Collection[str]]) -> None:
+    """Adds a link to each chassis, with its tunnels' ends. So a silent one is not also awaited under those."""
+    for peer in sorted(ends.keys() - {"", reading.host}):
+        reading.add("links", {"peer": peer, "via": "chassis", TUNNEL_ENDS: " ".join(sorted(ends[peer]))})
 
 
 def some_of(peers: Iterable[str], host: str) -> list[str]:

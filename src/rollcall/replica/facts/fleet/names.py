@@ -1,6 +1,6 @@
 """The other names under which witnesses know a host: its addresses, a chassis id, a storage client's name."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import TypeVar
 
 from rollcall.model.rows import HostRow
@@ -47,7 +47,11 @@ class Names:
 
     def count(self, row: HostRow, change: int) -> list[str]:
         """Adds or removes what an agent's row of hosts says. Returns the names concerned."""
-        pairs = [(name, host) for name, host in _pairs(row) if name and host and name != host]
+        return self.count_pairs(_pairs(row), change)
+
+    def count_pairs(self, said: Iterable[tuple[str, str]], change: int) -> list[str]:
+        """Adds or removes these names, each with its host. Returns the names concerned."""
+        pairs = [(name, host) for name, host in said if name and host and name != host]
         for name, host in pairs:
             self.hosts.count(name, host, change)
             self.of_host.count(host, name, change)

@@ -12,7 +12,7 @@ from itertools import chain, filterfalse
 
 from rollcall.model.doubts import ANYTHING, HIDES
 from rollcall.model.ids import as_uuid
-from rollcall.model.machine import REREADING, SERVER_ROLE, UNWITNESSED
+from rollcall.model.machine import REREADING, SERVER_ROLE, TUNNEL_ENDS, UNWITNESSED
 from rollcall.model.made_up import FILES
 from rollcall.model.rows import HostRow, LinkRow, SubnetRow, VmRow
 from rollcall.model.tables import (
@@ -120,6 +120,7 @@ class Topology:
         self._names = Names()
         self._spaced_racks: set[str] = set()
         self.plugged = Pairs()  # By switch: the names that it has a cable to now.
+        self._tunnel_ends = Names()  # Of each chassis, by OVN's present word.
         known = self.map
         tables = known.reported_subnets, known.former_subnets, known.added_subnets, known.backup_subnets
         self.catalogue = Catalogue(partial(describe, known, self._racks, self._spaced_racks), chain(*tables))
@@ -303,8 +304,7 @@ class Topology:
         self._count_lists(row, 1)
         names = (self._names.count(old, -1) if old else []) + self._names.count(row, 1)
         self._locate_with_aliases(host)
-        for name in filter(self.map.named_hosts.__contains__, names):
-            self._locate(self.record(name))
+        self._locate_named(names)
 
     def _count_lists(self, row: HostRow | None, change: int) -> None:
         lists = {
@@ -332,8 +332,7 @@ class Topology:
     def _locate_with_aliases(self, host: Host) -> None:
         self._locate(host)
         if self._names.of_host.by_owner:
-            for name in filter(self.map.named_hosts.__contains__, self._names.of_host[host.name]):
-                self._locate(self.record(name))
+            self._locate_named(self._names.of_host[host.name])
 
     def _locate(self, host: Host) -> None:
         row, host.known_from = self._describe(host)
@@ -354,6 +353,13 @@ class Topology:
             or _has_just_started(host)
         ):
             self._note_attributes(host.name, host, row.attributes if row else "")
+        if self._tunnel_ends.hosts.by_owner and not self._tunnel_ends.hosts[host.name]:
+            self._locate_named(self._tunnel_ends.of_host[host.name])
+
+    def _locate_named(self, names: Iterable[str]) -> None:
+        """Locates those of these names that a witness has given."""
+        for name in filter(self.map.named_hosts.__contains__, names):
+            self._locate(self.record(name))
 
     def displaced_tables(self, name: str) -> list[str]:
         """Returns the tables of which a machine that reported under this name before may have more rows."""
@@ -449,7 +455,9 @@ class Topology:
             return row, "operator"
         if name in known.backup_holders:
             return HostRow(name), "backup"
-        if host.sources or (name in known.named_hosts and not any(self._meant(name))):
+        if host.sources or (
+            name in known.named_hosts and not any(self._meant(name)) and not self._is_of_an_unheard_chassis(name)
+        ):
             return HostRow(name), "witness"
         return None, "witness"
 
@@ -467,6 +475,19 @@ class Topology:
         known = self.map
         lists = self.sources, known.roster_hosts, known.backup_hosts, known.observed_hosts, known.backup_holders
         return (host for host in self._names.hosts[name] if any(host in each for each in (*lists, known.retired)))
+
+    def _is_of_an_unheard_chassis(self, name: str) -> bool:
+        """Returns whether it is the tunnel's end of a chassis that has never reported, and is awaited by its own name.
+
+        Once that reports, only its agent's aliases count, since the agent may be of another role on that machine."""
+        ends = self._tunnel_ends
+        chassis = (each for each in ends.hosts[name] if not (ends.hosts[each] or any(self._meant(each))))
+        return any(self.record(each).known_from != "agent" for each in chassis)
+
+    def _count_ends(self, link: LinkRow, change: int) -> None:
+        if change and TUNNEL_ENDS in link.attributes:
+            ends = gathered(unpack_attributes(link.attributes), TUNNEL_ENDS)
+            self._locate_named(self._tunnel_ends.count_pairs([(end, link.peer) for end in ends], change))
 
     def hosts_named(self, name: str) -> list[str]:
         """Returns the expected hosts that a witness may mean by this name. Retired ones are left out."""
@@ -494,6 +515,7 @@ class Topology:
     def _link(self, link: LinkRow, change: int) -> None:
         """A row of links has come (1), ended (-1), or come and gone between two reports (0)."""
         self.witness(peer := link.peer)
+        self._count_ends(link, change)
         if peer and _is_cable(link):
             switch, host = self.record(link.host), self.record(peer)
             if switch.name not in (switches := self.map.named_hosts[peer]):
@@ -510,9 +532,10 @@ class Topology:
         host.plugged = tuple(sorted([switch for switch in switches if host.name in self.plugged[switch]]))
 
     def replug(self, links: Iterable[Row]) -> None:
-        """Works out the present cables anew from these rows of links, which must be all the current ones."""
-        old, self.plugged = self.plugged, Pairs()
+        """Works out the present cables and tunnels' ends anew, from all the current rows of links."""
+        old, self.plugged, self._tunnel_ends = self.plugged, Pairs(), Names()
         for link in map(LinkRow._make, links):
+            self._count_ends(link, 1)
             if link.peer and _is_cable(link):
                 self.plugged.count(link.host, link.peer, 1)
         if old.by_owner != self.plugged.by_owner:
