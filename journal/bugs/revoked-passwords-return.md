@@ -24,7 +24,7 @@
 An independent tester (a model) found three faults in the first version. It made a `queued` image `active` with no data, so now only a deactivation or its end is copied.
 One changed column kept back the other, so each has its own statement. And revoked tokens were left out.
 
-**With no logs** the two clouds above differ in nothing that Rollcall reads. We first wrote that no system could tell them apart, but an independent tester (a model) pointed out that keystone's and glance's web servers log each deletion. Every report says so, and so does the checklist.
+**With no logs** the two clouds above differ in nothing that Rollcall reads. We first wrote that no system could tell them apart, but an independent tester (a model) pointed out that keystone's and glance's web servers log each deletion. Every report says so, and so does `recover` as it ends.
 Nor can the merge tell what was done with a revoked password between the recovery and itself.
 
 **Tests.** tests/real/machines/test_merge.py, and real keystone and glance in tests/real/cloud/revocations.py.

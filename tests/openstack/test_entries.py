@@ -2,6 +2,7 @@
 
 import json
 
+from rollcall.cli.recover.databases import OpenStack
 from rollcall.openstack.repair import policy
 from tests.openstack.samples import Export, locked
 
@@ -35,7 +36,12 @@ def test_it_has_every_column_of_the_policy_and_the_services_that_no_repair_touch
         "keystone": "dumped",
         "glance": "dumped",
     }
-    assert "  keystone: " in report and "  glance: " in report
+    assert "  keystone: " in report and "  glance: " in report and "revoked since the dump works again" in report
+
+
+def test_recover_ends_by_saying_that_revoked_passwords_work_again(tmp_path, capsys):
+    OpenStack(None, None, None, [], tmp_path, None, "", []).stand_by()
+    assert "works again. Revoke those again" in " ".join(capsys.readouterr().err.split())
 
 
 def test_it_names_a_silent_host(repair, tmp_path):

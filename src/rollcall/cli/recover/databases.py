@@ -27,6 +27,11 @@ _EARLY_START = (
     "rollcall neutron-gate -- uwsgi --ini FILE"
 )
 
+_AS_DUMPED = (
+    "keystone and glance are as they were dumped, so each password, role, credential and image share that was revoked "
+    "since then works again. Revoke those again, or have `rollcall backup merge` take that from binary logs."
+)
+
 
 def option(name: str, *values: Word | None) -> list[Word]:
     """Returns the words that give an option once for each value that there is."""
@@ -311,6 +316,10 @@ class OpenStack(_Repaired):
         if not self.answers.agrees("repair", question):
             raise Refused("The repair has not been applied.", code="not-confirmed")
         self.commands.run_locally(*self._restoring(), f"--repair={self.repair}")
+
+    def stand_by(self) -> None:
+        """Says what no repair has undone."""
+        say(_AS_DUMPED, bold=True, stderr=True)
 
 
 @dataclass

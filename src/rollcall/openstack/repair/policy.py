@@ -388,9 +388,10 @@ SERVICES: dict[str, _Tables] = {
 
 # These have databases of their own, which no machine shows. They come back as dumped.
 UNREPAIRED = {
-    "keystone": "users, passwords, roles and application credentials. `rollcall backup merge` takes from binary logs "
-    "what was revoked since the dump. With no logs, revoke that again",
-    "glance": "images, and whom they are shared with. Newer images are not listed, and deleted ones are",
+    "keystone": "users, passwords, roles and application credentials. Any that was revoked since the dump works again. "
+    "Revoke it again, or have `rollcall backup merge` take that from binary logs",
+    "glance": "images, and whom they are shared with. Newer images are not listed, and deleted ones are. "
+    "A share that was ended is back, so end it again",
 }
 # By kind, the resources that no machine shows, so that newer ones are lost without a name.
 UNSHOWN = {
