@@ -29,7 +29,8 @@ class Numbering:
         return reads | {_OF_THE_MAP: self.leap} | {counter.name: last for counter, last in self.leaps.items()}
 
 
-def _is_number(id: str) -> bool:
+def is_number(id: str) -> bool:
+    """Returns whether an id is a whole number."""
     return id.isascii() and id.isdigit()
 
 
@@ -40,7 +41,7 @@ def number(map: Map, plan: Plan, dump: Reading, session: Session, reached: Mappi
     blind = reached.get(BLIND, 0)
     numbering, counters = (
         Numbering(leap=reached.get(_OF_THE_MAP, 0) + blind + LEAP),
-        [_with_its_rows(each, session) for each in session.counters()],
+        [with_its_rows(each, session) for each in session.counters()],
     )
 
     def leapt(name: str, last: int, limit: int) -> int:
@@ -58,32 +59,32 @@ def number(map: Map, plan: Plan, dump: Reading, session: Session, reached: Mappi
         old, new = dump.rows[table], [row[column] for row in plan.added(table)]
         if section.ids_from:
             own = next((each for each in counters if (each.table, each.column) == section.ids_from), None)
-            seen = [int(id) for id in (*old, *new) if _is_number(id)]
+            seen = [int(id) for id in (*old, *new) if is_number(id)]
             highest = max(*seen, highest_id(map, section, session), own.last if own else 0)
             last = leapt(own.name if own else f"read {table}", highest, own.limit if own else 2**63)
             for id in new:
-                last += not _is_number(id)
-                numbering.ids[column][id] = id if _is_number(id) else str(last)
+                last += not is_number(id)
+                numbering.ids[column][id] = id if is_number(id) else str(last)
             numbering.last[table] = last
             numbering.leaps |= {own: last} if own else {}
-        elif old and all(_is_number(id) for id in old):
+        elif old and all(is_number(id) for id in old):
             if table == "vms":
                 heading = f"{MARK} read vms, ids from TABLE.COLUMN"
                 raise map.wrong(section, f"its ids are numbers, so it must say what counts them: `{heading}`")
-            numbering.ids[column] = {id: id * _is_number(id) for id in new}
+            numbering.ids[column] = {id: id * is_number(id) for id in new}
         else:
             are_uuids = all(is_uuid(id) for id in old)
             numbering.ids[column] = {id: as_uuid(id) if are_uuids and not is_uuid(id) else id for id in new}
     return numbering
 
 
-def _with_its_rows(counter: Counter, session: Session) -> Counter:
-    """An application may have chosen ids above its counter."""
+def with_its_rows(counter: Counter, session: Session) -> Counter:
+    """Returns the counter, raised to any higher id that the application or a step has chosen."""
     if not counter.table:
         return counter
     table = ".".join(map(session.name, counter.table.split(".")))
     highest = session.value(f"SELECT max({session.name(counter.column)}) FROM {table}")
-    return counter._replace(last=max(counter.last, int(highest))) if _is_number(highest) else counter
+    return counter._replace(last=max(counter.last, int(highest))) if is_number(highest) else counter
 
 
 def highest_id(map: Map, section: Section, session: Session) -> int:
@@ -94,6 +95,6 @@ def highest_id(map: Map, section: Section, session: Session) -> int:
         raise map.wrong(section, f"the dump has no column {table}.{column}")
     with blaming(map, section):
         highest = session.value(f"SELECT coalesce(max({session.name(column)}), 0) FROM {known.sql}")
-    if not _is_number(highest):
+    if not is_number(highest):
         raise map.wrong(section, f"{table}.{column} holds no whole numbers. For other ids, leave out `ids from`")
     return int(highest)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from rollcall.maps.checks import agreement, judge, speaking, two_dumps
+from rollcall.maps.checks import agreement, counters, judge, speaking, two_dumps
 from rollcall.maps.cloud import Evidence, Holder, Reading, Row, read_export
 from rollcall.maps.identity import under_the_dumps_ids
 from rollcall.maps.imagined import as_it_reads
@@ -47,12 +47,18 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             evidence = _imagined(site.dump)
             passed.unproven.append("Only `rollcall readiness` compares the reading with the machines.")
         check_idle(site)
-        borne_out, before = two_dumps.check(site, earlier) if earlier else (0, Reading())
+        with scratch.connect() as session:
+            counters.check_one_dump(map, standings := counters.standings(map, site.dump, session))
+        borne_out, before, counted = (
+            two_dumps.check(site, earlier, standings) if earlier else (0, Reading(), set[str]())
+        )
         lost = [(before, id) for id in sorted(before.rows["vms"].keys() - site.dump.rows["vms"].keys())[:1]]
         evidence, lacking = planted(evidence, site.dump, map.never)
         began = time.monotonic()
         done = repair(site, evidence)
         passed.took_s += time.monotonic() - began
+        with scratch.connect() as session:
+            uncounted = counters.unproven(map, counted, counters.standings(map, done.repaired, session))
         intents = judge.check(map, program, scratch, evidence, done) if program else 0
         last = _repair_again(Site.of(map, None, scratch), evidence, done)
         _bring_back(
@@ -62,6 +68,7 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             speaking.check(map, scratch, site.dump)
             passed.shown.append("The database takes each `handback` section.")
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
+    passed.unproven += uncounted
     passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
     passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]
     for table, what in (("rc_released", "release what this one withholds"), ("rc_deleted", "delete VMs")):

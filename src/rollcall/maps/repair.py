@@ -7,7 +7,7 @@ from pathlib import Path
 
 from rollcall.database.session import Scratch, Session
 from rollcall.maps import recorded, sequel, staging
-from rollcall.maps.checks import read_back, side_effects
+from rollcall.maps.checks import counters, read_back, side_effects
 from rollcall.maps.checks.side_effects import RestoreAgain, Snapshot
 from rollcall.maps.cloud import Evidence, Reading, Row
 from rollcall.maps.identity import Ids
@@ -84,7 +84,7 @@ def repair(
         repaired = read(map, session)
         ids = read_back.ids_given(changes, numbering, dump, repaired)
         read_back.check(map, changes, ids, dump, repaired)
-        read_back.check_counters(map, numbering, session)
+        counters.check_ahead(map, numbering, session)
         read_back.check_queries(map, session)
         after = Snapshot.of(session, map.writes, map.deletes)
     side_effects.check(map, script, before, after, site.again)

@@ -9,7 +9,7 @@ from rollcall.maps import ranges
 from rollcall.maps.cloud import NAMED, Pair, Reading, Row
 from rollcall.maps.identity import Ids, match
 from rollcall.maps.mapfile import ID, Map
-from rollcall.maps.numbering import Numbering, highest_id
+from rollcall.maps.numbering import Numbering
 from rollcall.maps.plan import COMPARED, Plan, are_alike
 from rollcall.maps.reading import blaming, shown
 
@@ -51,17 +51,6 @@ def locked_by_the_map(plan: Plan, ids: Ids, repaired: Reading) -> list[str]:
     """Returns the VMs that the map has locked of its own accord."""
     staged = (id for id, row in plan.rows["vms"].items() if row["locked"] != "true")
     return [id for id in staged if repaired.rows["vms"][ids["vm"].get(id, id)]["locked"] == "true"]
-
-
-def check_counters(map: Map, numbering: Numbering, session: Session) -> None:
-    """Fails unless the ids that the lost database may have given out are behind whatever counts them."""
-    counters = {(each.table, each.column): each.last for each in session.counters()}
-    for table, last in numbering.last.items():
-        section = map.reads[table]
-        assert section.ids_from
-        if (now := max(highest_id(map, section, session), counters.get(section.ids_from, 0))) < last:
-            problem = f"the application could reuse an id. A repair step must raise it to rc_leap.last_{ID[table]}"
-            raise map.wrong(section, problem, [f"{'.'.join(section.ids_from)} is {now}, and not {last}"])
 
 
 def check_queries(map: Map, session: Session) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from rollcall.database.session import Cells, Session, Table
-from rollcall.maps.checks import sums
+from rollcall.maps.checks import counters, sums
 from rollcall.maps.checks.side_effects import key_of, selected
 from rollcall.maps.cloud import Reading
 from rollcall.maps.imagined import as_it_reads
@@ -48,8 +48,9 @@ class _Changes:
     deleted: set[Cells] = field(default_factory=set)
 
 
-def check(later: Site, earlier: Path) -> tuple[int, Reading]:
-    """Returns how many of the repair's rows the application bears out, and what the earlier dump reads.
+def check(later: Site, earlier: Path, standings: counters.Standings) -> tuple[int, Reading, set[str]]:
+    """Returns how many repaired rows the application bears out, the earlier dump's reading, and the reads whose
+    counter it bears out.
 
     The later dump must be as it was restored."""
     map = later.map
@@ -59,8 +60,9 @@ def check(later: Site, earlier: Path) -> tuple[int, Reading]:
             tables = session.tables()
             before = {name: dict(_keyed(session, tables[name])) for name in map.changed_tables if name in tables}
             numbers = sums.numbers(session, tables, site.dump)
+            counted = counters.check_two_dumps(map, standings, counters.standings(map, site.dump, session))
         if not (done := repair(site, as_it_reads(later.dump, site.dump))).plan.rows["vms"]:
-            return 0, site.dump  # Only the counters would differ.
+            return 0, site.dump, counted  # Only the counters would differ.
         with scratch.connect() as repaired, later.scratch.connect() as written:
             now = written.tables()
             for name in (name for name in before if name not in now or now[name].columns != tables[name].columns):
@@ -76,7 +78,7 @@ def check(later: Site, earlier: Path) -> tuple[int, Reading]:
             findings += (Finding(*each, True) for each in sums.stale(totals, repaired, site.dump, done.repaired))
     if wrong := [each for each in findings if not _is_accepted(map, each)]:
         raise _refusal(map, [each for each in wrong if each.spoils] or wrong)
-    return sum(len(each.changed) + len(each.added) for each in ours.values()), site.dump
+    return sum(len(each.changed) + len(each.added) for each in ours.values()), site.dump, counted
 
 
 def _is_accepted(map: Map, finding: Finding) -> bool:
