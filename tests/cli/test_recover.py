@@ -156,6 +156,22 @@ def test_first_readings_are_awaited_while_they_make_progress(monkeypatch, progre
     assert len(asked) == looks
 
 
+def test_the_daemons_are_held_while_ovn_is_read_and_the_hosts_are_confirmed_after_that(cloud):
+    hosts = cloud.hosts
+    shutil.rmtree(cloud.folder / "roster")
+    cloud.add_agents({"ovn": ("switch", {})})
+    whole = (file := cloud.folder / "ovn.json").read_text()
+    file.write_text("not yet")
+    write_tables(cloud.folder / "with-ovn", {"hosts": hosts + cloud.hosts} | in_backup(ROWS))
+    until(lambda: any(each["host"] == "ovn" for each in cloud.read(0, "hosts")))
+    cloud.spawn("night", "recover", "--backup", "with-ovn", *answering("lost=yes", "hold=1"))
+    until(lambda: "OVN's agent is still reading" in cloud.log("night"), 40)
+    assert not cloud.tables("a")["legacy"] and "stands in the racks" not in cloud.log("night")
+    file.write_text(whole)
+    cloud.finish("night", codes=(3,))
+    assert "--answer hosts=2" in cloud.log("night")
+
+
 def test_all_that_must_be_read_on_the_night_is_short():
     pages = (Path(__file__).parents[2] / "docs" / name for name in ("recover.md", "runbook.md"))
     assert sum(len(page.read_text().split()) for page in pages) <= 3000

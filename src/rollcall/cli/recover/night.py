@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
 
+from rollcall.backup.openstack.dump.conversion import OVN_HOST
 from rollcall.cli.common import Exit, print_table, say
 from rollcall.cli.overview import print_queue
 from rollcall.cli.recover.board import Board
@@ -64,6 +65,7 @@ class Night:
         return [
             Step("fence", self._unfenced, self._fence),
             Step("hold", self._unheld, self._hold),  # A dark host may return at any time before the release.
+            Step("hosts", early(self._unread), self._await_ovn),  # It may name further hosts.
             Step("hosts", early(self._unlisted), self._confirm_hosts),
             Step("seal", early(self._unsealed), self._seal),
             Step("queue", early(self._undecided), self._work_the_queue),
@@ -148,9 +150,18 @@ class Night:
         elif self.backups and written_at(self.backups, takes_any_dump=bool(self.map)) > status.backup_taken_at:
             self.commands.run("standby", *reading)  # Which checks it against last night's.
         self.commands.run("rebuild", *options)
-        first_readings.wait(self.client, self.board.doing, self.database.is_copying)
+        first_readings.wait(self.client, self.board.doing, self.database.is_copying, but={OVN_HOST})
         self._answered.add("fence")
         return None
+
+    def _unread(self) -> str:
+        """OVN's agent takes much the longest, so the daemons are held meanwhile."""
+        is_due = "ovn" not in self._answered and OVN_HOST in first_readings.unread_hosts(self.client)
+        return "OVN's agent is still reading its database." * is_due
+
+    def _await_ovn(self) -> None:
+        first_readings.wait(self.client, self.board.doing, self.database.is_copying)
+        self._answered.add("ovn")
 
     def _unlisted(self) -> str:
         return "Nothing says that the list of hosts is whole." * self.client.status(allow_stale=False).needs_roster
@@ -199,7 +210,8 @@ class Night:
             self.commands.run("approve", HOLD_PLAN, *option("--count", count))
         self._held |= {step.host for step in steps}
         with self.commands.run_beside("apply", HOLD_PLAN, "--why=the database is being recovered"):
-            if not (self.roster or self._vouched_for or self._is_written()) and (why := self._unlisted()):
+            can_ask = not (self.roster or self._vouched_for or self._is_written() or self._unread())
+            if can_ask and (why := self._unlisted()):
                 with self.board.beside("The old daemons are being held."):
                     self.board.begin("hosts", why)
                     self._ask_for_the_hosts()
