@@ -71,6 +71,9 @@ count. `1.28E+02` and `4.096` stay refused: the first may have lost digits, and 
 
 The same check on the converted hosts and volumes after the change to one parser (125 variants) found no misreading.
 
+For 0.7.0 it ran on backups, a roster, a map, each configuration, an `--accept` file and an estate. An estate's live table with the header `vm, host` or `Ram Mb` read those columns as empty, and is now refused.
+Two misreadings stay. An id that a spreadsheet has rewritten as a number, such as `12.0`, is another id, since ids are exact. And a `Total` row in a live table is a VM on no host.
+
 ## What is accepted and refused, case by case
 
 A missing file is an empty table, but a folder with none of them is an error. So is any file in it that would not be read, such as

@@ -36,7 +36,7 @@ SIMULATED = [
 SIMULATED += [Path(__file__).parent / "log" / f"test_{name}.py" for name in ("model", "simulation", "spares")]
 
 
-def _without_witnesses(folder):
+def _without_kernel_copies(folder):
     """Agents keep their generation in /run under their folder's path, and pytest uses its paths again."""
     from rollcall.agent import kernel_copy
 
@@ -51,12 +51,12 @@ def _without_witnesses(folder):
 
 @pytest.fixture(scope="session", autouse=True)
 def _base_folder(tmp_path_factory):
-    yield from _without_witnesses(tmp_path_factory.getbasetemp())
+    yield from _without_kernel_copies(tmp_path_factory.getbasetemp())
 
 
 @pytest.fixture
 def tmp_path(tmp_path):
-    yield from _without_witnesses(tmp_path)
+    yield from _without_kernel_copies(tmp_path)
 
 
 @pytest.hookimpl(wrapper=True)

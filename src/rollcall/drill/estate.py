@@ -91,6 +91,7 @@ class LiveTable:
             cells = _read_csv(path)
         except (pa.ArrowInvalid, csv.Error, UnicodeDecodeError, OSError) as error:
             raise BadInput(f"cannot read {path}: {error}") from error
+        _check_header(path, table, cells)
         for column in COLUMNS[table]:
             if column not in cells.column_names:
                 cells = cells.append_column(column, pa.repeat("", len(cells)))
@@ -142,6 +143,14 @@ class LiveTable:
         if name in COLUMNS[self._table][: KEY_WIDTH[self._table]] and not all(values):
             raise BadInput(f"a row has no {name}")
         return list(map(values.__getitem__, coded.indices.to_numpy().tolist()))
+
+
+def _check_header(path: Path, table: str, cells: pa.Table) -> None:
+    """Refuses a header that lacks the table's first column, or spells one otherwise, which would read as empty."""
+    columns, names = COLUMNS[table], cells.column_names
+    missing = set(columns) - set(names)
+    if len(cells) and (columns[0] in missing or missing & {"_".join(name.lower().split()) for name in names}):
+        raise BadInput(f"{path}, line 1: the header must spell its columns exactly, as in {','.join(columns)}")
 
 
 def _read_csv(path: Path) -> pa.Table:
