@@ -55,7 +55,7 @@ OTHERS = {
     "until a report or a backup outdates it": {
         "operator": "abandoned abandoned_ports",
         "requests": "reservations noted to_note given unreported",
-        "handback": "owed left scripted control_plane",
+        "handback": "owed left scripted control_plane warrants stamps",
         "map": "reported_hosts backup_hosts named_hosts retired_uncabled reported_subnets former_subnets added_subnets "
         "backup_subnets usage backup_holders unsure_vms displaced stand_ins former_gateways observed_hosts "
         "outdated_subnets",
