@@ -8,11 +8,11 @@ from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.warrants import HOLD_AGAIN_S
 from rollcall.model.machine import ActionFailed
 from rollcall.model.protocol.agent import Order, Position
-from rollcall.model.signed import Permit, Warrant, sign
+from rollcall.model.signed import Approval, Permit, Warrant, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY, Machine, Store
 from tests.agent.world import World
 
-WARRANT = Warrant("ours", 100, ["other", "hv"])
+WARRANT = Warrant("ours", 100, ["other", "hv"], 1)
 RELEASE = Order("release", "restart", "hv", {}, sign(Permit("p", "ours", 100, "restart", TODAY + 600), OPERATOR))
 
 
@@ -109,12 +109,26 @@ def test_it_ends_when_the_store_stops_showing_it():
     assert agent.machine.acts == ["hold"]
 
 
-def test_a_release_ends_it_whatever_the_store_shows_then_or_to_the_next_agent():
+def unhold(agent):
+    approval = Approval("plan", 1, "hv", agent.core.boot, "unhold", "hv", {}, 100, TODAY + 600)
+    return Order("release", "unhold", "hv", {}, sign(approval, OPERATOR))
+
+
+@pytest.mark.parametrize("by", ["a hand-back", "a plan"])
+def test_a_release_ends_it_whatever_the_store_shows_then_or_to_the_next_agent(by):
     world, agent = returned()
     show(world)
-    world.store.order(RELEASE)
+    world.store.order(order := RELEASE if by == "a hand-back" else unhold(agent))
     world.run(10)
     agent.restart()
     world.run(2)
     show(world)
-    assert agent.machine.acts == ["hold", "restart"] and agent.verdict("warrant") == "approval-used"
+    assert agent.machine.acts == ["hold", order.action] and agent.verdict("warrant") == "approval-used"
+
+
+def test_one_that_is_signed_after_a_stopped_release_holds_the_host_again():
+    world, agent = returned()
+    world.store.order(RELEASE)
+    world.run(10)
+    show(world, replace(WARRANT, index=world.store.index))
+    assert agent.machine.acts == ["restart", "hold"]

@@ -83,7 +83,9 @@ class Incident(Desk):
     def release(self, kept=(), watch_s=5, **terms):
         state = self.state
         permit = Permit(f"p{next(self._permits)}", state.store, state.epoch.generation, "restart", 1e12, list(kept))
-        warrant = sign(Warrant(state.store, state.epoch.generation, sorted(self.world.topology.hosts)), KEY)
+        warrant = sign(
+            Warrant(state.store, state.epoch.generation, sorted(self.world.topology.hosts), state.index), KEY
+        )
         return self.decide(requests.HandBack(permit=sign(permit, KEY), warrants=[warrant], watch_s=watch_s, **terms))
 
     def hand_back(self, **terms):

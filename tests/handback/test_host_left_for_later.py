@@ -192,3 +192,24 @@ def test_the_queue_begins_with_a_daemon_that_its_agent_cannot_hold(dark):
     assert (first := queue(dark.world)[0]).cause == "not-held" and f"late: {DAEMON}." in first.evidence
     dark.work(2)
     assert "not-held" not in [item.cause for item in queue(dark.world)]
+
+
+@pytest.mark.parametrize("then", ["it answers", "it is excepted", "it falls silent"])
+def test_a_daemon_that_runs_when_the_release_is_signed_is_watched_or_left_for_later(then):
+    desk = Incident(2)
+    desk.held.remove("hv01")
+    desk.tell("hv01")
+    if then == "it falls silent":
+        desk.cut("hv01")
+    desk.hand_back(kept=["hv01"] * (then == "it is excepted"), control_plane="script", watch_s=0)
+    assert desk.progress.duties.to_close == ["hv00", "hv01"]
+    opened = []
+    while duties := desk.progress.duties:
+        assert desk.state.handback.released >= {*duties.to_open}
+        opened += duties.to_open
+        desk.decide(requests.ControlPlaneSays(release=duties.release, closed=True, opened=duties.to_open))
+        desk.work(1)
+    assert ("hv01" in opened) == (then == "it answers") != ("hv01" in desk.progress.left)
+    desk.connect("hv01")
+    desk.work(2)
+    assert desk.held == set(desk.progress.left)

@@ -115,7 +115,7 @@ def release(
     shares = (hosts[first : first + HOSTS_PER_WARRANT] for first in range(0, len(hosts), HOSTS_PER_WARRANT))
     what = requests.HandBack(
         permit=sign(permit, key),
-        warrants=[sign(Warrant(status.store, status.generation, share), key) for share in shares],
+        warrants=[sign(Warrant(status.store, status.generation, share, status.index), key) for share in shares],
         stamps=sign(Stamps([*stamps]), key) if stamps else msgspec.UNSET,
         watch_s=watch_s,
         despite=despite,

@@ -39,6 +39,7 @@ Waking = Literal["wake"]
 Action = Creating | Changing | Restarting | Waking
 WAKE_WITHIN_S = 900  # In touch with a store, after a hold. A plan holds thousands of hosts before it calls the roll.
 ON_DAEMONS = ("hold", "unhold", "restart", "wake")
+RELEASING = ("unhold", "restart")
 
 
 class Signed(msgspec.Struct, frozen=True):
@@ -90,12 +91,13 @@ class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
 class Warrant(msgspec.Struct, frozen=True, tag="warrant/1"):
     """Permission for each of these hosts to hold its daemons, for as long as a hand-back has left it for later.
 
-    It has no date, since a dark host may return at any time. A release or a later generation ends it for a host.
+    It has no date, since a dark host may return at any time. A later release or generation ends it for a host.
     """
 
     store: str
     generation: int
     hosts: list[str]
+    index: int  # The log position at which it was signed. Only a later release ends it.
 
 
 class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):

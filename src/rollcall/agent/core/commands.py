@@ -25,7 +25,7 @@ from rollcall.model.errors import RollcallError
 from rollcall.model.machine import NO_TRACE, UNCERTAIN, Scan
 from rollcall.model.pending import of_create
 from rollcall.model.protocol.agent import Command, Order, Outcome, Rejection
-from rollcall.model.signed import ON_DAEMONS, is_permit
+from rollcall.model.signed import ON_DAEMONS, RELEASING, is_permit
 
 MAX_WAITING = 1024
 REMEMBERED_OUTCOMES = 16_384
@@ -181,6 +181,8 @@ class Commands:
         else:
             self.pending.take(order.id, self.approvals.foresee(order))
             self._permits.foresee(order)
+            if order.action in RELEASING:
+                self._fence.note_release()
             self._waiting[order.id] = _Job(command, sender, session, self._fence.revision)
         return None
 

@@ -214,6 +214,11 @@ class Fence:
         if self.memory:
             self._remember(replace(self.memory, permits=tuple(marks[-MAX_PERMITS:])))
 
+    def note_release(self) -> None:
+        """Notes that the daemons may be released now, which ends every earlier warrant."""
+        if self.memory:
+            self._remember(replace(self.memory, released_at=self.memory.position.index))
+
     @property
     def revocable(self) -> str:
         return self.memory.revocable if self.memory else ""

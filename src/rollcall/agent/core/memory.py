@@ -38,6 +38,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     permits: tuple[str, ...] = ()  # Hashes of this generation's last hand-backs that may have released its daemons.
     kernel: str = ""  # The last boot in which it was shown a fresh signature. See `Freshness`.
     revocable: str = ""  # A hash of the approval of a hold that may still be taken back.
+    released_at: int = 0  # The log position at which it was last told to release its daemons, in this generation.
 
 
 class Page(NamedTuple):

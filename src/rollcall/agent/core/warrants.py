@@ -10,7 +10,7 @@ from rollcall.agent.core.effects import Effect, Judged
 from rollcall.agent.core.fence import Fence
 from rollcall.model.errors import Refused, RollcallError
 from rollcall.model.protocol.agent import Order
-from rollcall.model.signed import Action, Signed, Warrant, verify
+from rollcall.model.signed import RELEASING, Action, Signed, Warrant, verify
 
 HOLD_AGAIN_S = 5.0  # After a hold that has left a daemon running, or whose result no scan shows.
 
@@ -53,8 +53,8 @@ class Warrants:
             raise Refused("this host has obeyed a later generation", code="older-generation")
         if warrant.generation == fence.generation and fence.signed_for not in ("", warrant.store):
             raise Refused("this host has obeyed another store", code="other-store")
-        if fence.memory and fence.memory.generation == warrant.generation and fence.permits:
-            raise Refused("that hand-back has released this host", code="approval-used")
+        if fence.memory and fence.memory.generation == warrant.generation and fence.memory.released_at > warrant.index:
+            raise Refused("this host has been released since", code="approval-used")
 
     def note_scan(self, *, may_run: bool) -> None:
         """Takes in whether a daemon may run. A scan that has failed cannot rule that out."""
@@ -62,7 +62,7 @@ class Warrants:
 
     def note_action(self, action: Action) -> None:
         """Ends every warrant once the operator has had the daemons released."""
-        if action in ("unhold", "restart"):
+        if action in RELEASING:
             self.in_force.clear()
 
     def begin_hold(self, now: float) -> bool:

@@ -14,6 +14,7 @@ from rollcall.replica.rules.world import World
 
 _HELD = "its daemons are held"
 _LATE = "it answered only after the database was written, which may lack what it runs"
+_UNWATCHED = "its daemons have passed no watch"
 _CHANGED = "it has changed since the database was compared"
 
 
@@ -68,6 +69,14 @@ def owed(world: World) -> dict[str, list[str]]:
         if sources and (names or host in back.owed or may_have_held or (is_due and words(world, host, SCRIPT_HOLDS))):
             found[host] = sorted(names)
     return found
+
+
+def never_watched(world: World) -> set[str]:
+    """Returns the hosts whose daemons ran at their last report and have passed no watch, as after a reboot."""
+    back = world.state.handback
+    free = (host for host, sources in world.topology.sources.items() if any(each.legacy for each in sources))
+    due = (host for host in free if host not in back.released and (host in back.left or not back.is_late))
+    return {host for host in due if not has_server(world, host)}  # Those are `unwatched_servers`.
 
 
 def obedient(world: World, host: str) -> Source | None:
@@ -133,7 +142,7 @@ def left(world: World, compared: int | None = None) -> dict[str, str]:
     found |= {host: f"{_CHANGED} ({changed[host]})" if host in changed else _HELD for host in owed(world)}
     found |= dict.fromkeys(latecomers(world, compared or (back.release.compared if back.release else 0)), _LATE)
     if compared is None:  # A new release has compared them anew.
-        found = {host: _LATE for host in back.warrants if host in world.topology.hosts} | found
+        found = {host: _UNWATCHED for host in back.warrants if host in world.topology.hosts} | found
     threats = back.release.threats if back.release else {}
     return dict(sorted((found | {host: threats[host] for host in threats.keys() & found}).items()))
 

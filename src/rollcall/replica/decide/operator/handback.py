@@ -44,14 +44,15 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
     if unknown := [host for host in permit.kept if host not in world.topology.hosts]:
         raise Refused(f"No such host: {name_some(unknown)}.", code="no-such-host", next_step="See `rollcall hosts`.")
     machines = Machines(world)
-    due = {*handing_back.owed(world), *handing_back.unwatched_servers(world)}
+    free = handing_back.never_watched(world)
+    due = {*free, *handing_back.owed(world), *handing_back.unwatched_servers(world)}
     compared = what.compared if isinstance(what.compared, int) else 0
     apart = {*permit.kept, *handing_back.latecomers(world, compared)}
     hosts = lanes.in_order(world, (each for each in due if handing_back.is_ready(world, machines, each, apart)))
     ruling.effects += batches.recall(world)
     ruling.effects += (effects.PlanLapsed(plan, "The cloud was handed back first.") for plan in state.plans.running)
     ruling.effects.append(effects.ReleaseBegan(what.permit, what.watch_s, hosts, what.stay, compared))
-    closed = {*hosts, *handing_back.left(world, compared)}
+    closed = {*hosts, *free, *handing_back.left(world, compared)}
     ruling.effects += [effects.StampsSigned(what.stamps)] if what.stamps else []
     if what.warrants:
         ruling.effects.append(_warrants(world, what.warrants, closed, compared))
