@@ -1,6 +1,6 @@
 """What an agent needs from its machine. Real and simulated machines differ only here."""
 
-from typing import Literal, NamedTuple, Protocol
+from typing import Final, Literal, NamedTuple, Protocol
 
 import msgspec
 
@@ -32,10 +32,12 @@ UNWITNESSED = "unwitnessed"  # Likewise: the networks, or `*`, of the ports for 
 TUNNEL_ENDS = "tunnel_ends"  # An attribute of a link to a chassis: the addresses by which tunnels reach that.
 MACHINE = "machine"  # Likewise: the same for the agents that share their processes.
 # Likewise, unless nova runs free: the VMs whose folder it has set aside as `UUID_resize`, on any host that shares them.
-RESIZING, ANY_VM = "resizing", "*"  # The second is among them if the folders cannot be listed.
-ERASED = "erased"  # Likewise: the stopped VMs whose folder has gone, as when nova has begun to delete one.
-# Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or the second word.
-DEFAULT_DNS, NO_DNS = "default_dns", "none"
+RESIZING: Final = "resizing"
+ANY_VM = "*"  # This is among them if the folders cannot be listed.
+ERASED: Final = "erased"  # Likewise: the stopped VMs whose folder has gone, as when nova has begun to delete one.
+# Likewise, where neutron's server has its settings: the DNS servers that OVN names by default, or `NO_DNS`.
+DEFAULT_DNS: Final = "default_dns"
+NO_DNS = "none"
 NORTHBOUND = "northbound"  # In the row of a host that reads OVN's northbound database: its digest.
 UP = "up"  # In that host's rows of a port's addresses: whether OVN has the port up.
 # In a stopped VM's row: its guest shut down, with nothing having asked it to. Or it may have been asked.

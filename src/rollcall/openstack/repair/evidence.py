@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from itertools import compress
 from pathlib import Path
 from sys import intern
+from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
@@ -12,6 +13,7 @@ import pyarrow as pa
 
 from rollcall.backup.text import EMPTY, join, text_bytes
 from rollcall.export.columns import read_table, values_of
+from rollcall.model.columns import Column
 from rollcall.model.errors import BadInput
 from rollcall.model.ids import subnet_id
 from rollcall.model.machine import ERASED, RESIZING
@@ -28,6 +30,10 @@ class Fact(dict[str, str]):
     __slots__ = ()
 
     __missing__ = "".format  # It returns "" as a method would, but in C, and is called some tens of millions of times.
+
+    if TYPE_CHECKING:  # So a misspelt name fails the check of types, and no read costs more.
+
+        def __getitem__(self, column: Column) -> str: ...  # type: ignore[override]
 
     @property
     def live(self) -> bool:
@@ -58,7 +64,7 @@ class Fact(dict[str, str]):
         is_current = self.live or (self["state"] == "unknown" and self["reason"] != "unconfirmed")
         return is_current and self["source"].startswith("agent")
 
-    def as_reported(self, column: str) -> str:
+    def as_reported(self, column: Column) -> str:
         """An export fills in from the backup what an agent leaves empty."""
         return "" if column in self["from_backup"].split() else self[column]
 
@@ -230,7 +236,7 @@ def _judge(standing: str) -> tuple[str, bool, bool, bool, bool]:
     return fact["state"], claimed, not fact["seen"], fact["shared"] == "true", fact["reason"] == "conflict"
 
 
-def _group(facts: Iterable[Fact], column: str) -> dict[str, list[Fact]]:
+def _group(facts: Iterable[Fact], column: Column) -> dict[str, list[Fact]]:
     groups = defaultdict(list)
     for fact in facts:
         groups[fact[column]].append(fact)

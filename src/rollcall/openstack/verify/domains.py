@@ -9,6 +9,7 @@ import msgspec
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database, is_deleted
+from rollcall.model.columns import Column
 from rollcall.openstack.ovn.recorded import grouped
 from rollcall.openstack.repair.cinder import connections, volume_kinds
 from rollcall.openstack.repair.cinder.attachments import image_of, mode_of, read_only
@@ -165,7 +166,8 @@ class _Records:
             if asked := self.requested.get(row.uuid):
                 yield Mismatch("size to schedule", size, f"{asked.vcpus} vCPUs and {asked.memory_mb} MiB")
             yield Mismatch("NUMA nodes", "", "some" * derived.has_lost_numa(vm))
-            sizes = {"root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb, "swap_mb": flavor and flavor.swap}
+            sizes: dict[Column, object] = {"root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb}
+            sizes["swap_mb"] = flavor and flavor.swap
             yield from (Mismatch(name, vm[name], str(built or 0)) for name, built in sizes.items() if vm[name])
         if vm["rescued"] == "true":  # Its domain is built for another image.
             return
@@ -218,7 +220,8 @@ class _Records:
                 yield Mismatch(f"{each.what} of volume {volume}", each.runs, each.built)
 
     def _attachment(self, row: columns.Instance, fact: Fact, device: columns.BlockDevice) -> Iterator[Mismatch]:
-        for what, built in (("device", device.device_name.removeprefix("/dev/")), ("bus", device.disk_bus)):
+        place: dict[Column, str] = {"device": device.device_name.removeprefix("/dev/"), "bus": device.disk_bus}
+        for what, built in place.items():
             if fact[what] and built:
                 yield Mismatch(what, fact[what], built)
         kinds = {disk.device: disk.kind for disk in instances.disks(self.work.evidence.vms[row.uuid])}

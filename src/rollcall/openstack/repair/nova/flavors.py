@@ -8,11 +8,12 @@ import msgspec
 
 from rollcall.backup.openstack import schema
 from rollcall.backup.openstack.dump.databases import Database
+from rollcall.model.columns import Column
 from rollcall.openstack.repair.evidence import Fact
 from rollcall.openstack.repair.work import Server, derived_id
 
-_SIZES = ("vcpus", "ram_mb", "root_gb", "ephemeral_gb", "swap_mb")
-_SHOWN = ("flavor", "flavor_id", "extra_specs", *_SIZES)
+_SIZES: tuple[Column, ...] = ("vcpus", "ram_mb", "root_gb", "ephemeral_gb", "swap_mb")
+_SHOWN: tuple[Column, ...] = ("flavor", "flavor_id", "extra_specs", *_SIZES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,7 +65,8 @@ class Flavors:
         """
         if not vm["flavor"]:
             return False
-        sizes = {"vcpus": row.vcpus, "ram_mb": row.memory_mb, "root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb}
+        sizes: dict[Column, str] = {"vcpus": row.vcpus, "ram_mb": row.memory_mb}
+        sizes |= {"root_gb": row.root_gb, "ephemeral_gb": row.ephemeral_gb}
         old = self._by_id.get(row.instance_type_id)
         is_renamed = (old.name if old else own_name) not in ("", vm["flavor"])
         return is_renamed or any(vm[name] and int(vm[name]) != int(size or 0) for name, size in sizes.items())

@@ -188,7 +188,7 @@ class Servers:
     def _with_its_image(self, fact: Fact, row: schema.Instance | None) -> Fact:
         """With the image that the VM's record is to name."""
         if image := self.images.under(fact):
-            return Fact(fact, image=image)
+            return Fact(fact.items(), image=image)
         if row and fact["image"] in ("", row.image_ref):
             return fact
         if row is None:
@@ -207,7 +207,7 @@ class Servers:
             "rebuilt from that, or that was the snapshot from which it was unshelved.",
             dumped("server", row.uuid, "image"),
         )
-        return Fact(fact, image=row.image_ref or fact["image"])
+        return Fact(fact.items(), image=row.image_ref or fact["image"])
 
     def _why_unplaced(self, fact: Fact, hypervisor: Hypervisor, row: schema.Instance | None) -> str:
         """Why the host that the export names may not be the one that runs the VM."""
@@ -349,7 +349,7 @@ class Servers:
         if ((is_rebuilt or resized) and not is_rescued) or (is_redefined and "cpu/numa" not in fact["features"]):
             hardware |= instances.shape_of(fact, flavor, known)
         elif is_redefined:
-            hardware |= instances.shape_of(Fact(fact, cpu_topology=""), flavor, known)
+            hardware |= instances.shape_of(Fact(fact.items(), cpu_topology=""), flavor, known)
         if is_redefined and not is_rebuilt and not is_described:
             self._check_properties(fact, ports, flavor if resized else None)
             self._check_fittings(fact)
