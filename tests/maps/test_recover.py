@@ -36,7 +36,12 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
                 old.update(tables)
 
         given = *given, "--watch", 0, *new.options
-        hosts = question(cloud, *given, *answering("lost=yes"))
+        assert question(cloud, *given, *answering("lost=yes")) == "daemons=yes" and due(cloud) == ("hold", "asking")
+        cloud.cli("recover", *given, *answering("daemons=no"), codes=(3,))
+        assert "You can restore" not in cloud.log("cli")
+        given = *given, *answering("daemons=yes")
+        hosts = question(cloud, *given)
+        assert "You can restore" in cloud.log("cli")
         assert hosts == f"hosts={len(cloud.hosts)}"
         assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
         queue = question(cloud, *given, *answering(hosts, "seal=no"))

@@ -128,7 +128,7 @@ def night(tmp_path_factory):
 
         def rehearse(*edits, code):
             hosting.map_for("sqlite", folder, *edits)
-            options = "--earlier", earlier, "--judge", hosting.judge_in(folder), "--json"
+            options = "--earlier", earlier, "--judge", hosting.judge_in(folder), "--no-daemons", "--json"
             checks = json.loads(cloud.cli("readiness", *given, *options, codes=(code,)))["checks"]
             return next(check for check in checks if check["name"] == "repair")
 

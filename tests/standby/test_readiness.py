@@ -19,8 +19,8 @@ from tests.standby.test_ageing import WEB, cloud
 RACKS = {f"h{number}": f"r{number // 2}" for number in range(6)} | {"sw": "r0"}
 
 
-def ask(desk, **bounds):
-    return readiness.readiness(desk.copy(), Bounds(**bounds), desk.now)
+def ask(desk, daemons=False, **bounds):
+    return readiness.readiness(desk.copy(), Bounds(daemons=daemons, **bounds), desk.now)
 
 
 def results(desk, **bounds):
@@ -207,6 +207,18 @@ def test_a_daemon_that_would_stop_the_night_fails_it(about):
     desk = cloud()
     described(desk, "b", **about)
     assert results(desk)["daemons"] == "failed" and "panel" in said(desk, "daemons")
+
+
+@pytest.mark.parametrize(
+    ("known", "is_a_dump", "result"),
+    [("", True, "failed"), ("", False, "warning"), ("a", True, "warning"), ("ab", True, None)],
+)
+def test_a_hypervisor_with_no_known_daemon_is_not_taken_to_have_none(known, is_a_dump, result):
+    desk = cloud()
+    desk.night(WEB, is_a_dump=is_a_dump)
+    for host in known:
+        desk.report(host, legacy=["panel"])
+    assert results(desk, daemons=True).get("daemons") == result and "daemons" not in results(desk, daemons=False)
 
 
 def test_an_agent_that_would_decline_fails_it_although_its_host_holds_nothing():

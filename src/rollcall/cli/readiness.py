@@ -31,6 +31,9 @@ def readiness(
     provision: Annotated[
         bool, typer.Option(help="Fail if new VMs would have no disk. Turn it off if you only reserve.")
     ] = _USUAL.provisions,
+    daemons: Annotated[
+        bool, typer.Option(help="Expect an old daemon on each hypervisor. Turn it off if yours have none.")
+    ] = _USUAL.daemons,
     dumps: Annotated[
         list[Path] | None,
         typer.Option("--dump", metavar="FILE", exists=True, help="First try its repair. For OpenStack, repeatable."),
@@ -68,9 +71,8 @@ def readiness(
                 Path(scratch), dumps, northbound=northbound, isolated=isolated or (), mend=mend, accept=accept, out=out
             )
         client.decide(replace(note, took_s=time.monotonic() - began) if note.verified else note)
-    found = client.readiness(
-        Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours, provisions=provision)
-    )
+    bounds = Bounds(min_percent=min_percent, max_blocked=max_blocked, max_age_hours=max_age_hours)
+    found = client.readiness(replace(bounds, provisions=provision, daemons=daemons))
     if json:
         print_json(found)
     else:

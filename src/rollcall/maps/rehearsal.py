@@ -69,7 +69,9 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             passed.shown.append("The database takes each `handback` section.")
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
     passed.unproven += uncounted
-    passed.unproven += [f"Too few VMs run to plant these: {', '.join(lacking)}."] * bool(lacking)
+    passed.unproven += [
+        f"Too few VMs run with all cards and disks `live` to plant these: {', '.join(lacking)}."
+    ] * bool(lacking)
     passed.unproven += [f"A repair would leave this out: {line}." for line in done.plan.left_out[:3]]
     for table, what in (("rc_released", "release what this one withholds"), ("rc_deleted", "delete VMs")):
         passed.unproven += [f"No step names {table}, so no later repair can {what}."] * (not map.mentions(table))

@@ -9,6 +9,10 @@ from rollcall.model.views import View
 
 # working: `recover` or the store is at it. asking: it waits for a person. stopped: something must be mended first.
 StepState = Literal["done", "working", "asking", "stopped", "to-come"]
+NAME_THE_DAEMON = (
+    "A program that follows your database there would not be held, and could destroy newer VMs. "
+    "Name it in `legacy`, in the agent's settings."
+)
 
 
 class Step(View, kw_only=True):
@@ -30,6 +34,8 @@ class Recovery(View, kw_only=True):
     # Hosts that were silent when provisioning was closed, and answer: by each, the log position of its return.
     returned: dict[str, int] = msgspec.field(default_factory=dict)
     repair: dict[str, bytes] = msgspec.field(default_factory=dict)  # As in `KeepRepair`, and only on request.
+    without_daemons: int = 0  # While provisioning is open: the hypervisors that answer, and have no known old daemon.
+    knows_no_daemon: bool = False  # That is all of them.
 
     @property
     def due(self) -> Step | None:

@@ -51,6 +51,7 @@ class Bounds(Request, frozen=True, kw_only=True):
     max_blocked: Annotated[int, Meta(ge=0, lt=2**32)] = 0
     max_age_hours: Annotated[float, Meta(gt=0, le=10**6)] = 26
     provisions: bool = True  # False: the site only reserves, and builds its VMs itself.
+    daemons: bool = True  # False: a hypervisor on which no old daemon is known has none.
 
 
 class Forecast(View, kw_only=True):

@@ -22,6 +22,10 @@ from rollcall.model.requests import DatabaseKind
 from rollcall.openstack.ovn.copy import is_being_written
 
 _LOADING = "The dump is loaded into your database server, under other names."
+_RESTORING = (
+    "You can restore the dump on your database server. "
+    "Keep your application stopped, and the daemons of silent hosts away from that server."
+)
 _EARLY_START = (
     "Unless you have done so, start neutron's API on each of its hosts now, so that it reads OVN meanwhile: "
     "rollcall neutron-gate -- uwsgi --ini FILE"
@@ -48,6 +52,9 @@ class Database(Protocol):
 
     def preparing(self, board: Board) -> AbstractContextManager[None]:
         """Returns what is done beside the earlier steps."""
+
+    def once_held(self, board: Board) -> AbstractContextManager[None]:
+        """Returns what is done beside those of them that follow the hold."""
 
     def is_copying(self) -> bool:
         """Returns whether a copy that the repair needs is still being taken. No agent can read its server meanwhile."""
@@ -85,6 +92,8 @@ class Tables:
 
     def preparing(self, board: Board) -> AbstractContextManager[None]:
         return nullcontext()
+
+    once_held = preparing
 
     def is_copying(self) -> bool:
         return False
@@ -179,6 +188,11 @@ class _Repaired:
                 raise BadInput(f"cannot move the earlier repair to {aside}: {error}", code="write-failed") from error
             say(f"Moved the repair of an earlier generation to {aside}.", stderr=True)
 
+    def preparing(self, board: Board) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    once_held = preparing
+
     def is_copying(self) -> bool:
         return False
 
@@ -233,8 +247,9 @@ class Mapped(_Repaired):
     name = "a repair of your dump, through the map"
     kind: DatabaseKind = "map"
 
-    def preparing(self, board: Board) -> AbstractContextManager[None]:
-        return board.beside("You can restore the dump on your database server. Keep your application stopped.")
+    def once_held(self, board: Board) -> AbstractContextManager[None]:
+        """A daemon that still ran would act on the dump as soon as that was restored."""
+        return board.beside(_RESTORING)
 
     def is_written(self) -> bool:
         """One that lacks a host which has returned is written again, unless it is applied or was just written."""

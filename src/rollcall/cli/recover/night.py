@@ -19,6 +19,7 @@ from rollcall.client.calls import SURVEY_S
 from rollcall.client.plans import PlanFile
 from rollcall.client.standby import written_at
 from rollcall.model.errors import Refused, RollcallError
+from rollcall.model.recovery import NAME_THE_DAEMON
 from rollcall.model.requests import Goal, QueueQuery, StepName
 from rollcall.model.views import QueuePage, Status
 from rollcall.openstack.ovn.copy import QUIET_S
@@ -65,6 +66,7 @@ class Night:
         return [
             Step("fence", self._unfenced, self._fence),
             Step("hold", self._unheld, self._hold),  # A dark host may return at any time before the release.
+            Step("hold", early(self._unknown_daemons), self._require_no_daemons),
             Step("hosts", early(self._unread), self._await_ovn),  # It may name further hosts.
             Step("hosts", early(self._unlisted), self._confirm_hosts),
             Step("seal", early(self._unsealed), self._seal),
@@ -97,7 +99,9 @@ class Night:
         self.client.timeout_s = SURVEY_S  # There is a quorum, so a long wait means a large cloud.
         self.database.resume()
         with nullcontext() if self._is_written() else self.database.preparing(self.board):
-            take_until("place")
+            take_until("hosts")
+            with self.database.once_held(self.board):
+                take_until("place")
         take_until("release")
         self.board.begin("release", self._unreleased())
         self._release()
@@ -205,6 +209,8 @@ class Night:
     def _hold(self) -> None:
         self.commands.run("plan", "hold", f"--out={HOLD_PLAN}")
         steps = PlanFile.load(HOLD_PLAN).plan.steps
+        if lacking := self.client.recovery().without_daemons:
+            say(f"Hypervisors on which no old daemon is known: {lacking:,}. {NAME_THE_DAEMON}", bold=True, stderr=True)
         count = self.answers.given("hold", f"Sign the plan in {HOLD_PLAN}, as shown above?", str(len(steps)))
         with nullcontext() if count else self.board.asking(f"Sign the plan, which has {len(steps):,} steps?"):
             self.commands.run("approve", HOLD_PLAN, *option("--count", count))
@@ -215,6 +221,19 @@ class Night:
                 with self.board.beside("The old daemons are being held."):
                     self.board.begin("hosts", why)
                     self._ask_for_the_hosts()
+
+    def _unknown_daemons(self) -> str:
+        if "daemons" in self._answered or not self.client.recovery().knows_no_daemon:
+            self._answered.add("daemons")
+            return ""
+        return "No agent knows of one on any hypervisor."
+
+    def _require_no_daemons(self) -> None:
+        question = f"Nothing is held on any hypervisor. {NAME_THE_DAEMON} Is there none, or have you stopped each?"
+        if not self.answers.agrees("daemons", question):
+            next_step = "Keep the database away from them. Set `legacy`, restart those agents, and run this again."
+            raise Refused("The old daemons are not held.", code="not-confirmed", next_step=next_step)
+        self._answered.add("daemons")
 
     def _unsealed(self) -> str:
         if "seal" in self._answered or self.client.handback().stage != "open":

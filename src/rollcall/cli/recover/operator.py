@@ -18,7 +18,7 @@ from rollcall.model.commands import for_shell
 from rollcall.model.errors import BadInput, Refused
 from rollcall.model.views import Problem
 
-Question = Literal["lost", "hold", "hosts", "seal", "queue", "reloaded", "accept", "repair", "again"]
+Question = Literal["lost", "hold", "daemons", "hosts", "seal", "queue", "reloaded", "accept", "repair", "again"]
 Word = str | Path
 Run = Callable[[Callable[[], None]], None]
 _LOOK_S, _GLANCE_S = 15.0, 0.1

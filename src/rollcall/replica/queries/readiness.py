@@ -9,7 +9,7 @@ from rollcall.replica.decide.operator.standby import need_standby
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.fleet import versions
 from rollcall.replica.queries import drift as differences
-from rollcall.replica.queries import way_back
+from rollcall.replica.queries import time_left, way_back
 from rollcall.replica.queries.forecast import forecast, rehearse
 from rollcall.replica.queries.outlook import foreseen_hand_back, outlook
 from rollcall.replica.queries.status import host_view
@@ -45,11 +45,12 @@ def readiness(world: World, bounds: Bounds, now: float, key: str = "") -> Readin
     state = world.state
     need_standby(world)
     hand_back = foreseen_hand_back(world)  # Before the rehearsal has held the daemons.
+    unknown = time_left.without_daemons(world) if bounds.daemons else ([], False)
     index, found = state.index, forecast(world, key)
     counts = differences.page(differences.find(world), DriftQuery(limit=0), index)
     age_s = max(now - state.backup.taken_at, 0) if state.backup.taken_at else None
     checks = [_recovered(found, bounds), _subnets(found, bounds), _agents(world, found), _backup(world, age_s, bounds)]
-    checks += [_drift(counts), *_repair(world, now), way_back.volumes(world), way_back.daemons(world)]
+    checks += [_drift(counts), *_repair(world, now), way_back.volumes(world), way_back.daemons(world, *unknown)]
     checks += [way_back.provision(world)] if bounds.provisions else []
     checks.append(way_back.hand_back(world, counts))
     return Readiness(

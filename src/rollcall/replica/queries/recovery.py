@@ -50,6 +50,8 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
         for step in steps[reached:]:
             step.state, step.left_s = "to-come", _left_s(world, step.step, noted)
         steps[reached].state, steps[reached].waits_for = due[1:]
+    is_early = is_open and not is_quick(world) and not state.handback.closed
+    lacking, is_none_known = time_left.without_daemons(world) if is_early else ([], False)
     return Recovery(
         stage="ended" if has_ended else "under-way" if is_open else "none",
         steps=steps,
@@ -60,6 +62,8 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
         beside=noted.note.beside if noted and due and due[0] == noted.note.step else "",
         returned=handing_back.returned(world),
         repair=noted.repair if noted and with_repair else {},
+        without_daemons=len(lacking),
+        knows_no_daemon=is_none_known,
     )
 
 
@@ -71,6 +75,7 @@ def _due(world: World, noted: Noted | None) -> _Due:
     if note and noted and (ORDER.index(note.step) >= ORDER.index("write") or noted.index > back.closed):
         is_there = note.state != "stopped" and not note.has_left and world.state.at < noted.at + _TRUSTED_S
         was_reopened = note.step in ("place", "release") and not back.closed
+        is_there = is_there or (note.step == "hold" and time_left.without_daemons(world)[1])  # Only a person can say.
         if not was_reopened and (is_there or note.step not in ORDER[:3] or _unfinished(world, note.step)):
             return note.step, note.state, note.says
     if back.closed:

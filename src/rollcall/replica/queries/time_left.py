@@ -45,6 +45,14 @@ def with_daemons(world: World) -> list[str]:
     return [host for host in due if world.topology.answers(host)]
 
 
+def without_daemons(world: World) -> tuple[list[str], bool]:
+    """Returns the hypervisors that answer and on which no old daemon is known, and whether that is all of them."""
+    topology = world.topology
+    hosts = {host for host, known in topology.hosts.items() if known.kind == "hypervisor" and topology.answers(host)}
+    lacking = sorted(hosts.difference(with_daemons(world)))
+    return lacking, len(lacking) == len(hosts) > 0
+
+
 def before_the_release(world: World, hosts: Collection[str], pace: Pace) -> Estimate:
     """Returns how long the release of these hosts would take."""
     laid = lanes.lay(world, Machines(world), hosts) if pace.by_evidence else {}

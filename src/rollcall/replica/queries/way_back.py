@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 
 from rollcall.model.machine import DAEMONS_FAULT, UNHOLDABLE
+from rollcall.model.recovery import NAME_THE_DAEMON
 from rollcall.model.rows import VolumeRow
 from rollcall.model.standby import Check, Drift
 from rollcall.model.tables import ANY_NETWORK, NO_NETWORK, gathered, unpack_attributes
@@ -41,7 +42,10 @@ def volumes(world: World) -> Check:
         return bool(row.host not in read or is_used or by_path.host_not_listing(world, [row]))
 
     places = Counter(row.host or "no named host" for row in unseen if has_no_agent(row))
-    advice = "Give that storage a `ceph`, `tgt` or `exec` source. Until then a rebuild cannot vouch for them."
+    advice = (
+        "Give that storage an `rbd`, `tgt`, `folder` or `exec` source. A `folder` needs `mounted_at` if hypervisors "
+        "see it under another path. Until then a rebuild cannot vouch for them."
+    )
     return Check(
         name="volumes",
         result="failed" if places else "ok",
@@ -50,8 +54,10 @@ def volumes(world: World) -> Check:
     )
 
 
-def daemons(world: World) -> Check:
-    """Returns the check that each old daemon could be held, and started anew by the hand-back."""
+def daemons(world: World, lacking: list[str], is_none_known: bool) -> Check:
+    """Returns the check that each old daemon could be held, and started anew by the hand-back.
+
+    The hosts that are `lacking` one may run one that no agent knows of."""
     faults = {}
     for host, known in sorted(world.topology.hosts.items()):
         about = unpack_attributes(known.row.attributes) if world.topology.answers(host) else {}
@@ -59,11 +65,17 @@ def daemons(world: World) -> Check:
             faults[host] = f"nothing could hold {names}; give its source an `act` script that can `hold`"
         elif fault := about.get(DAEMONS_FAULT):
             faults[host] = fault
+    unknown = [f"On {some(lacking)}, no old daemon is known. {NAME_THE_DAEMON}", "If they have none, say --no-daemons."]
     return Check(
         name="daemons",
-        result="failed" if faults else "ok",
-        detail=f"hosts whose old daemons could not be held, or started anew: {len(faults):,}",
-        evidence=[f"On {host}, {fault}." for host, fault in list(faults.items())[:SHOWN]],
+        result="failed"
+        if faults or (is_none_known and world.state.backup.is_a_dump)
+        else "warning"
+        if lacking
+        else "ok",
+        detail=f"hosts whose old daemons could not be held, or started anew: {len(faults):,}"
+        + f"; hypervisors on which none is known: {len(lacking):,}" * bool(lacking),
+        evidence=[f"On {host}, {fault}." for host, fault in list(faults.items())[:SHOWN]] + unknown * bool(lacking),
     )
 
 
