@@ -464,9 +464,10 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [dark-hosts-port-regains-a-rule](dark-hosts-port-regains-a-rule.md)
 - [deleted-members-range-returns](deleted-members-range-returns.md)
 - [deleted-rule-for-an-empty-group-returns](deleted-rule-for-an-empty-group-returns.md)
+- [deleted-vm-keeps-its-group-open](deleted-vm-keeps-its-group-open.md)
 - [detached-volume-returns](detached-volume-returns.md)
-- [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [dhcp-comes-back](dhcp-comes-back.md)
+- [dhcp-comes-back-beside-slaac](dhcp-comes-back-beside-slaac.md)
 - [ephemeral-disk-loses-its-base](ephemeral-disk-loses-its-base.md)
 - [every-host-forgot-a-member](every-host-forgot-a-member.md)
 - [first-qos-policy-is-lost](first-qos-policy-is-lost.md)
@@ -476,7 +477,6 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [gateway-reads-as-anyone](gateway-reads-as-anyone.md)
 - [gone-members-pair-returns-on-a-dark-host](gone-members-pair-returns-on-a-dark-host.md)
 - [half-deleted-vm-looks-sound](half-deleted-vm-looks-sound.md)
-- [unseen-vms-newer-port-is-not-named](unseen-vms-newer-port-is-not-named.md)
 - [hand-back-doubles-a-dhcp-server](hand-back-doubles-a-dhcp-server.md)
 - [held-volume-fails-a-resize](held-volume-fails-a-resize.md)
 - [held-volumes-owner-is-not-named](held-volumes-owner-is-not-named.md)
@@ -570,6 +570,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unseen-port-is-renumbered](unseen-port-is-renumbered.md)
 - [unseen-port-stays-in-its-group](unseen-port-stays-in-its-group.md)
 - [unseen-vms-network-is-deleted](unseen-vms-network-is-deleted.md)
+- [unseen-vms-newer-port-is-not-named](unseen-vms-newer-port-is-not-named.md)
 - [unused-newer-subnet-is-lost](unused-newer-subnet-is-lost.md)
 - [unused-newer-subnet-stops-verify](unused-newer-subnet-stops-verify.md)
 - [verify-passes-a-returned-vm](verify-passes-a-returned-vm.md)

@@ -55,6 +55,7 @@ class Database:
 
     def __init__(self, cloud):
         self.locked, self.batches = set(), {}  # The VMs that a repair has locked.
+        self.hosts = {}  # By port.
         self._db = sqlite3.connect(":memory:", isolation_level=None)
         self._db.executescript(
             "PRAGMA foreign_keys = ON;" + "".join(f"CREATE TABLE {t} ({c});" for t, c in TABLES.items())
@@ -99,6 +100,7 @@ class Database:
             device = {"device_id": vm_of(name), "device_owner": "compute:nova"} if port.host else {}
             row = {"network_id": NETWORK, "mac_address": mac_for(name), "admin_state_up": 1, "project_id": port.project}
             self._insert("ports", id=name, **row, **device)
+            self.hosts[name] = port.host
             for ip in port.ips:
                 self._insert("ipallocations", port_id=name, ip_address=ip, subnet_id=SUBNET, network_id=NETWORK)
             for pair in sorted(port.pairs):
@@ -202,7 +204,7 @@ def export(folder, database, machines, reports, dark, *, is_hybrid=False):
     for name in sorted(dumped.keys() - {row["port"] for row in tables["ports"]}):
         if dumped[name]["device_owner"].startswith("compute"):
             row = {"port": name, "vm": vm_of(name), "source": "backup", "state": "unknown" if dark else "absent"}
-            tables["ports"].append(row)
+            tables["ports"].append(row | {"host": database.hosts.get(name, "")})
     for table in ("hosts", "subnets", "vms", "ports", "ips", "volumes", "attachments"):
         with (folder / f"{table}.csv").open("w", newline="") as file:
             rows = tables.get(table, [])

@@ -17,7 +17,7 @@ from tests.openstack.firewalls import HOSTS, POOL, Group, Neutron, Tenants, cove
 from tests.openstack.simulated_repair import Database, export, repair, vm_of
 
 SEEDS = range(*map(int, os.environ.get("ROLLCALL_SEEDS", "0:240").split(":")))
-FOUND = (301, 355, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fault.
+FOUND = (301, 355, 369, 543, 618, 959, 8488, 9379, 10307)  # Each of these has shown a fault.
 FOUND_IN_A_SECOND = (507, 1665, 3342, 3573, 3951, 7626)
 
 
@@ -83,7 +83,8 @@ class Incident:
                         assert not more or self._shows(now, group, rule), f"{group} opens {rule}"
 
     def _is_unseen(self, name):
-        port = self.lost.ports.get(name)
+        """A port that the dump has on another host has more likely been deleted than moved there."""
+        port = self.dumped.ports.get(name) or self.lost.ports.get(name)
         return self.dark and (port is None or port.host == self.dark)
 
     def _shows(self, now, group, rule):
@@ -208,15 +209,15 @@ def unrevoked(lost, first, used):
 
 
 def kept_and_lost(seed, folder):
-    """What isolated ports keep that no database would pass any more, and what they lose that nobody has revoked."""
+    """What isolated ports keep that tenants have revoked, and what they lose that nobody has."""
     incident = Incident(seed, folder, calls=12)
     isolated, first, used, now = repair_twice(incident, calls=3 + seed % 4)
     most, least = never_lost(incident.lost, first, used), unrevoked(incident.lost, first, used)
     vacant = {*POOL} - {ip for port in incident.machines.ports.values() for ip in port.ips}
     kept, lost = set(), set()
     for name in (name for name, port in isolated.items() if port.is_running):
-        passed, known = passed_by(now, name), passed_by(used, name) if name in used.ports else set()
-        kept |= {(name, *it) for it in passed & passed_by(incident.lost, name) - passed_by(most, name) - known}
+        passed = passed_by(now, name)
+        kept |= {(name, *it) for it in passed & passed_by(incident.lost, name) - passed_by(most, name)}
         lost |= {(name, *it) for it in incident.flows[name] & passed_by(least, name) - passed if it[2] not in vacant}
     return kept, lost
 

@@ -1,6 +1,7 @@
 """A repair admits no outsider whom no host confirms, and what it withholds can be put back."""
 
 import json
+import re
 
 import pytest
 
@@ -84,6 +85,16 @@ def test_nothing_is_withheld_from_a_port_that_may_run_unseen(complete, repair, t
     script, _ = repair(export, with_group([port_of(complete, "holder")]))
     assert not deletions(script, "securitygrouprules")
     assert not [line for line in deletions(script, "securitygroupportbindings") if "'ssh'" in line]
+
+
+def test_a_port_that_may_have_moved_to_a_silent_host_keeps_a_rule_that_its_group_loses(repair, tmp_path):
+    export = Export("dark", tmp_path / "dark")
+    export.change("ports", {"port": (port := port_of(export, "holder"))}, host="hv1", reason="unconfirmed")
+    script, _ = repair(export, with_group([port]))
+    assert ["'open'" in line for line in deletions(script, "securitygrouprules")] == [True]
+    (rule,) = (line for line in script.splitlines() if "INTO `neutron`.`securitygrouprules`" in line and "'22'" in line)
+    joined = re.findall(rf"INTO `neutron`.`securitygroupportbindings`.*'{port}', '([\w-]+)'", script)
+    assert any(group in rule for group in joined)
 
 
 @pytest.mark.parametrize("was_unseen", [False, True])

@@ -164,6 +164,7 @@ class Security:
         recent = reading.made_since_the_last_repair(work) if self._behind else Recent(set(), set(), set())
         others = [row for port, row in ports.items() if port not in running and tables.groups.get(port)]
         unread = {port for port, (fact, *_) in self._unread.items() if evidence.is_in_use(fact)}
+        unseen = [row for row in others if reading.may_be_running(work, row)]
         return reading.Scene(
             self._dumped,
             Model(tables, running, recent),
@@ -172,7 +173,8 @@ class Security:
             newer=self._newer,
             guessed=set(self._guessed),
             stand_ins=stand_ins,
-            unseen={row.id for row in others if reading.may_be_running(work, row)},
+            unseen={row.id for row in unseen},
+            astray={row.id for row in unseen if reading.has_left_its_host(work, row)},
             gone={row.id for row in others if evidence.ports.get(row.id, Fact()).absent},
             locked={
                 row.id

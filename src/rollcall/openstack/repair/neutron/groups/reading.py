@@ -76,6 +76,7 @@ class Scene:
     guessed: set[str]  # Those of them that have the default group, since nothing shows their own.
     stand_ins: set[str]
     unseen: set[str]  # These may be running, on a host that is silent or whose rules are unread.
+    astray: set[str]  # Those of them that have left the host which the dump gives them. Most have been deleted.
     unread: set[str]  # The running ports whose rules are unread.
     stopped: set[str]  # The ports of stopped VMs that hosts report.
     named: set[str]  # The ports whose groups OVN names.
@@ -120,6 +121,13 @@ def may_be_running(work: Work, port: schema.Port) -> bool:
         return True
     has_vm = bool(port.device_id) and evidence.has_blind_spot
     return not fact.absent and (has_vm or (fact["state"] == "unknown" and bool(fact["vm"])))
+
+
+def has_left_its_host(work: Work, port: schema.Port) -> bool:
+    """Return whether it is a VM's port that no host reports, though the one that the dump gives it has answered."""
+    evidence, fact = work.evidence, work.evidence.ports.get(port.id, Fact())
+    has_answered = evidence.hosts.get(fact["host"], Fact()).live and fact["host"] not in evidence.dark
+    return has_answered and not fact.reported and port.device_owner.startswith("compute:")
 
 
 def made_since_the_last_repair(work: Work) -> Recent:

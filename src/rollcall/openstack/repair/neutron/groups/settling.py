@@ -194,7 +194,7 @@ class _Settling:
             ports = self.tables.ports[group]
             views = {(running[port].view, self.tables.groups[port]) for port in ports if port in running}
             is_dumps = group in scene.dumped.projects and not scene.dumped.is_ours(group)
-            if may_lose_rules := is_dumps and scene.unseen.isdisjoint(ports):
+            if may_lose_rules := is_dumps and ports & scene.unseen <= scene.astray:
                 self._withhold_rules(group, {view for view, _ in views})
             if not (dormant := sorted(filter(scene.is_dormant, ports - scene.locked))):
                 continue
@@ -211,6 +211,17 @@ class _Settling:
                         self.plan.unsure.append((port, group))
                     else:
                         self._hold_out(port, group)
+        self._keep_rules_of_unseen_ports()
+
+    def _keep_rules_of_unseen_ports(self) -> None:
+        """Give the ports that may have moved to a silent host the rules that are withheld from their groups."""
+        withheld = defaultdict(set)
+        for (group, rule), doubted in self.plan.rules_withheld.items():
+            if doubted is Doubted.UNCONFIRMED:
+                withheld[group].add(rule)
+        for port in sorted(self.scene.astray):
+            for group in sorted(self.tables.groups[port] & withheld.keys()):
+                self.tables.join(port, self._group_like(group, withheld[group]))
 
     def _hold_out(self, port: str, group: str) -> None:
         self.tables.leave(port, group)
