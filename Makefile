@@ -40,7 +40,7 @@ test-benchmarks: .venv/installed-dev
 
 # It needs ansible-core and prometheus installed.
 test-playbook: .venv/installed-dev
-	rm -rf out/wheels && $(BIN)/pip wheel --quiet --wheel-dir out/wheels .
+	rm -rf out/wheels && $(BIN)/pip wheel --quiet --wheel-dir out/wheels '.[postgres,mysql]'
 	ROLLCALL_WHEELS=$(CURDIR)/out/wheels tests/real/run.sh tests/real/deploy/test_playbook.py
 
 # It needs PostgreSQL and Redis installed. The first run takes ten minutes more, for Nautobot's migrations.

@@ -971,6 +971,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [not-reproduced](not-reproduced.md)
 - [one-copy-passes-for-the-vm](one-copy-passes-for-the-vm.md)
 - [plan-with-nothing-to-do](plan-with-nothing-to-do.md)
+- [playbook-needs-a-replica-for-the-timer](playbook-needs-a-replica-for-the-timer.md)
 - [queue-offered-what-could-not-work](queue-offered-what-could-not-work.md)
 - [queue-offers-an-empty-plan](queue-offers-an-empty-plan.md)
 - [refusal-advises-retire](refusal-advises-retire.md)

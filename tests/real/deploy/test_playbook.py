@@ -19,6 +19,7 @@ from tests.real.lab.systemd import Server
 
 DEPLOY = Path(__file__).parents[3] / "deploy"
 REPLICAS = ("r0", "r1", "r2")
+NIGHTLY = ("r0", "db")  # One is a replica too, and one is not.
 SOURCES = """[hypervisor]
 legacy = []
 sources = [{ type = "exec", gap_s = 0, command = ["echo", '{"vms": [{"vm": "on-{host}", "power": "running"}]}'] }]
@@ -31,7 +32,7 @@ BACKUP = "/var/backups/last night's 100%"
 class Site:
     def __init__(self, home):
         self.home, self.nodes = home, {}
-        for number, name in enumerate((*REPLICAS, "hv"), 20):
+        for number, name in enumerate((*REPLICAS, "hv", "db"), 20):
             self.nodes[name] = Server(name, number).boot()
         shutil.copytree(os.environ["ROLLCALL_WHEELS"], home / "wheels")
         (home / "hosts.csv").write_text("host,kind,rack\nhv,hypervisor,r1\n")
@@ -59,7 +60,7 @@ class Site:
         shared |= {"ansible_user": "root", "ansible_python_interpreter": "/usr/bin/python3"}
         shared |= {"rollcall_python": "/usr/bin/python3", "rollcall_prometheus_user": "root"}
         shared |= {"rollcall_standby_options": ["--backup", BACKUP], "rollcall_readiness_options": ["--no-provision"]}
-        groups = {"replicas": REPLICAS, "agents": ["hv"], "nightly": ["r0"], "monitoring": ["hv"]}
+        groups = {"replicas": REPLICAS, "agents": ["hv"], "nightly": NIGHTLY, "monitoring": ["hv"]}
         inventory = {f"rollcall_{name}": {"hosts": dict.fromkeys(names)} for name, names in groups.items()}
         (self.home / "inventory.json").write_text(json.dumps(inventory | {"all": {"hosts": hosts, "vars": shared}}))
         recap = self._run("ansible-playbook", "-i", "inventory.json", DEPLOY / "site.yml", *options)
@@ -89,11 +90,12 @@ def site():
 def test_it_installs_a_standby_and_then_changes_nothing(site):
     assert site.play()
     assert not list(site.home.glob("rollcall-site/*replica-*")), "a replica's folder must not be kept"
-    (folder := site.nodes["r0"].path(BACKUP)).mkdir(parents=True)
-    shutil.copy(site.home / "hosts.csv", folder)
-    (folder / "vms.csv").write_text("vm,host,power\non-hv,hv,running\n")
-    assert site.nodes["r0"].show("rollcall-nightly.timer", "ActiveState") == "active"
-    wait_for("a night that passes", lambda: not site.nodes["r0"].run("systemctl", "start", "rollcall-nightly"))
+    for node in map(site.nodes.get, NIGHTLY):
+        (folder := node.path(BACKUP)).mkdir(parents=True)
+        shutil.copy(site.home / "hosts.csv", folder)
+        (folder / "vms.csv").write_text("vm,host,power\non-hv,hv,running\n")
+        assert node.show("rollcall-nightly.timer", "ActiveState") == "active"
+        wait_for("a night that passes", lambda node=node: not node.run("systemctl", "start", "rollcall-nightly"))
     assert site.ask("status")["phase"] == "standby"
     site.wait_for_the_vm()
     started = site.starts(), site.nodes["hv"].show("rollcall-agent", "MainPID")
