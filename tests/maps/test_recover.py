@@ -38,7 +38,7 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         given = *given, "--watch", 0, *new.options
         assert question(cloud, *given, *answering("lost=yes")) == "daemons=yes" and due(cloud) == ("hold", "asking")
         cloud.cli("recover", *given, *answering("daemons=no"), codes=(3,))
-        assert "You can restore" not in cloud.log("cli")
+        assert "You can restore" not in cloud.log("cli") and "Do not restore" in cloud.log("cli")
         given = *given, *answering("daemons=yes")
         hosts = question(cloud, *given)
         assert "You can restore" in cloud.log("cli")
@@ -46,6 +46,7 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
         queue = question(cloud, *given, *answering(hosts, "seal=no"))
         assert ": no answer" in cloud.log("cli")
+        assert "will give out none: 3 of 3" in cloud.cli("recover", *given, *answering("seal=no"), "--json", codes=(3,))
         assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes"
         assert due(cloud) == ("place", "asking")
         new.must(dump)

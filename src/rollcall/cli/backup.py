@@ -106,8 +106,8 @@ def restore(
         return
     names = ", ".join(restored.databases)
     repaired = f", with the repair in {repair}" if repair else ""
-    then = "Once the repair is verified, run this with --repair and without --aside."
-    say(f"Loaded {names} aside{repaired}. {then}" if aside else f"Restored {names}{repaired}.")
+    then = " Once the repair is verified, run this with --repair and without --aside, unless `rollcall recover` does."
+    say(f"Loaded {names} aside{repaired}.{then}" if aside else f"Restored {names}{repaired}.")
     for lacking, used in restored.collations.items():
         say(f"This server lacks the collation {lacking}, so the tables have {used}.", color="yellow")
     if restored.left_out:

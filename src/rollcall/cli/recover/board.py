@@ -83,9 +83,9 @@ class Board:
     @contextmanager
     def beside(self, what: str) -> Iterator[None]:
         """Has the block's notes say what else goes on."""
-        self._note = replace(self._note, beside=what)
+        before, self._note = self._note.beside, replace(self._note, beside=what)
         yield
-        self._note = replace(self._note, beside="")
+        self._note = replace(self._note, beside=before)
 
     @contextmanager
     def attending(self) -> Iterator[None]:

@@ -46,6 +46,7 @@ class Database(Protocol):
     kind: DatabaseKind
     name: str
     asks_before_closing: bool  # Customers wait for a person from then on.
+    northbound: Path | None  # With it, OVN proves which addresses are free.
 
     def resume(self) -> None:
         """Takes over what another machine has done."""
@@ -81,6 +82,7 @@ class Tables:
     commands: Commands
     answers: Answers
     accept: Path | None  # The findings that the operator has signed for.
+    northbound: Path | None = None
     _reloaded: str = ""
 
     kind: DatabaseKind = "tables"
@@ -242,13 +244,16 @@ class Mapped(_Repaired):
     """The operator restores the dump, and applies the verified script."""
 
     map: Path
+    northbound: Path | None = None
     _is_fresh: bool = False  # The operator may be applying it by now.
 
     name = "a repair of your dump, through the map"
     kind: DatabaseKind = "map"
 
+    def preparing(self, board: Board) -> AbstractContextManager[None]:
+        return board.beside("Do not restore the dump yet. A daemon that is not held would act on it at once.")
+
     def once_held(self, board: Board) -> AbstractContextManager[None]:
-        """A daemon that still ran would act on the dump as soon as that was restored."""
         return board.beside(_RESTORING)
 
     def is_written(self) -> bool:

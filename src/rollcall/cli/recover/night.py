@@ -260,10 +260,22 @@ class Night:
         status = self.client.status(allow_stale=False)
         self.commands.show("queue", printing=lambda: print_queue(status, self._surveyed()))
         question = "What is still in doubt stays `unknown`. Close provisioning now, and go on with the queue as it is?"
+        question = self._closed_subnets() + question
         if not self.answers.agrees("queue", question, str(self._items())):
             next_step = "Provision and work through `rollcall queue` for as long as you like. Then run this again."
             raise Refused("Provisioning stays open.", code="not-confirmed", next_step=next_step)
         self._answered.add("queue")
+
+    def _closed_subnets(self) -> str:
+        """Returns a warning if some would give out no address. This is the last chance to add a range."""
+        if self.database.northbound or not self._items():
+            return ""
+        states = Counter(each.state for each in self.client.scopes() if each.scope.startswith("subnet:"))
+        return (
+            f"Subnets that cannot prove an address free, and so will give out none: {states['blocked']:,} of "
+            f"{states.total():,}. To make VMs there, say no, and first work through the queue or add a range that "
+            "was never used, with `rollcall subnet add`. "
+        ) * bool(states["blocked"])
 
     def _write(self) -> None:
         if self.database.is_copying():
