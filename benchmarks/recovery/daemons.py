@@ -27,6 +27,9 @@ class Daemon:
     def foreseen_fault(self):
         return ""
 
+    def calls(self):
+        return []
+
     def hold(self):
         self._is_held, self.restarted_at = True, None
 

@@ -4,13 +4,15 @@ import json
 from collections import defaultdict
 from operator import itemgetter
 
+import msgspec
 import pytest
 
 from benchmarks.recovery import sample
 from benchmarks.recovery.dump import write_dump
 from benchmarks.recovery.estate import generate
-from benchmarks.recovery.machines import Hypervisor
+from benchmarks.recovery.machines import Hypervisor, StorageNode
 from benchmarks.recovery.ovn_rows import add_estate
+from rollcall.agent.machines import processes, settings
 from rollcall.agent.machines.network.southbound import as_binding
 from rollcall.backup.openstack import convert
 from rollcall.backup.openstack.dump.databases import Databases
@@ -105,3 +107,10 @@ def test_a_hypervisor_claims_its_vms_addresses_by_the_southbound_database(tmp_pa
     assert {row["vm"] for row in find(tables, "vms", manager="nova") if "features" not in row} == {vm.id for vm in vms}
     claimed = {(row["subnet"], row["ip"], row["port"]) for row in find(tables, "ips") if "witness" not in row}
     assert claimed == {(f"{port.network.id}-v4", ip, port.id) for vm in vms for port in vm.ports for ip in port.ips}
+
+
+def test_the_agents_own_scan_reads_a_simulated_machine(monkeypatch):
+    monkeypatch.setattr(processes, "machine", processes.machine)  # The benchmark replaces it.
+    described = msgspec.convert({"kind": "storage", "sources": [{"type": "rbd", "pool": "p"}]}, settings.Machine)
+    scan = StorageNode(NOW.storage[0], [vm for vm in NOW.vms if vm.volume]).machine(described).scan()
+    assert scan.legacy == ["cinder-volume"]
