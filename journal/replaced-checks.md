@@ -100,3 +100,14 @@ An independent tester (a model) read these changes, and ran those of the random 
 | sim/test_no_action_is_forgotten excuses `reboot` | As strict for every old action. Nothing there crosses a reboot with a restore |
 | handback/test_causes, ledger/test_owners, maps/test_second_loss, machines/test_easily_misread | Stricter |
 | machines/test_what_an_agent_has_not_seen, real/machines/test_restore, openstack/test_understood | As strict |
+
+## With warrants and stamps
+
+An independent tester (a model) read these changes.
+
+| Change | Verdict |
+| --- | --- |
+| handback/test_host_left_for_later has lost its expected failure, and its simulated agents obey warrants | As strict, with the same body. Those agents refuse none, so agent/test_warrants has the real one |
+| handback/test_command signs its release with the stamp | As strict. A new test shows that the command signs it so |
+| real/cloud/planted_harms plants an evacuation in two statements | As strict, with the same record. The old test was wrong: the hand-back's own trigger refused its one statement |
+| real/cloud/test_parked_start asks for the decoys by their group | Stricter. The release's stamp would have passed for one |

@@ -14,7 +14,7 @@ The agent checks it, and holds whatever daemon a scan shows.
 | A message of its own | An agent of 0.6.0 could not decode it, and it would need a second one to end it. A ping says how things stand each second, and an old agent skips its last field |
 | One warrant with no names | A stolen replica could pause any host that is enrolled later, for ever |
 | One warrant for each host, or one for all | 40,000 signatures, or 600 KB in each ping. So each names 16 |
-| An expiry | A host that is dark for longer is no safer. What ends a warrant is the host's own memory: a release at a later log position, or a later generation |
+| An expiry | A host that is dark for longer is no safer. What ends a warrant is the host's own memory: a later release, or another store |
 | Keep it on the agent's disk | It would help only after an agent's restart while the store is down. And nothing but deleting the agent's state could end it once the store is gone |
 | An agent that loses the store holds its daemons, under a signature from standby | Only this would be ahead of the daemon every time. But the host cannot tell a lost database from an outage of Rollcall, so each such outage would stop the healthy cloud's control plane. A hold that no store watches can also freeze a migration |
 | The repair shuts the host out | Right where we know the control plane, and OpenStack's repair does it already, by `ERROR`, by deletions dated 2200, and by refusing until neutron's agents are isolated. For a map or tables, nothing says how a daemon reaches its database, or what it makes of a refusal |
@@ -23,8 +23,9 @@ The agent checks it, and holds whatever daemon a scan shows.
 
 **Another.** A host that returned with its daemon not yet started counted as fenced, and could drop off the list of those left. A host with a warrant now stays on it until a later release.
 
-**Two that an independent tester (a model) found within minutes.** The agent first refused a warrant after any release in that generation. So a host whose batch had been stopped, and which `--again` then left, ran free: the very host that had done harm.
+**Three that an independent tester (a model) found within minutes.** The agent first refused a warrant after any release in that generation. So a host whose batch had been stopped, and which `--again` then left, ran free: the very host that had done harm.
 A warrant now has the log position of its signing, and the agent remembers that of its last release, also by a plan.
+It also refused one once it had obeyed a later generation, so an `epoch advance` freed every host that was left. Signing them anew with each generation would have touched every command that signs one. The agent now carries its last release from one generation to the next.
 And a host whose daemon ran at the signing, as after a reboot, was neither held nor silent, so it went to the scheduler with no watch. It now takes its turn, or is left with a warrant.
 It is not held until its turn, since such a daemon may be the control plane that the operator has just started.
 

@@ -87,6 +87,7 @@ def test_the_fullest_memory_fits_its_page():
     signature = sign(Generation(2**63 - 1, "s" * 32, TODAY + 0.123456), OPERATOR)
     full = memory.Memory(2**63 - 1, "s" * 32, Position(2**63, bytes(32), bytes(32)), 2**63, creates, 2**63, signature)
     full = replace(full, permits=("p" * 40,) * memory.MAX_PERMITS, kernel=Freshness("k" * 36, 0, TODAY + 0.123).kernel)
+    full = replace(full, revocable="r" * 32, released_at=(2**63 - 1, 2**63))
     assert memory.decode(memory.encode(0, full)).memory == full
 
 

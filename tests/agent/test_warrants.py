@@ -8,7 +8,7 @@ from rollcall.agent.core.memory import Memory
 from rollcall.agent.core.warrants import HOLD_AGAIN_S
 from rollcall.model.machine import ActionFailed
 from rollcall.model.protocol.agent import Order, Position
-from rollcall.model.signed import Approval, Permit, Warrant, sign
+from rollcall.model.signed import Approval, Generation, Permit, Warrant, sign
 from tests.agent.fakes import DAY, OPERATOR, TODAY, Machine, Store
 from tests.agent.world import World
 
@@ -67,7 +67,7 @@ def test_it_holds_at_once_whatever_else_it_may_obey(how):
     [
         ({}, Ed25519PrivateKey.from_private_bytes(bytes(32)), "bad-signature"),
         ({"hosts": ["other"]}, OPERATOR, "wrong-host"),
-        ({"generation": 99}, OPERATOR, "older-generation"),
+        ({"generation": 99, "store": "replaced"}, OPERATOR, "other-store"),
         ({"store": "another"}, OPERATOR, "other-store"),
     ],
 )
@@ -132,3 +132,19 @@ def test_one_that_is_signed_after_a_stopped_release_holds_the_host_again():
     world.run(10)
     show(world, replace(WARRANT, index=world.store.index))
     assert agent.machine.acts == ["restart", "hold"]
+
+
+@pytest.mark.parametrize("before", ["nothing", "a release", "a release that it has forgotten"])
+def test_a_later_generation_of_its_store_leaves_it_in_force_unless_that_has_released_the_host(before):
+    world, agent = returned()
+    if before != "nothing":
+        world.store.order(RELEASE)
+        world.run(2)
+    agent.disk = None if before == "a release that it has forgotten" else agent.disk
+    agent.restart()
+    agent.core.fence.recall(world.store.generation)  # Its credentials have a copy.
+    world.store.generation = sign(Generation(101, "ours", TODAY), OPERATOR)
+    world.run(5)
+    assert agent.disk.generation == 101
+    show(world, replace(WARRANT, generation=99))
+    assert ("hold" in agent.machine.acts) == (before == "nothing")

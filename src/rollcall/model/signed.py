@@ -91,7 +91,7 @@ class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
 class Warrant(msgspec.Struct, frozen=True, tag="warrant/1"):
     """Permission for each of these hosts to hold its daemons, for as long as a hand-back has left it for later.
 
-    It has no date, since a dark host may return at any time. A later release or generation ends it for a host.
+    It has no date, since a dark host may return at any time. A later release or store ends it for a host.
     """
 
     store: str

@@ -169,7 +169,8 @@ class Fence:
             since = min(since or welcome.session, welcome.session)  # After a rollback, sessions' numbers come again.
             kept = creates, since, welcome.generation, memory.notes if memory else tuple(self.synced_notes.items())
             kernel = memory.kernel if memory else ""
-            self._remember(Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept, kernel=kernel))
+            new = Memory(admit.generation, admit.store, welcome.position, welcome.term, *kept, kernel=kernel)
+            self._remember(replace(new, released_at=self.released_at))
             self._generation_revision = self.revision
         elif not memory.creates_from:
             self._remember(replace(memory, creates_from=welcome.session))
@@ -214,10 +215,18 @@ class Fence:
         if self.memory:
             self._remember(replace(self.memory, permits=tuple(marks[-MAX_PERMITS:])))
 
+    @property
+    def released_at(self) -> tuple[int, int]:
+        """Returns the generation and log position of the last release. A generation that it forgot may have had one."""
+        remembered, forgotten = self.memory.released_at if self.memory else (0, 0), (self._floor.number, 0)
+        return (
+            remembered if self.memory and self.memory.generation >= self._floor.number else max(remembered, forgotten)
+        )
+
     def note_release(self) -> None:
         """Notes that the daemons may be released now, which ends every earlier warrant."""
         if self.memory:
-            self._remember(replace(self.memory, released_at=self.memory.position.index))
+            self._remember(replace(self.memory, released_at=(self.memory.generation, self.memory.position.index)))
 
     @property
     def revocable(self) -> str:

@@ -38,7 +38,7 @@ class Memory(msgspec.Struct, frozen=True, omit_defaults=True):
     permits: tuple[str, ...] = ()  # Hashes of this generation's last hand-backs that may have released its daemons.
     kernel: str = ""  # The last boot in which it was shown a fresh signature. See `Freshness`.
     revocable: str = ""  # A hash of the approval of a hold that may still be taken back.
-    released_at: int = 0  # The log position at which it was last told to release its daemons, in this generation.
+    released_at: tuple[int, int] = (0, 0)  # The generation and log position of the last order to release its daemons.
 
 
 class Page(NamedTuple):

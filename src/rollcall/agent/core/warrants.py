@@ -49,11 +49,9 @@ class Warrants:
         fence = self._fence
         if self._host not in warrant.hosts:
             raise Refused("the warrant is for other hosts", code="wrong-host")
-        if warrant.generation < fence.generation:
-            raise Refused("this host has obeyed a later generation", code="older-generation")
-        if warrant.generation == fence.generation and fence.signed_for not in ("", warrant.store):
+        if warrant.generation <= fence.generation and fence.signed_for not in ("", warrant.store):
             raise Refused("this host has obeyed another store", code="other-store")
-        if fence.memory and fence.memory.generation == warrant.generation and fence.memory.released_at > warrant.index:
+        if fence.released_at > (warrant.generation, warrant.index):
             raise Refused("this host has been released since", code="approval-used")
 
     def note_scan(self, *, may_run: bool) -> None:
