@@ -76,3 +76,10 @@ as much as all the labs together. A busy loop beside 16 others got more of a cor
 
 Since then each stage has cores of its own, so that a drill cannot take the labs', and eight labs run in place of ten. CI uses Debian's Python after all:
 a command starts in 0.19 s of CPU against 0.23 s. A failed lab prints the end of each of Rollcall's logs, and the suite names a failure when it happens.
+
+## In 0.7.0: 36 minutes
+
+The labs take 18.5 minutes, with the simulated tests beside them for 10.5, and the process tests then take 16. Lint now runs on the simulated tests' cores, which should save its half minute.
+
+Those cores then idle for over five minutes, so we looked for process tests that need no process. An audit hook noted each test's processes, sockets and threads, in the likely files of ten folders.
+The files with none took about 400 s in all, which is 25 s for each of 16 workers. That did not pay for a list of files that would need upkeep. **The goal of 30 minutes is not met.**

@@ -1,4 +1,4 @@
-"""What a rebuild would give now. It has no rule of its own: it plays the runbook's routine steps, and then reads.
+"""What a rebuild would give now. It has no rule of its own: it plays a recovery's routine steps, and then reads.
 
 Unlike other queries it ruins its `World`, so it belongs in a forked child.
 """
