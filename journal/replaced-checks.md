@@ -111,3 +111,13 @@ An independent tester (a model) read these changes.
 | handback/test_command signs its release with the stamp | As strict. A new test shows that the command signs it so |
 | real/cloud/planted_harms plants an evacuation in two statements | As strict, with the same record. The old test was wrong: the hand-back's own trigger refused its one statement |
 | real/cloud/test_parked_start asks for the decoys by their group | Stricter. The release's stamp would have passed for one |
+
+## The oracle, and revocations between two repairs
+
+A second reader (a model) read both changes, and ran neither.
+
+| Change | Verdict |
+| --- | --- |
+| The oracle does not start a VM that the repair has locked as half deleted | **Weaker** at first, since it took the lock's word, and a false lock would have passed. It now sees for itself that no host has the folder and that no guest ran, as the reader asked. As strict so, but no seed has reached it |
+| openstack/test_random_groups makes the tenants' calls on the lost database, in place of the check whose expected failure was seed 9234 | That failure was false: the tenant had admitted the traffic again. Stricter for newer ports and for losses. At first it also excused whatever the first repair's database passed, which the reader called **weaker**. That excuse is gone |
+| The same file takes a port for unseen only if the dump has it on the dark host | Stricter. Not read again |

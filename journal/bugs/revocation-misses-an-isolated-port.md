@@ -48,6 +48,7 @@ We also tried a looser fit for a list, and letting a nearer group overrule a rul
 | It loses ingress that the lost database, less the revocations, would pass | 5 | 6 |
 | It loses such egress | 6 | 6 |
 
+That count leaves out traffic which the first repair's database passes too, such as a rule that the dump has in a second group of the port's. The tenant can see that. The tests excuse none of it.
 In the two clouds that newly lose ingress, the tenant had deleted that very rule from the group that the first repair made for the port. So we take those for right, though the test counts them.
 
 ## What remains
