@@ -549,6 +549,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [rule-outlasts-a-deleted-member](rule-outlasts-a-deleted-member.md)
 - [second-loss-skips-safe-values](second-loss-skips-safe-values.md)
 - [second-repair-completes-no-volume](second-repair-completes-no-volume.md)
+- [second-repair-gives-a-lock-a-second-reason](second-repair-gives-a-lock-a-second-reason.md)
 - [second-repair-trusts-old-marks](second-repair-trusts-old-marks.md)
 - [second-repair-uses-old-flows](second-repair-uses-old-flows.md)
 - [second-repair-widens-a-kept-member](second-repair-widens-a-kept-member.md)

@@ -79,6 +79,13 @@ def test_so_do_queues_that_its_record_lacks(complete, repair):
     assert vm in locked(repair(complete)[1])
 
 
+@pytest.mark.parametrize("earlier", ["devices/watchdog", "devices/channel"])
+def test_a_device_for_which_an_earlier_repair_locked_it_is_no_second_reason(complete, repair, earlier):
+    vm = rest_on(complete, "steady", "", features="devices/watchdog", created=LATER)
+    _, report = repair(complete, with_notes(vm, rollcall_inexact=f"not restored: {earlier}"))
+    assert ("differ in hw_watchdog_action" in report) == (earlier != "devices/watchdog")
+
+
 def test_a_vm_that_was_not_rebuilt_keeps_everything(complete, repair):
     vm = rest_on(complete, "steady", "")
     text = with_notes(vm, image_os_secure_boot="optional", image_hw_cpu_sockets="2")

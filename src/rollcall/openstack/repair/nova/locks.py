@@ -41,6 +41,10 @@ class Locks:
     def has_locked(self, uuid: str) -> bool:
         return uuid in self._before
 
+    def not_restored(self, uuid: str) -> str:
+        """Return what an earlier repair said that the VM's record lacks."""
+        return self._inexact.get(uuid, "")
+
     def state_of(self, row: schema.Instance) -> str:
         """The state that the VM would have but for our lock."""
         is_our_error = row.uuid in self._before and row.vm_state == "error" and row.host

@@ -103,12 +103,16 @@ def left_to_flavor(flavor: str) -> list[str]:
     return [key for key, spec in _EXTRA_SPECS.items() if spec in flavor]
 
 
-def differing(vm: Fact, ports: list[Fact], recorded: dict[str, str], of_flavor: list[str]) -> list[str]:
-    """Those that only the domain has, or only the record: it was rebuilt, though it names no other image."""
+def differing(vm: Fact, ports: list[Fact], recorded: dict[str, str], of_flavor: list[str], told: str) -> list[str]:
+    """Return those that only the domain has, or only the record: it was rebuilt, though it names no other image.
+
+    `told` is an earlier repair's word on what the record lacks. A device that it names is no news.
+    """
     features = {word for fact in (vm, *ports) for word in fact["features"].split()}
     keys = [key for key in _EXTRA_SPECS if key not in of_flavor]
     gained = [key for key in (*keys, "image_os_type") if _SHOWN_AS[key] in features]
     gained += [_GUEST_AGENT] * (vm["guest_agent"] == "true")  # Another channel need not be its.
     asked = [key for key in (*keys, _GUEST_AGENT) if key != _QUEUES and recorded.get(key, "").lower() in _ON]
     lost = [key for key in asked if _SHOWN_AS[key] not in features]
-    return [key.removeprefix("image_") for key in (*(key for key in gained if key not in recorded), *lost)]
+    gained = [key for key in gained if key not in recorded and _SHOWN_AS[key] not in told]
+    return [key.removeprefix("image_") for key in (*gained, *lost)]

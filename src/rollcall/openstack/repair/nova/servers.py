@@ -399,7 +399,8 @@ class Servers:
         vm = fact["vm"]
         of_flavor = properties.left_to_flavor(" ".join(new_flavor.extra_specs)) if new_flavor else []
         of_flavor += self.left_to_flavor.get(vm, [])
-        if differing := properties.differing(fact, ports, self.hardware.get(vm, {}), of_flavor):
+        recorded = self.hardware.get(vm, {})
+        if differing := properties.differing(fact, ports, recorded, of_flavor, self.locks.not_restored(vm)):
             self.work.doubt(vm, Doubt.INEXACT, f"not restored: its domain and record differ in {', '.join(differing)}")
 
     def _was_only_unshelved(self, row: schema.Instance) -> bool:
