@@ -58,6 +58,7 @@ A stopped process opens no connection, so this has no race. A manager that keeps
 
 **What remains.** The holds that nobody has drafted have no last call: that of a stopped batch, and a [warrant's](../warrants.md). Either can freeze a migration that a daemon other than OpenStack's leads between two other hosts,
 the first only if no report has shown it yet. Waking such a daemon is no plain gain. It was just seen to do harm, or has a database that lacks its VMs, and a paused guest can be resumed where a deleted one cannot.
+Two independent readers (models) accepted that as a trade, and not as a proof. One proposed that the queue name such a daemon by its `calls`, which was not built.
 All this was tested on the ledger, the agent's core and stand-in processes, and not with a real migration.
 
 **Tests.** tests/machines/test_harmless_actions.py, and tests/handback/test_stop_beside_a_migration.py with the expected failure. The tester's script `hold_freezes_migrating_guest` and its control pass.

@@ -28,3 +28,6 @@ A later restore to a newer copy, which saved `created`, loses that answer as it 
 Six more failed the check of progress, and none gave a wrong answer. In two `restores` seeds (760599628286 and 760599628332) the queue asked for `abandon HOST`, which the simulator's operator never ran. They pass now, but any change shifts a seed's timing.
 In `losses` 2648060073, 2648060125 and 473692534131, and `aborts` 760599628342, a VM that was deleted after several migrations stays `moving` until it is abandoned.
 Those look like [the known](deleted-vm-stays-moving.md) [kinds](evidence-lost.md), which the simulator's narrow conditions do not name. Three of the seven were run on the code from before the volumes' new doubt, and fail there alike.
+
+Three later seeds (`restores` 947570391427, 947570391528 and 947570391532) showed why that operator waits. It vouches for a forgetful host only once all else reads right. But the VM of an open request reads `unknown` until that very word,
+which is right, since a forgotten create may yet make it. The operator now passes over that one reading, and all must still be right afterwards.

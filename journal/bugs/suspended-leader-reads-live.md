@@ -32,10 +32,11 @@ Provisions wait likewise, so a store that is resumed from an old copy of its mem
 A caller with no `Date` goes by the replica's own time of day. That covers a guest whose clock is set right as it wakes, from that moment on.
 
 **What is left.** A caller that sends no `Date`, while the replica's clock stays wrong. Or one that was frozen with the replicas, or whose clock is behind by the length of the freeze. 
-Nothing that the replica has can end that. Take two runs. In one the host is alive, and a read comes just after its last sign of life. In the other the replicas are frozen at that same instant, the host dies,
-and the same read comes a minute later. Their memories, their clocks and the read's bytes are the same, and so is whatever the replicas then say to each other. The first must read `live`, so the second does.
+It could be ended, at a cost that we did not take on, but not from what the replica has. Take two runs. In one the host is alive, and a read comes just after its last sign of life. In the other the replicas are frozen at that same instant, the host dies,
+and the same read comes a minute later. Their memories, their clocks and the read's bytes are the same, and so is whatever the replicas then say to each other. If the first reads `live` at once, so does the second.
 
 Only a word from a machine that was not frozen, spoken after the read came, tells them apart. The caller's `Date` is such a word, and is free. The only other is to ask an agent for its clock before each undated read.
 That was not built. It would put an agent's round trip, and the stalls of a busy hypervisor, into every such read, to spare the caller one header. Rollcall's own clients send it.
+To cover a caller that was frozen too, every read would have to pay. Two independent readers (models) could not refute the two runs, and both held that this is a choice and no impossibility.
 
 **Tests.** tests/outsider/test_suspended_leader_reads_live.py, with an expected failure for the caller with no date, and tests/api/test_thaw.py.

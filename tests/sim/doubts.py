@@ -68,13 +68,18 @@ class AttendedRecovery(Recovery):
         return list(filter(self.sim.forgetting.may_have_forgotten, (each.split()[2] for each in commands)))
 
     def _under_way(self, reader):
-        """Requests that a forgotten create could serve wait for that word too. All else must come right before it."""
+        """Requests that a forgotten create could serve wait for that word too, and their VMs read unknown until then.
+
+        All else must come right before it.
+        """
         sim, waiting = self.sim, super()._under_way(reader)
         older = [id for id in sim.clients.waiting if era_of(id) != era_name(sim.promises.history.era)]
         held = Counter(older + ["a provision"] * len(reader.of_ended_eras()))
         if waiting and Counter(waiting) <= held:
             creators = list(filter(sim.forgetting.may_queue_a_create, self._forgetful(reader)))
-            for host in creators if creators and not self.discrepancies(reader) else ():
+            to_come = {("vms", (request.vm,)) for request in reader.of_ended_eras()} - sim.truth.lives.keys()
+            awaited = {f"{name} reads unknown unconfirmed" for name in to_come}
+            for host in creators if creators and awaited.issuperset(self.discrepancies(reader)) else ():
                 sim.counts["abandoned, a forgetful host"] += 1
                 self.operator.decide(requests.Abandon(vm=host))
         return waiting
