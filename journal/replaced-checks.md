@@ -121,3 +121,8 @@ A second reader (a model) read both changes, and ran neither.
 | The oracle does not start a VM that the repair has locked as half deleted | **Weaker** at first, since it took the lock's word, and a false lock would have passed. It now sees for itself that no host has the folder and that no guest ran, as the reader asked. As strict so, but no seed has reached it |
 | openstack/test_random_groups makes the tenants' calls on the lost database, in place of the check whose expected failure was seed 9234 | That failure was false: the tenant had admitted the traffic again. Stricter for newer ports and for losses. At first it also excused whatever the first repair's database passed, which the reader called **weaker**. That excuse is gone |
 | The same file takes a port for unseen only if the dump has it on the dark host | Stricter. Not read again |
+
+## The simulator's operator and a forgetful host
+
+It used to vouch for such a host only once every reading was right. It now passes over one reading beforehand: `unknown` for the VM of an open request of an ended era, which a forgotten create may yet make.
+A second reader (a model) found it as strict. To expect `absent` there was wrong, and the final check is unchanged.

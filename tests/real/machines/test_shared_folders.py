@@ -79,4 +79,6 @@ def test_nor_one_that_a_stopped_guest_reaches_through_a_link_outside_the_folder(
     with Site({hv1: hypervisor(), bare: node}) as site:
         roll_call(site)
         assert provision(site, volume="data.img", reserve=True).outcome == "refused"
-        assert provision(site, volume="free.img", reserve=True).outcome == "reserved"
+        # A serial that its file's name does not bear out could be any volume.
+        expected = "reserved" if A.vm in path else "refused"
+        assert provision(site, volume="free.img", reserve=True).outcome == expected
