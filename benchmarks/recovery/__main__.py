@@ -6,6 +6,9 @@ MariaDB, OVN's databases, OpenStack 2025.1, three replicas and the agents are re
 So do two hypervisors, on which a customer makes servers from the moment that the first has passed. The other
 machines are simulated: their daemons only start slowly and report, some of their guests shut down during the watch,
 and one in a hundred is dark. ovn-northd and ovn-controller do not run. journal/whole-recovery.md has the figures.
+
+With `--driver ovs` the cloud has neutron's Open vSwitch driver, and a simulated network node in each rack. Only the
+time until the repaired databases are in place is played, since the simulated machines have no agents of neutron's.
 """
 
 import argparse
@@ -22,7 +25,7 @@ from pathlib import Path
 from benchmarks.recovery import check, estate
 from benchmarks.recovery.checklist import Checklist
 from benchmarks.recovery.clock import Clock
-from benchmarks.recovery.cloud import KIND, PATIENCE_S, LargeCloud
+from benchmarks.recovery.cloud import PATIENCE_S, RELEASE, LargeCloud
 from benchmarks.recovery.fleet import Fleet
 from benchmarks.recovery.forks import cores
 from tests.real.lab.nodes import lab_folder, wait_for
@@ -33,7 +36,7 @@ REAL = Path(__file__).parents[2] / "tests/real"
 def recover(options, folder):
     """Whether every answer was right."""
     began = time.monotonic()
-    then, now = estate.generate(options.hypervisors, options.seed, options.addresses, options.dark)
+    then, now = estate.generate(options.hypervisors, options.seed, options.addresses, options.dark, options.driver)
     gc.freeze()
     cloud = LargeCloud(folder, options.api_workers)
     fleet = Fleet(now, lab_folder(), cloud.database.socket)
@@ -56,7 +59,8 @@ def recover(options, folder):
         wait_for("the spare neutron", lambda: not is_early or cloud.gate_has_said("and waits"), PATIENCE_S)
         clock.print_total("before the loss")
         clock.restart()
-    checklist.begin_the_copy()
+    if now.has_ovn:
+        checklist.begin_the_copy()
     if not options.standby:
         checklist.install()
     checklist.rebuild()
@@ -69,7 +73,8 @@ def recover(options, folder):
     clock.print_total("up to here")
     if options.no_openstack:
         checklist.recover.interrupt()
-        return _judge("The repaired databases", check.wrong_answers(cloud.database, then, now))
+        wrong = [*check.wrong_answers(cloud.database, then, now), *check.wrongly_named(folder / "repair", then, now)]
+        return _judge("The repaired databases", wrong)
     checklist.reopen()
     clock.print_total("the whole recovery")
     print("".join(f"  {line}\n" for line in cloud.gates_words()), end="")
@@ -88,6 +93,7 @@ def _judge(what, wrong):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--hypervisors", type=int, default=40, help="Larkspur has 4,000")
+    parser.add_argument("--driver", choices=("ovn", "ovs"), default="ovn", help="ovs ends once the repair is applied")
     parser.add_argument("--dark", type=int, help="hypervisors that are cut off; by default one in a hundred")
     parser.add_argument("--watch", type=int, metavar="SECONDS", help="of each batch; by default the hand-back's own")
     parser.add_argument("--addresses", type=float, default=20 / 3, help="of a port, on average; Larkspur's by default")
@@ -104,14 +110,15 @@ def main():
     options = parser.parse_args()
     if not 1 <= options.hypervisors <= 15_000:
         parser.error("--hypervisors must be from 1 to 15,000")
+    options.no_openstack |= options.driver == "ovs"
     options.dark = options.hypervisors // 100 if options.dark is None else options.dark
     if not 0 <= options.dark < options.hypervisors:
         parser.error("--dark must be less than --hypervisors")
     if "ROLLCALL_LAB" not in os.environ:
-        subprocess.run([REAL / "install.sh", KIND.partition("-")[0]], check=True)
+        subprocess.run([REAL / "install.sh", RELEASE], check=True)
         os.environ.pop("PYTHONDONTWRITEBYTECODE", None)
         with tempfile.TemporaryDirectory(prefix="recovery-") as folder:
-            env = os.environ | {"ROLLCALL_LAB_CLOUD": KIND, "RECOVERY_FOLDER": folder}
+            env = os.environ | {"ROLLCALL_LAB_CLOUD": f"{RELEASE}-{options.driver}", "RECOVERY_FOLDER": folder}
             return subprocess.call([REAL / "lab/enter.sh", sys.executable, "-m", __package__, *sys.argv[1:]], env=env)
     try:
         return 0 if recover(options, Path(os.environ["RECOVERY_FOLDER"])) else 1

@@ -27,9 +27,10 @@ class Checklist:
     def __init__(self, cloud, estate, fleet, clock, folder, watch_s):
         self._cloud, self._estate, self._fleet, self._phase, self._folder = cloud, estate, fleet, clock.phase, folder
         self._clock, self._watch_s = clock, watch_s
-        self._nodes = [cloud.controller, cloud.network, cloud.storage, *cloud.hypervisors.values()]
-        self._racks = {host.name: host.rack for host in estate.hypervisors + estate.storage}
+        self._nodes = [cloud.network, cloud.storage, *cloud.hypervisors.values(), *[cloud.controller] * estate.has_ovn]
+        self._racks = {host.name: host.rack for host in estate.hypervisors + estate.storage + estate.network_nodes}
         self._racks |= {node.name: "lab" for node in self._nodes}
+        self._copied = None
         self._dark = {host.name for host in estate.dark}
         account = {"AUTH_URL": ENDPOINTS["identity"], "USERNAME": "admin", "PASSWORD": "lab", "PROJECT_NAME": "admin"}
         account |= {"USER_DOMAIN_ID": "default", "PROJECT_DOMAIN_ID": "default", "COMPUTE_API_VERSION": "2.74"}
@@ -65,8 +66,12 @@ class Checklist:
 
     def rebuild(self):
         """Starts `rollcall recover`, and follows it until the repair is due."""
-        arguments = ["--dump=backup.sql.gz", "--backup=backup", "--northbound=northbound.db"]
+        arguments = ["--dump=backup.sql.gz", "--backup=backup"]
+        # Without OVN, no machine tells enough to restore a newer router or floating IP, so their agents stay held.
+        arguments += ["--northbound=northbound.db" if self._estate.has_ovn else "--isolated=@unrestored"]
         arguments += [f"--isolated={host}" for host in sorted(self._dark)]
+        # The others' tunnels name a dark host by its address.
+        arguments += [f"--isolated={host.address}" for host in self._estate.dark if not self._estate.has_ovn]
         arguments += [] if self._watch_s is None else [f"--watch={self._watch_s}"]
         self.recover = Terminal(arguments, lab_folder() / "logs/recover.log", cwd=self._folder, env=self._env)
         with self._phase("fence, and read hosts"):
@@ -81,15 +86,14 @@ class Checklist:
 
     def save_inputs(self, folder):
         folder.mkdir(parents=True, exist_ok=True)
-        self._copied.result()
+        copies = ["northbound.db"] if self._copied and self._copied.result() is not None else []
         wait_out_ovns_pause(self._client())
         self._run(shlex.join(["rollcall", "export", "--out", str(folder.resolve() / "export")]))
-        self._run(shlex.join(["cp", "-r", "backup.sql.gz", "backup", "northbound.db", str(folder.resolve())]))
+        self._run(shlex.join(["cp", "-r", "backup.sql.gz", "backup", *copies, str(folder.resolve())]))
 
     def repair(self):
         with self._phase("write and verify"):
             self._follow_until("Put")
-            self._copied.result()
         with self._phase("apply the repair"):
             self._follow_until("Release")
 
@@ -184,6 +188,10 @@ class Checklist:
                 "ceph1": {"sources": [{"type": "rbd", "pool": "volumes"}]},
             },
         }
+        if not self._estate.has_ovn:
+            template["hypervisor"] = {"sources": [{"type": "libvirt"}]}
+            template["switch"] = {"sources": [{"type": "dnsmasq"}, {"type": "ovs"}]}
+            del template["hosts"]["ovn"]
         (self._folder / "sources.toml").write_text(tomli_w.dumps(template))
         self._run("rollcall enroll bundle --roster backup/hosts.csv --template sources.toml --out agent.run")
         bundle = self._folder / "agent.run"

@@ -12,7 +12,7 @@ from tests.real.lab.nodes import lab_folder, wait_for
 from tests.real.lab.openstack import Cloud
 from tests.real.lab.releases import APIS, ZED
 
-KIND = "2025.1-ovn"  # That of the sample.
+RELEASE = "2025.1"  # That of the sample.
 PATIENCE_S = 7200
 NORTHBOUND = "unix:/run/ovn/ovnnb_db.sock"
 # What a site of this size has set. With MariaDB's default pool of 128 MiB a restore would mostly read its own indexes.
@@ -47,7 +47,8 @@ class LargeCloud(Cloud):
         with self._config(self.controller, "neutron").open("a") as file:
             file.write(f"{_NEUTRON}[DEFAULT]\napi_workers = {self._api_workers}\n")
         write_dump(self.dump, base.read_text(), then)
-        self._fill_ovn(now)
+        if now.has_ovn:
+            self._fill_ovn(now)
 
     def start_control_plane_anew(self):
         neutron = [(self.controller, program) for program in self.neutron_servers]

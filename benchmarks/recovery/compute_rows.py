@@ -4,7 +4,7 @@ import json
 
 from benchmarks.recovery import sample
 from benchmarks.recovery.estate import derived
-from benchmarks.recovery.network_rows import DNS_SERVER
+from benchmarks.recovery.network_rows import DNS_SERVER, OVS_DETAILS
 from benchmarks.recovery.sample import ATTACHMENT, HOST, POOL, PROJECT, VM, VOLUME
 
 VOLUME_TYPE = derived("volume", "type")
@@ -81,10 +81,11 @@ def _volume(vm):
 
 def _network_info(vm):
     floating = {vm.ports[0].ips[0]: [_address(vm.floating.port.ips[0], "floating")]} if vm.floating else {}
-    return json.dumps([_card(port, floating) for port in vm.ports])
+    servers = {port.network: port.ips[0] for port in vm.project.service_ports if port.host}
+    return json.dumps([_card(port, floating, servers) for port in vm.ports])
 
 
-def _card(port, floating):
+def _card(port, floating, dhcp_servers):
     network = port.network
     ips = [_address(ip, "fixed") | {"floating_ips": floating.get(ip, [])} for ip in port.ips]
     subnet = {"cidr": network.cidr, "gateway": _address(network.gateway, "gateway"), "ips": ips}
@@ -93,6 +94,9 @@ def _card(port, floating):
     about = {"id": network.id, "bridge": "br-int", "label": f"net-{network.number}", "subnets": [subnet]}
     card = {"id": port.id, "address": port.mac, "network": about | {"meta": meta | {"tunneled": True}}, "type": "ovs"}
     card |= {"details": _DETAILS | {"bound_drivers": {"0": "ovn"}}, "devname": f"tap{port.id[:11]}"}
+    if server := dhcp_servers.get(network):
+        subnet["meta"]["dhcp_server"] = server
+        card["details"] = OVS_DETAILS | {"bound_drivers": {"0": "openvswitch"}}
     card |= {"ovs_interfaceid": port.id, "qbh_params": None, "qbg_params": None, "active": True, "vnic_type": "normal"}
     return card | {"profile": {}, "preserve_on_delete": False, "delegate_create": True, "meta": {}}
 

@@ -17,12 +17,14 @@ _DATABASES = {"nova-compute": "nova", "cinder-volume": "cinder"}
 class Daemon:
     """Stands in for the agent's `Legacy`."""
 
-    def __init__(self, name, service_host):
+    def __init__(self, name, service_host, *silent):
+        """The `silent` ones are held and released with it, and never report."""
         self.name, self.service_host, self._is_held = name, service_host, False
+        self._all = sorted([name, *silent])
         self.restarted_at, self.reported_at = None, 0.0
 
     def survey(self):
-        return Survey([], [self.name], []) if self._is_held else Survey([self.name], [], [])
+        return Survey([], self._all, []) if self._is_held else Survey(self._all, [], [])
 
     def foreseen_fault(self):
         return ""

@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from operator import itemgetter
 
-from benchmarks.recovery import compute_rows, network_rows, sample
+from benchmarks.recovery import agent_rows, compute_rows, network_rows, sample
 from benchmarks.recovery.estate import FIRST_NUMBER
 from benchmarks.recovery.forks import in_forks
 
@@ -15,6 +15,7 @@ STATEMENT_BYTES = 1 << 20
 
 def write_dump(path, base, estate):
     tables = compute_rows.tables(estate) | network_rows.tables(estate)
+    tables |= {} if estate.has_ovn else agent_rows.tables(estate)
     parts = [(title.split()[0], like, rows) for title, (like, rows) in tables.items()]
     inserts = defaultdict(bytes)
     for (name, *_), packed in zip(parts, in_forks(lambda part: _inserts(*part), parts), strict=True):

@@ -96,7 +96,8 @@ class Project(Resource):
     rules: list[Rule]
     router: Resource
     router_ports: list[Port]  # Its gateway is first.
-    metadata_ports: list[Port]
+    service_ports: list[Port]  # OVN's for metadata, or else the DHCP servers'.
+    node: Host | None = None  # Without OVN, where its router and DHCP servers run.
 
 
 @dataclass(slots=True, eq=False)
@@ -131,6 +132,11 @@ class Estate:
     projects: list[Project] = field(default_factory=list)
     vms: list[Vm] = field(default_factory=list)
     dark: list[Host] = field(default_factory=list)  # Hypervisors that are cut off all night.
+    network_nodes: list[Host] = field(default_factory=list)  # One in each rack, or none under OVN.
+
+    @property
+    def has_ovn(self):
+        return not self.network_nodes
 
     @property
     def lit(self):
@@ -144,17 +150,18 @@ class Estate:
     def ports(self):
         """All that neutron has. A floating IP's is not in OVN."""
         return [
-            *(port for project in self.projects for port in project.router_ports + project.metadata_ports),
+            *(port for project in self.projects for port in project.router_ports + project.service_ports),
             *(port for vm in self.vms for port in vm.ports),
             *(vm.floating.port for vm in self.vms if vm.floating),
         ]
 
 
-def generate(hypervisors, seed, addresses_per_port=20 / 3, dark=0):
+def generate(hypervisors, seed, addresses_per_port=20 / 3, dark=0, driver="ovn"):
     """The estate at the backup, and now."""
     maker = _Maker(hypervisors, seed, addresses_per_port)
     then = maker.empty
     then.dark = then.hypervisors[hypervisors - dark :]
+    then.network_nodes = maker.network_nodes() if driver == "ovs" else []
     then.projects = [maker.project() for _ in range(max(2, hypervisors // 6))]
     then.vms = maker.vms(then.projects, 30 * hypervisors)
     return then, maker.five_days_after(then)
@@ -171,6 +178,9 @@ class _Maker:
             [Host(*self._new(), f"ceph-{rack}", rack) for rack in dict.fromkeys(racks)],
             self._network(self._new()[0].replace("-", ""), PUBLIC),
         )
+
+    def network_nodes(self):
+        return [Host(*self._new(), f"net-{node.rack}", node.rack) for node in self.empty.storage]
 
     def five_days_after(self, then):
         random, share = self._random, max(1, len(then.vms) // 20)
@@ -198,8 +208,15 @@ class _Maker:
         rules = [Rule(*self._new(), direction, version) for direction in ("egress", "ingress") for version in (4, 6)]
         routed = [self._port(self.empty.public, 1, "network:router_gateway", router.id)]
         routed += [Port(*self._new(), each, [each.gateway], "network:router_interface", router.id) for each in networks]
-        metadata = [self._port(each, 1, "network:distributed", f"ovnmeta-{each.id}") for each in networks]
-        return Project(id, number, networks, group, rules, router, routed, metadata)
+        if not self.empty.network_nodes:
+            metadata = [self._port(each, 1, "network:distributed", f"ovnmeta-{each.id}") for each in networks]
+            return Project(id, number, networks, group, rules, router, routed, metadata)
+        node = self._random.choice(self.empty.network_nodes)
+        server = f"dhcp{uuid.uuid5(uuid.NAMESPACE_DNS, node.name)}"
+        dhcp = [self._port(each, 1, "network:dhcp", f"{server}-{each.id}") for each in networks]
+        for port in routed + dhcp:
+            port.host = node.name
+        return Project(id, number, networks, group, rules, router, routed, dhcp, node)
 
     def vms(self, projects, count):
         weights = [1 / (rank + 1 + len(projects) / 100) for rank in range(len(projects))]

@@ -15,6 +15,7 @@ import uvloop
 
 from benchmarks.recovery import daemons
 from benchmarks.recovery.machines import Hypervisor, StorageNode
+from benchmarks.recovery.switches import Firewalls, NetworkNode, OvsHypervisor
 from rollcall.agent.bundle import install
 from rollcall.agent.bundle.manifest import Manifest
 from rollcall.agent.driver import Agent, Savers
@@ -28,7 +29,7 @@ AGENTS_PER_PROCESS = 350
 class Fleet:
     def __init__(self, estate, folder, database_socket):
         """The machines exist after `wait`. None has an agent before `run`, and the dark ones never do."""
-        hosts, context = estate.lit + estate.storage, get_context("fork")
+        hosts, context = estate.lit + estate.storage + estate.network_nodes, get_context("fork")
         count = -(-len(hosts) // AGENTS_PER_PROCESS)
         vms = defaultdict(list)
         for vm in estate.vms:
@@ -58,11 +59,7 @@ def _live(estate, share, folder, database_socket, pipe):
     os.setsid()
     os.dup2(os.open(folder / "logs/fleet.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
     logs.setup("agent")
-    tunnels = [host.address for host in estate.hypervisors]
-    machines = {
-        host.name: StorageNode(host, vms) if host in estate.storage else Hypervisor(host, vms, tunnels)
-        for host, vms in share.items()
-    }
+    machines = dict(_simulated(estate, share, folder))
     deltas.LARGE_ROWS = 0  # Comparing an unchanged scan row by row would take four cores at Larkspur's size.
     # Each scan would read the settings of the lab's one neutron, which took ten cores at that size.
     default_dns.servers = extensions.loaded = lambda running: ""
@@ -77,6 +74,22 @@ def _live(estate, share, folder, database_socket, pipe):
     own = [machine.daemon for machine in machines.values()]
     threading.Thread(target=daemons.report, args=[own, database_socket], daemon=True).start()
     uvloop.run(_serve(machines, files, pipe))
+
+
+def _simulated(estate, share, folder):
+    """Yields each host's name, and what stands in for its machine."""
+    tunnels = [host.address for host in estate.hypervisors + estate.network_nodes]
+    firewalls = None if estate.has_ovn else Firewalls(estate)
+    for host, vms in share.items():
+        if host in estate.storage:
+            yield host.name, StorageNode(host, vms)
+        elif host in estate.network_nodes:
+            yield host.name, NetworkNode(host, estate, tunnels, folder)
+        else:
+            yield (
+                host.name,
+                OvsHypervisor(host, vms, tunnels, firewalls) if firewalls else Hypervisor(host, vms, tunnels),
+            )
 
 
 async def _serve(machines, files, pipe):

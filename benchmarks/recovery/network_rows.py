@@ -1,9 +1,13 @@
 """An estate's rows in neutron's database."""
 
+import json
+
 from benchmarks.recovery.estate import derived
 
 REVISION = 1  # Of every resource, here and in OVN.
 DNS_SERVER = "192.0.2.53"
+OVS_DETAILS = {"connectivity": "l2", "port_filter": True, "ovs_hybrid_plug": False}
+OVS_DETAILS |= {"datapath_type": "netdev", "bridge_name": "br-int"}
 _OVN_TYPES = {"securitygroups": "security_groups", "securitygrouprules": "security_group_rules"}
 
 
@@ -12,6 +16,8 @@ def tables(estate):
     projects, networks, ports = estate.projects, estate.networks, estate.ports
     plugged = [port for port in ports if port.host]
     ipam = {network: derived(network.id, "ipam") for network in networks}
+    tunnel, driver = ("geneve", "ovn") if estate.has_ovn else ("vxlan", "openvswitch")
+    bound = {} if estate.has_ovn else {"vif_details": json.dumps(OVS_DETAILS)}
     rows = {
         "standardattributes": (
             {"id": each.number, "resource_type": kind, "description": "", "revision_number": REVISION}
@@ -21,8 +27,8 @@ def tables(estate):
         "ovn_revision_numbers": _revisions(estate),
         "networks": (_owned(each, each.project, name=f"net-{each.number}", mtu=each.mtu) for each in networks),
         "networksecuritybindings": ({"network_id": each.id} for each in networks),
-        "networksegments": map(_segment, networks),
-        "ml2_geneve_allocations": ({"geneve_vni": each.number, "allocated": 1} for each in networks[1:]),
+        "networksegments": (_segment(each, tunnel) for each in networks),
+        f"ml2_{tunnel}_allocations": ({f"{tunnel}_vni": each.number, "allocated": 1} for each in networks[1:]),
         "ml2_flat_allocations": [{"physical_network": "public"}],
         "externalnetworks": [{"network_id": estate.public.id}],
         "networkrbacs": [
@@ -40,11 +46,13 @@ def tables(estate):
         "ports": map(_port, ports),
         "portsecuritybindings": ({"port_id": port.id, "port_security_enabled": bool(port.group)} for port in ports),
         "ml2_port_bindings": (
-            {"port_id": port.id, "host": port.host} | ({} if port.host else {"vif_type": "unbound", "vif_details": ""})
+            {"port_id": port.id, "host": port.host}
+            | (bound if port.host else {"vif_type": "unbound", "vif_details": ""})
             for port in ports
         ),
         "ml2_port_binding_levels": (
-            {"port_id": port.id, "host": port.host, "segment_id": port.network.segment.id} for port in plugged
+            {"port_id": port.id, "host": port.host, "driver": driver, "segment_id": port.network.segment.id}
+            for port in plugged
         ),
         "ipallocations": (
             {"port_id": port.id, "ip_address": ip, "subnet_id": port.network.subnet.id, "network_id": port.network.id}
@@ -57,9 +65,11 @@ def tables(estate):
         "securitygroups": (_owned(each.group, each.id) for each in projects),
         "default_security_group": ({"project_id": each.id, "security_group_id": each.group.id} for each in projects),
         "securitygrouprules": (_rule(project, rule) for project in projects for rule in project.rules),
-        "securitygroupportbindings": ({"port_id": port.id, "security_group_id": port.group} for port in plugged),
+        "securitygroupportbindings": (
+            {"port_id": port.id, "security_group_id": port.group} for port in plugged if port.group
+        ),
         "routers": (_owned(each.router, each.id, gw_port_id=each.router_ports[0].id) for each in projects),
-        "router_extra_attributes": ({"router_id": each.router.id} for each in projects),
+        "router_extra_attributes": ({"router_id": each.router.id, "ha": estate.has_ovn} for each in projects),
         "providerresourceassociations": ({"resource_id": each.router.id} for each in projects),
         "routerports": (
             {"router_id": port.device, "port_id": port.id, "port_type": port.owner}
@@ -68,6 +78,8 @@ def tables(estate):
         ),
         "floatingips": (_floating(vm) for vm in estate.vms if vm.floating),
     }
+    if not estate.has_ovn:
+        del rows["ovn_revision_numbers"], rows["providerresourceassociations"]
     return {f"neutron.{table}": ("", each) for table, each in rows.items()}
 
 
@@ -93,10 +105,10 @@ def _owned(resource, project, **columns):
     return {"project_id": project, "id": resource.id, "standard_attr_id": resource.number} | columns
 
 
-def _segment(network):
+def _segment(network, tunnel):
     row = {"id": network.segment.id, "network_id": network.id, "standard_attr_id": network.segment.number}
     flat = {"network_type": "flat", "physical_network": "public", "segmentation_id": None}
-    return row | (flat if network.is_public else {"segmentation_id": network.number})
+    return row | (flat if network.is_public else {"network_type": tunnel, "segmentation_id": network.number})
 
 
 def _subnet(network):

@@ -12,7 +12,10 @@ from benchmarks.recovery.dump import write_dump
 from benchmarks.recovery.estate import generate
 from benchmarks.recovery.machines import Hypervisor, StorageNode
 from benchmarks.recovery.ovn_rows import add_estate
+from benchmarks.recovery.switches import Firewalls, NetworkNode, OvsHypervisor
 from rollcall.agent.machines import processes, settings
+from rollcall.agent.machines.network import dnsmasq
+from rollcall.agent.machines.network.firewall import rules_by_port
 from rollcall.agent.machines.network.southbound import as_binding
 from rollcall.backup.openstack import convert
 from rollcall.backup.openstack.dump.databases import Databases
@@ -114,3 +117,26 @@ def test_the_agents_own_scan_reads_a_simulated_machine(monkeypatch):
     described = msgspec.convert({"kind": "storage", "sources": [{"type": "rbd", "pool": "p"}]}, settings.Machine)
     scan = StorageNode(NOW.storage[0], [vm for vm in NOW.vms if vm.volume]).machine(described).scan()
     assert scan.legacy == ["cinder-volume"]
+
+
+def test_without_ovn_the_dump_has_the_agents_and_the_machines_show_the_estate(tmp_path, monkeypatch):
+    monkeypatch.setattr(dnsmasq, "_own_addresses", dnsmasq._own_addresses)  # The benchmark replaces it.
+    then, now = generate(3, seed=1, driver="ovs")
+    write_dump(tmp_path / "dump.sql.gz", sample.text(), then)
+    convert([tmp_path / "dump.sql.gz"], tmp_path / "backup")
+    (node,) = now.network_nodes
+    assert (node.name, "switch") in {(row["host"], row["kind"]) for row in read_table(tmp_path / "backup", "hosts")}
+
+    served = NetworkNode(node, now, [], tmp_path).describe(settings.Dnsmasq()).tables
+    assert {row["ip"] for row in find(served, "ips")} == {ip for port in now.ports for ip in port.ips}
+    vm = next(vm for vm in now.vms if vm.is_running and vm.project is now.projects[1])
+    (port,) = find(OvsHypervisor(vm.host, [vm], [], Firewalls(now)).describe({}).tables, "ports", port=vm.ports[0].id)
+    members = [ip for each in now.vms if each.project is vm.project for card in each.ports for ip in card.ips]
+    flows = [
+        *(f"table=72,priority=74,ct_state=+new-est,{kind},reg5=0x1 actions=resubmit(,73)" for kind in ("ip", "ipv6")),
+        "table=82,priority=70,ct_state=+new-est,ip,reg5=0x1 actions=conjunction(9,2/2)",
+        "table=82,priority=70,ct_state=+new-est,ipv6,reg5=0x1 actions=conjunction(17,2/2)",
+        *(f"table=82,priority=70,ct_state=+new-est,ip,nw_src={ip} actions=conjunction(9,1/2)" for ip in members),
+    ]
+    parsed = rules_by_port("\n".join(flows), {1: {(port["mac"], vm.ports[0].ips[0])}})
+    assert parsed == {1: f"{port['firewall']} {port['memberless']}"}
