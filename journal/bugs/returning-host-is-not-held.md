@@ -13,3 +13,6 @@ The same cause freed a host that was left held, once its daemon was restarted or
 **Cost.** One signature for each 16 hosts, and one more byte in each ping.
 
 **Tests.** tests/handback/test_host_left_for_later.py has the store's part, tests/agent/test_warrants.py the agent's, and tests/outsider/test_dark_hosts_daemon.py a real process that is held in standby.
+
+**Beside it.** Under Open vSwitch an isolated dark host counts as a difference of `verify`, and any such difference kept the incident open. So `recover` ended with an error, and the store took no backup until the host returned.
+Now only a host that answers does that, since its difference can be mended or signed for. The warrant holds the other in standby.

@@ -97,6 +97,17 @@ def test_the_release_is_signed_with_the_repairs_stamp(desk, monkeypatch):
     assert command.procedure.stamps_of(desk.client, desk.progress) == [verdict.stamp]
 
 
+@pytest.mark.parametrize(("status", "stage"), [("silent", "open"), ("covered", "released")])
+def test_a_host_that_verify_holds_keeps_the_incident_open_only_if_it_answers(desk, monkeypatch, status, stage):
+    verdict = Verdict(desk.state.epoch.generation, "", [], [], {"hv01: a difference": ["hv01"]})
+    monkeypatch.setattr(command, "verdict_of", lambda *_: verdict)
+    monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)
+    monkeypatch.setattr(command.handback_records, "write", lambda *_: None)
+    desk.client.hosts = lambda: [SimpleNamespace(host=host, status=status) for host in desk.daemons]
+    assert desk.command("--repair=repair", "--watch=1") == 0
+    assert (desk.progress.stage, list(desk.progress.left), desk.held) == (stage, ["hv01"], {"hv01"})
+
+
 def test_advice_on_thousands_of_floating_ips_takes_one_line(tmp_path, capsys):
     advise, commands = command.control_plane.FloatingAdvice(tmp_path), "openstack floating ip set\n" * 500
     for _ in range(4):

@@ -40,6 +40,7 @@ if TYPE_CHECKING:
 DEFAULT_OUT = Path("handback")
 HOLDING_S = 60.0
 _MOST_NAMED = 50
+_ANSWERING = "reported", "covered"
 _STANDING_BY = "No incident is open. Give each backup from now on to `rollcall standby`."
 
 
@@ -103,7 +104,7 @@ def handback(
     stamps = StampWatch(procedure.stamps_of(client, progress) if progress.stage == "releasing" else [], *place)
     stamps.require()
     if verdict and (unverified := _still_held(client, verdict)):
-        kept, stay = [*(kept or ()), *unverified], True
+        kept, stay = [*(kept or ()), *unverified], stay or any(unverified.values())
     if has_work and releases:
         kind = kind or OPENSTACK * bool(verdict.is_openstacks if verdict else reloaded and reloaded.is_a_dump)
     is_needed = progress.stage == "releasing" or (has_work and releases)
@@ -209,7 +210,7 @@ def _follow(
 def _has_work(client: Client, progress: HandBack, releases: bool, again: bool) -> bool:
     if progress.stage == "open" and not progress.in_incident:
         hosts = client.hosts() if releases and progress.left else ()
-        return any(each.host in progress.left and each.status in ("reported", "covered") for each in hosts)
+        return any(each.host in progress.left and each.status in _ANSWERING for each in hosts)
     return again and releases if progress.stop else progress.stage != "releasing"
 
 
@@ -257,13 +258,16 @@ def verdict_of(client: Client, repair: Path) -> "Verdict":
     return verdict
 
 
-def _still_held(client: Client, verdict: "Verdict") -> list[str]:
-    """The hosts whose daemons would change something that is neither mended nor signed for."""
+def _still_held(client: Client, verdict: "Verdict") -> dict[str, bool]:
+    """Returns the hosts whose daemons would change something that is neither mended nor signed for.
+
+    Each comes with whether it answers. The incident stays open only for those, since a silent one may never return."""
     held = verdict.held
-    hosts = sorted(held.keys() & {each.host for each in client.hosts()}) if held else []
-    for host in hosts[:_MOST_NAMED]:
-        say(f"{host} stays held until you repair again or use `rollcall verify --accept`: {held[host][0]}", stderr=True)
-    return hosts
+    hosts = {each.host: each.status in _ANSWERING for each in (client.hosts() if held else ()) if each.host in held}
+    for host in sorted(hosts)[:_MOST_NAMED]:
+        until = "you repair again or use `rollcall verify --accept`" if hosts[host] else "a second repair"
+        say(f"{host} stays held until {until}: {held[host][0]}", stderr=True)
+    return dict(sorted(hosts.items()))
 
 
 def _gate(
@@ -335,7 +339,8 @@ def _conclude(progress: HandBack, releases: bool, *, stderr: bool) -> None:
     if progress.stage == "open":
         lines.append("The hand-back was cancelled." if progress.in_incident else _STANDING_BY)
     elif progress.stage == "released":
-        lines.append("The daemons are released. Run this without --stay to return to standby.")
+        lines.append("The daemons are released. The incident stays open, for --stay or for a host that `verify` holds.")
+        lines.append("Once neither applies, run this again to return to standby.")
     else:
         lines.append("Provisioning is closed and has drained. The store has no record of releasing a daemon.")
         lines.append("Next: reload your database and back it up, then `rollcall handback --backup BACKUP`.")
