@@ -9,13 +9,13 @@ import os
 import tempfile
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
 import msgspec
 import psutil
 
-from benchmarks.ledger import timed
 from benchmarks.store_share import Share
 from rollcall.model import requests
 from rollcall.model.protocol import agent, gateway, log
@@ -79,6 +79,13 @@ def fork() -> None:
         os._exit(0)
     print(f"fork {(time.perf_counter() - began) * 1000:.0f} ms")
     os.waitpid(child, 0)
+
+
+def timed(name: str, work: Callable[[], object]) -> None:
+    wall, own, cpu = time.perf_counter(), time.thread_time(), time.process_time()
+    work()
+    spent = time.perf_counter() - wall, time.thread_time() - own, time.process_time() - cpu
+    print("{} {:.2f} s (this thread {:.2f}, all {:.2f})".format(name, *spent))
 
 
 def main() -> None:

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from rollcall.drill import generate
 from tests.formats.write import write_store
 from tests.work.cloud import Cloud
 
@@ -27,7 +26,6 @@ QUICK = {
     "drill_cpu": [f"drill_cpu {DRILL}"],
     "drill_scale": [f"drill_scale {DRILL}"],
     "index": [f"store_share {SHARE} --repeats 0 --keep TMP/share", "index TMP/share --snapshot"],
-    "ledger": ["ledger ESTATE"],
     "log": ["log 3 2"],
     "openstack_dump": ["openstack_dump --scale 0.002 --runs 1"],
     "peers": [f"peers {SHARE} --repeats 1 --only rollcall postgres"],
@@ -68,13 +66,9 @@ long = pytest.mark.skipif(not os.environ.get("ROLLCALL_ALL_BENCHMARKS"), reason=
 )
 def test_it_runs(name, tmp_path):
     for line in (QUICK | LONG)[name]:
-        if "ESTATE" in line:
-            generate.write(tmp_path / "estate", "small", 1, 0.2)
         if "LOG" in line:
             write_store(tmp_path / "data", Cloud("dark rack", 2).desk)
-        words = (
-            line.replace("ESTATE", "TMP/estate").replace("LOG", "TMP/data/log").replace("TMP", str(tmp_path)).split()
-        )
+        words = line.replace("LOG", "TMP/data/log").replace("TMP", str(tmp_path)).split()
         lab = [ROOT / "tests/real/lab/enter.sh"] if words[0] == "LAB" else []
         module, *arguments = words[len(lab) :]
         command = [*lab, sys.executable, "-m", f"benchmarks.{module}", *arguments]
