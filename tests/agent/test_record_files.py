@@ -47,7 +47,7 @@ def copy_of(home, to):
             return to
 
 
-@pytest.mark.parametrize("fates", product([None, emptied, replaced, written_over], repeat=3))
+@pytest.mark.parametrize("fates", list(product([None, emptied, replaced, written_over], repeat=3)))
 def test_it_has_the_step_or_else_a_new_name(tmp_path, fates):
     files, first = started(home := tmp_path / "home")
     backup = copy_of(home, tmp_path / "backup")
