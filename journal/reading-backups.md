@@ -72,7 +72,8 @@ count. `1.28E+02` and `4.096` stay refused: the first may have lost digits, and 
 The same check on the converted hosts and volumes after the change to one parser (125 variants) found no misreading.
 
 For 0.7.0 it ran on backups, a roster, a map, each configuration, an `--accept` file and an estate. An estate's live table with the header `vm, host` or `Ram Mb` read those columns as empty, and is now refused.
-Two misreadings stay. An id that a spreadsheet has rewritten as a number, such as `12.0`, is another id, since ids are exact. And a `Total` row in a live table is a VM on no host.
+An id that was rewritten as a number, such as `12.0`, passed without a word. It is still another id, since lost digits cannot be guessed, but it now gets a note.
+Only the first 200 rows of each 8 MiB are screened for that, so that it costs a large backup next to nothing. One misreading stays: a `Total` row in an estate's live table is a VM on no host.
 
 ## What is accepted and refused, case by case
 

@@ -40,6 +40,15 @@ def test_spaces_around_ids_give_the_clean_files_rows(tmp_path, table, before, af
     assert decode(backup.blocks)["vms"][0][2] == " web "
 
 
+@pytest.mark.parametrize(
+    ("id", "is_noted"), [("12.0", True), ("1.23457E+11", True), ("12", False), ("10.0.0.0", False)]
+)
+def test_an_id_that_was_saved_as_a_number_is_kept_and_noted(tmp_path, id, is_noted):
+    backup = read_backup([save(tmp_path, attachments=f"volume,vm,host\ndisk,{id},a\n")])
+    assert decode(backup.blocks)["attachments"][0][1] == id
+    assert any("vm looks like a number" in note for note in backup.notes) == is_noted
+
+
 def test_a_roster_has_one_host_for_one_name(tmp_path):
     (path := tmp_path / "roster.csv").write_text("host,kind,rack\nhv1 ,hypervisor,r1\xa0\n", "utf-8")
     assert [(host["host"], host["rack"]) for host in read_roster(path).hosts] == [("hv1", "r1")]

@@ -23,7 +23,7 @@ import pyarrow.csv
 
 from rollcall.backup import escapes
 from rollcall.backup.header import SEARCH_BYTES, Header, decode, find_header, malformed
-from rollcall.backup.ids import spaced_ids, trimmed
+from rollcall.backup.ids import ids_as_numbers, spaced_ids, trimmed
 from rollcall.backup.text import text
 from rollcall.model.errors import BadInput
 from rollcall.model.tables import COLUMNS
@@ -67,6 +67,8 @@ class Sheet:
         for name, rows in spaced.items():
             piece.remark(f"{'kept' if self.exact_ids else 'dropped'} spaces around {name} in", rows, "rows")
             piece.cells = piece.cells if self.exact_ids else trimmed(piece.cells, name)
+        for name, rows in ids_as_numbers(piece.cells).items():
+            piece.remark(f"{name} looks like a number, such as 12.0, in", rows, "rows; save that column as text")
         if spaced or not plain:
             piece.null_words = _null_words(piece.cells)
         return piece
