@@ -22,8 +22,17 @@ def facts(app):
     return [{key: tuple(rest) for key, *rest in app.run(query)} for query in (SERVERS, ADDRESSES, VOLUMES)]
 
 
-@pytest.mark.parametrize("engine", servers.ENGINES)
-def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_path):
+WITH_STAND_INS = "FROM addresses WHERE state = 'used'", "FROM addresses WHERE state <> 'free'"
+
+
+@pytest.mark.parametrize(
+    ("engine", "edits"),
+    [
+        *(pytest.param(each, (), id=each) for each in servers.ENGINES),
+        pytest.param("sqlite", WITH_STAND_INS, id="stand-ins"),
+    ],
+)
+def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, edits, tmp_path):
     with (
         servers.installed(engine),
         servers.server(engine, tmp_path / "lost") as lost,
@@ -33,7 +42,12 @@ def test_the_panel_comes_back_and_gives_out_nothing_that_is_in_use(engine, tmp_p
         story.first_day(app := Panel(lost.url))
         earlier = lost.dump(tmp_path / "earlier.sql")
         story.second_day(app)
-        given = "--map", hosting.map_for(engine, tmp_path), "--dump", lost.dump(dump := tmp_path / "nightly.sql")
+        given = (
+            "--map",
+            hosting.map_for(engine, tmp_path, *edits),
+            "--dump",
+            lost.dump(dump := tmp_path / "nightly.sql"),
+        )
         cloud.start(*cloud.replicas)
         cloud.add_agents(story.machines(app), racks=story.HOSTS)
         cloud.ready()

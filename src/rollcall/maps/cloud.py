@@ -39,6 +39,7 @@ class Holder(msgspec.Struct, frozen=True, gc=False):
     shared: bool = False
     state: str = ""  # An export's `state`, or `conflict`.
     spelling: str = ""  # The database's own of the address, if that is not the canonical one.
+    is_unshown: bool = False  # Only the backup has it.
 
 
 @dataclass(slots=True)
@@ -98,10 +99,10 @@ def read_export(folder: Path) -> Evidence:
     attachments = (row for row in _rows(folder, "attachments") if not row["alias_of"])
     evidence.attachments = {(row["volume"], row["vm"]): row for row in attachments}
     header = next(rows := csv_rows(folder, "ips"))
-    wanted = itemgetter(*map(header.index, ("subnet", "ip", "port", "shared", "state", "reason")))
-    for subnet, ip, port, shared, state, reason in map(wanted, rows):
+    wanted = itemgetter(*map(header.index, ("subnet", "ip", "port", "shared", "state", "reason", "source")))
+    for subnet, ip, port, shared, state, reason, source in map(wanted, rows):
         standing = intern(reason if reason == "conflict" else state)
-        evidence.add_holder(subnet, ip, Holder(intern(port), shared == "true", standing))
+        evidence.add_holder(subnet, ip, Holder(intern(port), shared == "true", standing, is_unshown=source == "backup"))
     further = map(Row, chain.from_iterable(manifest.unshown.values()))
     evidence.in_use = {(row["subnet"], row["ip"]) for row in further if row["subnet"] and row["ip"]}
     for row in map(Row, manifest.unshown.get("ips", ())):

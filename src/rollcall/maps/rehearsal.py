@@ -99,6 +99,9 @@ def _repair_again(site: Site, first: Evidence, done: Repair) -> Repair:
     ports = {id for id, row in evidence.rows["ports"].items() if row["vm"] in absent}
     for key, holders in evidence.ips.items():
         evidence.ips[key] = tuple(Holder(h.port, h.shared, "reserved") if h.port in ports else h for h in holders)
+    for key, holders in evidence.ips.items():
+        if not any(each.port for each in holders):
+            evidence.ips[key] = (Holder("", state="reserved", is_unshown=True),)
     map = site.map
     earlier = holds if map.mentions("rc_released") else msgspec.structs.replace(holds, withheld={})
     return repair(site, evidence, earlier, gone(evidence, site.dump, holds) if map.mentions("rc_deleted") else ())

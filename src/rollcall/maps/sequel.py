@@ -8,7 +8,7 @@ import msgspec
 
 from rollcall.common.display import one_line
 from rollcall.maps import ranges
-from rollcall.maps.cloud import Evidence, Holder, Reading, Row
+from rollcall.maps.cloud import Evidence, Holder, Pair, Reading, Row
 from rollcall.maps.identity import Ids
 from rollcall.maps.plan import OFF, Plan
 from rollcall.model.errors import BadInput
@@ -141,10 +141,24 @@ def lift(plan: Plan, holds: Holds, evidence: Evidence, dump: Reading) -> None:
                 plan.rows[table][id] = plan.rows[table].get(id, old).but(action="update", locked="", power=power)
     proven = [id for id in holds.withheld if id in dump.rows["subnets"] and id not in plan.not_free]
     taken = ranges.points([*dump.ips, *((row["subnet"], row["ip"]) for row in plan.ips)], proven)
+    idle = ranges.points(_taken_for_nothing(plan, evidence, dump), proven)
     for id in proven:
-        spans = ranges.without(map(ranges.span, holds.withheld[id]), taken[id])
+        held = list(map(ranges.span, holds.withheld[id]))
+        spans = ranges.without(held, taken[id])
+        if not ranges.without(spans, ranges.unguarded(dump, {id: spans}).get(id, ())):  # The map withholds by taking.
+            spans = ranges.without(held, ranges.without(taken[id], idle[id]))
         is_pooled = dump.rows["subnets"][id]["pooled"] == "true"
         plan.released[id] = [(at, at) for first, last in spans for at in range(first, last + 1)] if is_pooled else spans
+
+
+def _taken_for_nothing(plan: Plan, evidence: Evidence, dump: Reading) -> Iterator[Pair]:
+    """Yields the addresses that the dump has as taken with no port, and that only the dump speaks of."""
+    staged = {(row["subnet"], row["ip"]) for row in plan.ips}
+    for key, holders in dump.ips.items():
+        if any(each.port for each in holders) or key in staged or key in evidence.in_use:
+            continue
+        if all(each.is_unshown and each.state in ("reserved", "absent") for each in evidence.ips.get(key, ())):
+            yield key
 
 
 def holds_after(plan: Plan, ids: Ids, earlier: Holds, evidence: Evidence, dump: Reading) -> Holds:

@@ -105,7 +105,7 @@ def counts(done: Repair) -> dict[str, int]:
     tables |= {"ips": plan.ips, "attachments": list(plan.attachments.values())}
     found = Counter(f"{table} {_DONE[row['action']]}" for table, rows in tables.items() for row in rows)
     found.update({f"{table} locked": len(done.locks(table)) for table in plan.locks})
-    found.update({"subnets withheld": len(plan.withheld), "subnets released": len(plan.released)})
+    found.update({"subnets withheld": len(plan.withheld), "subnets released": sum(map(bool, plan.released.values()))})
     found.update({"vms deleted": len(plan.deleted), "left out": len(plan.left_out)})
     return dict(+found)
 

@@ -130,7 +130,7 @@ class _Comparison:
             kept = {each.port for each in self._dump.ips.get(key, ())} - removed if row["action"] == "add" else set()
             expected.setdefault((self._id("subnet", key[0]), key[1]), kept).add(self._id("port", row["port"]))
         for key, old in self._dump.ips.items():
-            if key not in expected and self._repaired.ips.get(key) != old:
+            if key not in expected and self._repaired.ips.get(key) != old and not self._is_released(key):
                 expected[key] = {each.port for each in old} - removed
         for (subnet, ip), ports in expected.items():
             found = {each.port for each in self._repaired.ips.get((subnet, ip), ())}
@@ -144,6 +144,9 @@ class _Comparison:
                 yield f"address {key[1]} of subnet {key[0]} is taken, but `read pool` has it as free"
             elif key not in self._dump.ips and key not in expected and not self._is_stand_in(key, holders[0].port):
                 yield f"address {key[1]} of subnet {key[0]} was not staged, but is taken"
+
+    def _is_released(self, key: Pair) -> bool:
+        return ranges.holds(self._plan.released.get(key[0], []), ranges.number(key[1]))
 
     def _is_stand_in(self, key: Pair, port: str) -> bool:
         """Returns whether a row only holds an address back: one that is not proven free, or a new subnet's own."""
