@@ -76,3 +76,15 @@ The whole rehearsal took 328 s and 4.8 GiB on PostgreSQL. It had the same dump a
 Two dumps with the same VMs now count as no proof, and are not compared.
 
 Nothing was tuned. The restore into PostgreSQL uses one connection, and three readings of the addresses are in Python's memory at once.
+
+## A second tester's wrong maps
+
+An independent tester (a model) wrote 23 wrong maps for a schema of its own. With `--earlier` and `--judge`, seven read a plain "Ready."
+
+| Wrong map | Now |
+| --- | --- |
+| The release frees the application's own blocked addresses | Fails. [The rehearsal had released nothing](bugs/second-repair-releases-no-stand-in.md), so the step never ran |
+| `open` opens every host; `at-work` gives ids; `asked` excuses everything | Each fails. The sections used to be run once, and not judged |
+| `close` changes only a host that was closed already | Warns, since an application may have no scheduler |
+| No volumes are read, although VMs have some | Warns |
+| The withholding also marks addresses that are in use | Still passes. They read as taken either way, and it costs only capacity |

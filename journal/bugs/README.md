@@ -242,6 +242,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [unbuilt-reservation-reads-created](unbuilt-reservation-reads-created.md)
 - [undescribed-subnet-overlaps](undescribed-subnet-overlaps.md)
 - [unexport-under-unsure-guest](unexport-under-unsure-guest.md)
+- [unknown-daemon-reads-held](unknown-daemon-reads-held.md)
 - [unknown-in-a-complete-subnet](unknown-in-a-complete-subnet.md)
 - [unnamed-disk-after-tgt-restart](unnamed-disk-after-tgt-restart.md)
 - [unsure-dhcp-server](unsure-dhcp-server.md)
@@ -586,6 +587,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 ## A backup, export or comparison dropped or misread data
 
 - [added-subnet-outranks-backups](added-subnet-outranks-backups.md)
+- [anothers-counter](anothers-counter.md)
 - [audit-drops-records](audit-drops-records.md)
 - [backslash-escapes](backslash-escapes.md)
 - [backup-from-the-future](backup-from-the-future.md)
@@ -681,6 +683,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [second-export-loses-owners](second-export-loses-owners.md)
 - [second-incident-keeps-locks](second-incident-keeps-locks.md)
 - [second-loss-reuses-ids](second-loss-reuses-ids.md)
+- [second-repair-releases-no-stand-in](second-repair-releases-no-stand-in.md)
 - [second-row-drops-kept-back](second-row-drops-kept-back.md)
 - [shared-address-holders](shared-address-holders.md)
 - [shelved-volume-after-a-standby](shelved-volume-after-a-standby.md)

@@ -4,6 +4,8 @@ import pytest
 
 from examples.panel import story
 from examples.panel.panel import Panel
+from rollcall.maps.checks import agreement
+from rollcall.maps.cloud import Evidence, Reading, Row
 from rollcall.maps.mapfile import read_map
 from rollcall.maps.rehearsal import rehearse
 from rollcall.model.errors import Refused
@@ -41,3 +43,9 @@ def test_a_wrong_step_is_found_in_a_column_that_differs(tried, edits, column):
 def test_what_a_map_ignores_is_called_unproven(tried):
     assert not any("plan_id" in line for line in tried().unproven)
     assert any("plan_id" in line for line in tried(*OVERWRITES, DIFFERS, "ignores servers.plan_id").unproven)
+
+
+def test_what_vms_have_and_a_map_does_not_read_is_called_unproven():
+    evidence = Evidence(attachments={("disk", "vm"): Row(volume="disk", vm="vm", state="live")})
+    (line,) = agreement.unread(evidence, Reading())
+    assert "read volumes" in line and not agreement.unread(evidence, Reading(columns={"volumes": ()}))

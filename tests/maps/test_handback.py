@@ -8,7 +8,7 @@ import pytest
 from rollcall.cli.control_plane import choose
 from rollcall.client import control_plane
 from rollcall.maps.checks import speaking
-from rollcall.maps.cloud import Reading
+from rollcall.maps.cloud import Reading, Row
 from rollcall.maps.mapfile import read_map
 from rollcall.maps.reading import restored
 from rollcall.model.errors import BadInput, Refused
@@ -86,3 +86,31 @@ def test_a_rehearsal_runs_each_section(engine, tmp_path):
                 speaking.check(
                     read_map(Path(written(tmp_path, engine, SECTIONS.replace(right, wrong)))), scratch, Reading()
                 )
+
+
+@pytest.mark.parametrize("engine", servers.ENGINES)
+def test_a_rehearsal_finds_a_section_that_misleads(engine, tmp_path):
+    with servers.installed(engine), servers.server(engine, tmp_path / "db") as server:
+        server.must(SCHEMA)
+        dump = server.dump(tmp_path / "dump.sql")
+    reading = Reading()
+    reading.rows["hosts"] |= {name: Row(host=name) for name in ("hv00", "hv01")}
+
+    def tried(right="", wrong=""):
+        return speaking.check(
+            read_map(Path(written(tmp_path, engine, SECTIONS.replace(right, wrong)))), scratch, reading
+        )
+
+    mistakes = [
+        ("open", "'handback' AND name IN (SELECT host FROM rc_batch)", "'handback'"),
+        ("at-work", "SELECT name FROM nodes;", "SELECT synced FROM nodes;"),
+        ("asked", "ON j.vm = c.vm", "ON 1 = 1"),
+        ("first-round", "SELECT name FROM nodes JOIN", "SELECT synced FROM nodes JOIN"),
+        *[("at-work", "SELECT name FROM nodes;", "SELECT synced FROM nodes WHERE synced > 9;")] * (engine != "sqlite"),
+    ]
+    with restored(read_map(Path(written(tmp_path, engine, SECTIONS))), dump) as scratch:
+        assert not tried() and not tried("SELECT name FROM nodes;", "SELECT name FROM nodes WHERE synced > 9;")
+        assert "changes no row" in tried("WHERE state = 'up' AND", "WHERE state = 'down' AND")[0]
+        for section, right, wrong in mistakes:
+            with pytest.raises(Refused, match=f"handback {section}.*: it"):
+                tried(right, wrong)

@@ -43,6 +43,7 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             evidence = under_the_dumps_ids(read_export(forecast), site.dump)
             agreement.check(map, evidence, site.dump, is_fresh=True)
             passed.shown.append("The dump's reading agrees with the machines.")
+            passed.unproven += agreement.unread(evidence, site.dump)
         else:
             evidence = _imagined(site.dump)
             passed.unproven.append("Only `rollcall readiness` compares the reading with the machines.")
@@ -65,7 +66,7 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             Site(map, None, scratch, last.repaired), deleted=[(site.dump, vm["vm"]) for vm in last.plan.deleted] + lost
         )
         if map.all("handback"):
-            speaking.check(map, scratch, site.dump)
+            passed.unproven += speaking.check(map, scratch, site.dump)
             passed.shown.append("The database takes each `handback` section.")
     passed.shown.append("Each planted difference was repaired and read back, and nothing else changed.")
     passed.unproven += uncounted

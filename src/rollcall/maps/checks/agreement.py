@@ -46,6 +46,21 @@ def check(map: Map, evidence: Evidence, dump: Reading, *, is_fresh: bool) -> Non
             raise map.wrong(map.reads[table], problem, wrong[:5])
 
 
+def unread(evidence: Evidence, dump: Reading) -> list[str]:
+    """Returns a sentence for each kind of thing that VMs have, and that the map does not read."""
+    ports = {id for id, row in evidence.rows["ports"].items() if row["state"] == "live" and row["vm"]}
+    counts = {
+        "ports": len(ports),
+        "ips": sum(each.state == "live" and each.port in ports for held in evidence.ips.values() for each in held),
+        "volumes": len({row["volume"] for row in evidence.attachments.values() if row["state"] == "live"}),
+    }
+    return [
+        f"The machines show {count:,} {table} of VMs. With no `read {table}`, a repair would lack the newer ones."
+        for table, count in counts.items()
+        if count and table not in dump.columns
+    ]
+
+
 def _tallies(evidence: Evidence, dump: Reading) -> Iterator[_Tally]:
     for table in (table for table in COMPARED if table in dump.columns):
         old, key = dump.rows[table], NAMED[table]
