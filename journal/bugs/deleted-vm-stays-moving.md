@@ -42,3 +42,15 @@ The first try let it account only for the second migration, which left the first
 **Fix.** If a host has the VM, and no agent holds its departure any more, the item with `abandon` comes after 10 s.
 
 **Tests.** The last three in tests/ledger/test_long_flights.py.
+
+## Later seeds
+
+Of 1,041 fresh seeds, three failed so. Each fails alike on older code, gives no wrong answer, and needs one `abandon`. None is fixed, and the simulator has no excuse for them.
+
+| Seed | What the store had |
+| --- | --- |
+| `close` 651456070836, `medium` 651456070930 | A host's first report told of a departure with a destination and no id. History no longer had any row of the VM at that destination, so the arrival is awaited for ever. The simulator trims within a second. A real store needs 100,000 ended rows, so this may be what was [seen under heavy churn](not-reproduced.md) |
+| `losses` 651456070938 | A stopped VM made a round trip between two reports, and the store was restored before it heard of the second arrival |
+
+Four older ones still fail too. In `aborts` 760599628342 it is the abort above. In `losses` 2648060125 a VM returned, stopped, between two reports, and in `losses` 473692534131 it passed through a host that was then retired unheard.
+`losses` 2648060073 was not traced: its VM had landed, with no fault, before it was stopped and deleted.
