@@ -1,10 +1,12 @@
 """Short logs of a release, each with two of its snapshots and with that release's own answers after a restart.
 
-Between them they give a value to every field of its state. To record them, once for each release and with its code:
+Between them they give a value to every field of its state that the ledger's tests reach, and fields.json lists all.
+To record them, once for each release and with its code:
 gather candidates with `tests.formats.harvest`, then run `python -m tests.formats.histories FOLDER`.
 """
 
 import io
+import json
 import sys
 from pathlib import Path
 
@@ -18,9 +20,12 @@ from rollcall.model.requests import Provision, Ref
 from rollcall.replica.control.follow import follow
 from rollcall.replica.facts import entries
 from rollcall.replica.facts.requests import outcomes
+from rollcall.replica.facts.rows.reported import Notes
+from rollcall.replica.facts.state import State
 from rollcall.replica.formats import snapshot
 from rollcall.replica.queries import explain, readings, status
 from rollcall.replica.rules.world import World
+from tests.formats import fields
 from tests.ledger.desk import Desk
 
 FILE = "histories.json.zst"
@@ -156,6 +161,7 @@ def record(candidates, folder):
         covered |= used
     with (folder / FILE).open("xb") as file:  # Never over a release's files.
         file.write(zstandard.compress(msgspec.json.encode(chosen), 19))
+    (folder / "fields.json").write_text(json.dumps(sorted(fields.declared(State, Notes)), indent=0) + "\n")
 
 
 if __name__ == "__main__":

@@ -31,14 +31,19 @@ def with_ports(text, old, new):
     return re.sub(r"(?<=127\.0\.0\.1:)[0-9]+", lambda port: str(int(port[0]) - old + new), text)
 
 
-def answers(cloud, replica):
+def in_era(wish, era):
+    """Up to 0.6.0, the ids had none."""
+    return wish | {"request": f"{era}-{wish['request']}"} if era else wish
+
+
+def answers(cloud, replica, era):
     """With no agent running. The requests are repeats."""
     asked = [{"kind": "vm", "id": vm} for vm in ("web", "gone", "twin", MADE["vm"], OPEN["vm"])]
     asked += [{"kind": "ip", "id": f"10.1.0.{number}", "within": "s"} for number in range(5, 10)]
     asked += [{"kind": "volume", "id": "v"}, {"kind": "attachment", "id": "web", "within": "v"}]
     explained = [cloud.read(replica, "explain", **query) for query in asked]
     status = cloud.read(replica, "status")
-    outcomes = [cloud.write(replica, "provision", **wish) for wish in (MADE, REFUSED)]
+    outcomes = [cloud.write(replica, "provision", **in_era(wish, era)) for wish in (MADE, REFUSED)]
     return {
         "status": {name: status[name] for name in _STATUS},
         "states": [(each["reading"]["id"], each["reading"]["state"], each["reading"]["host"]) for each in explained],
@@ -46,7 +51,7 @@ def answers(cloud, replica):
         "outcomes": [(each["outcome"], each["ip"], (each["problem"] or {}).get("code")) for each in outcomes],
         "decided": cloud.write(replica, "decide", **DECISION)["summary"],
         "audit": [(each["index"], each["kind"], each["what"]) for each in cloud.read(replica, "audit")],
-    }
+    } | ({"era": era} if era else {})
 
 
 def _live(cloud):
@@ -59,7 +64,8 @@ def _live(cloud):
     cloud.add_agents(machines)
     cloud.rebuild({table: WEB[table] + rows for table, rows in in_backup(GONE).items()} | {"subnets": [SUBNET]})
     roll_call(cloud)
-    assert [cloud.write(0, "provision", **wish)["outcome"] for wish in (MADE, REFUSED)] == ["created", "refused"]
+    wishes = [in_era(wish, cloud.read(0, "era")) for wish in (MADE, REFUSED)]
+    assert [cloud.write(0, "provision", **wish)["outcome"] for wish in wishes] == ["created", "refused"]
     cloud.post(0, "decide", **DECISION)
     cloud.cli("plan", "leftovers", "--out", "applied.json")
     cloud.cli("approve", "applied.json", "--yes")
@@ -68,7 +74,7 @@ def _live(cloud):
     cloud.cli("export", "--format", "csv", "--out", "export")
 
 
-def _die(cloud):
+def _die(cloud, era):
     """One replica goes first, so its log is shorter. The rest go while `b` is creating a VM."""
     config = cloud.folder / "agents/b/agent.toml"
     cloud.kill("b")
@@ -77,7 +83,7 @@ def _die(cloud):
     until(lambda: cloud.hosts_are("covered"))
     cloud.kill(2)
     cloud.ready(0, 1)
-    threading.Thread(target=cloud.post, args=(0, "provision"), kwargs=OPEN).start()
+    threading.Thread(target=cloud.post, args=(0, "provision"), kwargs=in_era(OPEN, era)).start()
     until(lambda: b'"creates":[[' in (cloud.folder / "agents/b/state/memory").read_bytes())
     for name in list(cloud.running):
         cloud.kill(name)
@@ -86,7 +92,7 @@ def _die(cloud):
 def record(folder):
     with tempfile.TemporaryDirectory() as scratch, Cloud(Path(scratch)) as cloud:
         _live(cloud)
-        _die(cloud)
+        _die(cloud, era := cloud.read(0, "era"))
         left_out = "credentials", "authority", "*.key", "*.sock", "*.lock", "*.acts", "*.out", "*.log", "scratch"
         for name in ("rollcall-site", "agents", "export"):
             shutil.copytree(cloud.folder / name, folder / name, ignore=shutil.ignore_patterns(*left_out))
@@ -97,7 +103,7 @@ def record(folder):
             path.write_text(re.sub(r"act = \[[^]]*]", 'act = ["/srv/rollcall/act"]', text))
         cloud.start(*cloud.replicas)
         cloud.ready()
-        (folder / "answers.json").write_text(json.dumps(answers(cloud, 0), indent=1) + "\n")
+        (folder / "answers.json").write_text(json.dumps(answers(cloud, 0, era), indent=1) + "\n")
 
 
 if __name__ == "__main__":

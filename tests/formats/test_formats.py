@@ -110,7 +110,7 @@ def kinds_in(value):
 
 
 def test_every_release_is_on_file():
-    assert {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} <= {release.name for release in RELEASES}
+    assert {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"} <= {release.name for release in RELEASES}
 
 
 def test_every_kind_of_entry_follows_the_snapshot(files):

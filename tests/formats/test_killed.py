@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from rollcall import __version__
 from rollcall.agent.memory import StateFile
 from rollcall.backup.read import read_backup
 from rollcall.client.plans import PlanFile
@@ -16,7 +17,7 @@ from tests.outsider.cloud import Cloud, until
 from tests.outsider.test_upgrade import is_migrated, stop
 
 
-@pytest.fixture(params=["0.4.0", "0.5.0", "0.6.0"])
+@pytest.fixture(params=["0.4.0", "0.5.0", "0.6.0", "0.7.0"])
 def files(request):
     return Path(__file__).parent / request.param / "killed"
 
@@ -46,13 +47,14 @@ def cloud(tmp_path, files):
 def check(cloud, files):
     cloud.ready()
     for replica in cloud.replicas:
-        assert json.loads(json.dumps(killed.answers(cloud, replica))) == recorded(files)
+        answers = killed.answers(cloud, replica, recorded(files).get("era"))
+        assert json.loads(json.dumps(answers)) == recorded(files)
 
 
 def test_every_replica_answers_as_the_release_did_also_from_its_new_snapshot_or_a_disk_from_before(cloud, files):
     cloud.start(*cloud.replicas)
     check(cloud, files)
-    until(lambda: is_migrated(cloud))
+    until(lambda: files.parent.name == __version__ or is_migrated(cloud))
     stop(cloud)
     put_back(cloud, files, 2)
     cloud.start(*cloud.replicas)
@@ -95,7 +97,7 @@ def test_its_plans_keep_their_ids_and_approvals(files):
     applied, drafted = (PlanFile.load(files / name) for name in ("applied.json", "drafted.json"))
     applied.check_approved()
     assert any(what.startswith(f"Applied plan {applied.id[:16]}") for _, _, what in recorded(files)["audit"])
-    actions = ["stop", "delete"] if files.parent.name == "0.6.0" else ["delete"]  # It stops a running duplicate first.
+    actions = ["stop", "delete"] if files.parent.name >= "0.6.0" else ["delete"]  # It stops a running duplicate first.
     steps = [(step.action, step.host, step.kept["vms"][0][1]) for step in drafted.plan.steps]
     assert steps == [(action, "b", "a") for action in actions]
 
