@@ -11,7 +11,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from rollcall.cli.recover.command import recover
+from rollcall.cli.recover import command
+from rollcall.cli.recover.night import Night
 from rollcall.client import Client, first_readings
 from rollcall.model.errors import Refused
 from tests.cli.recovering import answering, due, question
@@ -83,8 +84,8 @@ def test_it_gives_no_word_by_itself_and_goes_on_from_wherever_it_stopped(cloud):
 def test_a_person_needs_one_command(cloud):
     keyboard, terminal = pty.openpty()
     os.write(keyboard, b"y\ny\ny\ny\ny\nhandback/export\n")
-    command = [sys.executable, "-m", "rollcall", "recover", *map(str, GIVEN)]
-    done = subprocess.run(command, cwd=cloud.folder, stdin=terminal, capture_output=True, text=True, timeout=300)
+    words = [sys.executable, "-m", "rollcall", "recover", *map(str, GIVEN)]
+    done = subprocess.run(words, cwd=cloud.folder, stdin=terminal, capture_output=True, text=True, timeout=300)
     os.close(keyboard)
     os.close(terminal)
     assert done.returncode == 0, done.stderr
@@ -92,14 +93,16 @@ def test_a_person_needs_one_command(cloud):
     assert cloud.tables("a")["legacy"] and cloud.read(0, "status")["phase"] == "standby"
 
 
-def test_the_queue_is_surveyed_once(cloud, monkeypatch, capfd):
+@pytest.mark.parametrize("offers_seal", [True, False], ids=["with tables", "as for OpenStack"])
+def test_the_queue_is_surveyed_once(cloud, monkeypatch, capfd, offers_seal):
+    monkeypatch.setattr(command, "Night", lambda *parts: Night(*parts[:-1], offers_seal))
     calls, call = [], Client.call
     monkeypatch.setattr(Client, "call", lambda client, each: calls.append(repr(each)) or call(client, each))
     monkeypatch.chdir(cloud.folder)
     monkeypatch.setattr(sys, "stdin", SimpleNamespace(isatty=bool))
     answers = ["lost=yes", "hold=1", "hosts=1", "seal=no", "queue=0"]
     with pytest.raises(Refused, match="Reload your database"):
-        recover(backup=[Path("backup")], watch=0, answers=answers)
+        command.recover(backup=[Path("backup")], watch=0, answers=answers)
     assert sum("/v1/queue" in each for each in calls) == 1 and "Nothing to decide." in capfd.readouterr().out
 
 

@@ -236,7 +236,7 @@ class Night:
         self._answered.add("daemons")
 
     def _unsealed(self) -> str:
-        if "seal" in self._answered or self.client.handback().stage != "open":
+        if self._answered & {"seal", "queue"} or self.client.handback().stage != "open":
             return ""
         is_due = self.offers_seal or self._items("unfiltered", "retired-registrar")
         return "A silent host blocks each subnet that has neither a registrar nor a seal." * bool(is_due)
