@@ -785,6 +785,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [retired-host-takes-new-vms](retired-host-takes-new-vms.md)
 - [retirement-outlives-the-incident](retirement-outlives-the-incident.md)
 - [returning-host-is-not-held](returning-host-is-not-held.md)
+- [host-returns-before-the-release](host-returns-before-the-release.md)
 - [revoked-token-leaves-certificates](revoked-token-leaves-certificates.md)
 - [roster-and-order-apart](roster-and-order-apart.md)
 - [set-aside-outlives-its-mending](set-aside-outlives-its-mending.md)

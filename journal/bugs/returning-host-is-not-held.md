@@ -16,3 +16,4 @@ The same cause freed a host that was left held, once its daemon was restarted or
 
 **Beside it.** Under Open vSwitch an isolated dark host counts as a difference of `verify`, and any such difference kept the incident open. So `recover` ended with an error, and the store took no backup until the host returned.
 Now only a host that answers does that, since its difference can be mended or signed for. The warrant holds the other in standby.
+The same goes for one that has returned since the repair. Its Ceph watches, which lapse half a minute after it goes dark, also stopped the storage node's batch, and no longer count.

@@ -213,3 +213,18 @@ def test_a_stopped_guests_port_may_be_plugged_in(power, old, stage):
     pair = rows(ips=[{"subnet": "s", "ip": "10.0.0.9", "port": "p", "host": "hv00", "seen": "flows"}])
     desk.tell("hv00", port(bridge="br-int", segment="7", firewall="egress,4,,,,", owned_by="flows") | pair, before)
     assert desk.finish().stage == stage
+
+
+@pytest.mark.parametrize(
+    ("backend", "client", "stage"), [("rbd", "dark", "open"), ("rbd", "hv00", "stopped"), ("lvm", "dark", "stopped")]
+)
+def test_only_cephs_watch_of_a_dark_host_may_lapse(backend, client, stage):
+    desk, export = Incident(1, dark=["dark"]), rows(exports=[{"volume": "v", "host": "store", "client": client}])
+    desk.daemons["store"] = "cinder-volume"
+    desk.held.add("store")
+    desk.connect("store")
+    desk.tell("store", rows(volumes=[{"volume": "v", "host": "store", "backend": backend}]) | export)
+    desk.hand_back(watch_s=70)
+    desk.work_until(lambda progress: "store" in progress.batch and progress.watch_left_s)
+    desk.tell("store", removed=export)
+    assert desk.finish().stage == stage

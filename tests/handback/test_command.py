@@ -97,8 +97,10 @@ def test_the_release_is_signed_with_the_repairs_stamp(desk, monkeypatch):
     assert command.procedure.stamps_of(desk.client, desk.progress) == [verdict.stamp]
 
 
-@pytest.mark.parametrize(("status", "stage"), [("silent", "open"), ("covered", "released")])
-def test_a_host_that_verify_holds_keeps_the_incident_open_only_if_it_answers(desk, monkeypatch, status, stage):
+@pytest.mark.parametrize(("how", "stage"), [("silent", "open"), ("returned", "open"), ("covered", "released")])
+def test_a_host_that_verify_holds_keeps_the_incident_open_only_if_it_answers(desk, monkeypatch, how, stage):
+    status, returned = ("covered", {"hv01": 1}) if how == "returned" else (how, {})
+    desk.client.recovery = lambda: SimpleNamespace(returned=returned)
     verdict = Verdict(desk.state.epoch.generation, "", [], [], {"hv01: a difference": ["hv01"]})
     monkeypatch.setattr(command, "verdict_of", lambda *_: verdict)
     monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)

@@ -213,3 +213,10 @@ def test_a_daemon_that_runs_when_the_release_is_signed_is_watched_or_left_for_la
     desk.connect("hv01")
     desk.work(2)
     assert desk.held == set(desk.progress.left)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/host-returns-before-the-release.md")
+def test_a_dark_host_that_returns_while_the_database_is_restored_has_its_daemon_held(dark):
+    returns(dark)
+    dark.work(10)
+    assert dark.held >= {"late"}

@@ -48,7 +48,7 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         assert ": no answer" in cloud.log("cli")
         assert "will give out none: 3 of 3" in cloud.cli("recover", *given, *answering("seal=no"), "--json", codes=(3,))
         assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes"
-        assert due(cloud) == ("place", "asking")
+        assert due(cloud) == ("place", "asking") and "as by a firewall rule: hv3." in cloud.log("cli")
         new.must(dump)
         cloud.cli("recover", *given, *answering("repair=yes"), codes=(3,))
         assert "database-differs" in cloud.log("cli") and cloud.read(0, "handback")["stage"] == "closed"

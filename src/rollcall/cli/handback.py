@@ -261,9 +261,13 @@ def verdict_of(client: Client, repair: Path) -> "Verdict":
 def _still_held(client: Client, verdict: "Verdict") -> dict[str, bool]:
     """Returns the hosts whose daemons would change something that is neither mended nor signed for.
 
-    Each comes with whether it answers. The incident stays open only for those, since a silent one may never return."""
-    held = verdict.held
-    hosts = {each.host: each.status in _ANSWERING for each in (client.hosts() if held else ()) if each.host in held}
+    Each comes with whether it has answered since before the repair. The incident stays open only for those, since
+    any other needs a second repair."""
+    if not (held := verdict.held):
+        return {}
+    late = {host for host, index in client.recovery().returned.items() if index > verdict.matched_at}
+    listed = (each for each in client.hosts() if each.host in held)
+    hosts = {each.host: each.status in _ANSWERING and each.host not in late for each in listed}
     for host in sorted(hosts)[:_MOST_NAMED]:
         until = "you repair again or use `rollcall verify --accept`" if hosts[host] else "a second repair"
         say(f"{host} stays held until {until}: {held[host][0]}", stderr=True)

@@ -74,6 +74,17 @@ class Database(Protocol):
     def stand_by(self) -> None: ...
 
 
+def _warn_of_dark_hosts(client: Client) -> None:
+    """Names the hosts whose daemons nothing holds while the operator restores the database."""
+    if dark := [each.host for each in client.hosts() if each.status in ("silent", "blind")]:
+        named = ", ".join(dark[:10]) + f" and {len(dark) - 10:,} more" * (len(dark) > 10)
+        say(
+            f"First shut these hosts out of your database and control plane, as by a firewall rule: {named}. "
+            "If one returns while this command waits, its daemons run free, and may destroy VMs.",
+            stderr=True,
+        )
+
+
 @dataclass
 class Tables:
     """The operator reloads it from the export."""
@@ -115,6 +126,7 @@ class Tables:
 
     def put_in_place(self) -> None:
         question = f"Reload your database from {handback.DEFAULT_OUT / 'export'}, and back it up. Where is that backup?"
+        _warn_of_dark_hosts(self.client)
         reloaded = self.answers.text("reloaded", question, "PATH")
         self._ask_about_the_unknown(Path(reloaded))
         self._reloaded = reloaded
@@ -270,6 +282,7 @@ class Mapped(_Repaired):
     def put_in_place(self) -> None:
         advice = how_to_apply(self.map, self._verdict(), self.repair)
         say(advice, stderr=True)
+        _warn_of_dark_hosts(self.client)
         if not self.answers.agrees("repair", f"Has {self.repair / 'verified.sql'} been applied to the restored dump?"):
             raise Refused("The repair has not been applied.", code="not-confirmed", next_step=advice)
         self._require_applied()

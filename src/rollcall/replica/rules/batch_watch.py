@@ -183,6 +183,8 @@ class Watch:
 
     def _described(self, world: World, thing: Thing, old: Row | None, new: Row | None) -> str:
         """Returns the difference with the thing's name, or nothing if it is none."""
+        if thing.table == "exports" and _is_a_dark_hosts_watch(world, thing):
+            return ""
         what = self._in_words(world, thing.table, old, new)
         return (
             what and f"{thing.host}: {thing.table.removesuffix('s')} {' '.join(thing.key).strip()}: {what}"[:_MAX_WORDS]
@@ -227,6 +229,17 @@ def _others(change: Change) -> list[_State]:
     """Returns the states that count at once."""
     states = change.states if change.thing.table in OF_GUESTS else ()
     return [state for state in states if columns(state.row) != columns(change.old)]
+
+
+def _is_a_dark_hosts_watch(world: World, export: Thing) -> bool:
+    """Returns whether it is Ceph's note that a host which is silent, or left for later, has an image open.
+
+    That lapses and returns with the host's network. Any other export is a setting, which a daemon can change."""
+    volume, host, client = export.key
+    topology, warrants = world.topology, world.state.handback.warrants
+    backends = {attribute(each.row, "backend") for each in world.claims.current("volumes", (volume,))}
+    clients = topology.hosts_named(client) if backends == {"rbd"} else []
+    return bool(clients) and all(each != host and (each in warrants or not topology.answers(each)) for each in clients)
 
 
 def _is_rebuilt(change: Change) -> bool:
