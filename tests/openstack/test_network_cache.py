@@ -61,6 +61,17 @@ def test_the_report_says_that_an_unseen_vms_copy_lacks_a_port_that_ovn_gives_it(
     assert (f"nova lacks its port {IDS['spare']}" in report) == is_attached
 
 
+@pytest.mark.parametrize("is_in_the_copy", [False, True])
+def test_a_later_repair_gives_nova_such_a_port(complete, repair, is_in_the_copy):
+    vm = complete.vm("steady")
+    port, head = complete.one("ports", vm=vm)["port"], "INSERT INTO `instance_system_metadata` VALUES\n"
+    text = samples.dump_text().replace(head, f"{head}(NULL,NULL,NULL,9000,'{vm}','rollcall_withheld','active ',0),\n")
+    script, _ = repair(
+        complete, text if is_in_the_copy else text.replace(rf"[{{\"id\": \"{port}", r"[{\"id\": \"other")
+    )
+    assert bool(statements(script, "INTO `nova`.`virtual_interfaces`", port)) != is_in_the_copy
+
+
 def test_a_copy_that_lagged_behind_neutron_in_the_dump_loses_its_floating_ip(complete, repair):
     stale = r"floating_ips\": [{\"address\": \"203.0.113.80\", \"type\": \"floating\"}]"
     script, _ = repair(complete, samples.dump_text().replace(r"floating_ips\": []", stale))

@@ -4,7 +4,7 @@ import msgspec
 
 from rollcall.backup.openstack import schema
 from rollcall.openstack.repair.neutron.ports import Plugged, Ports
-from rollcall.openstack.repair.nova.instances import Disk, disks, root_disk
+from rollcall.openstack.repair.nova.instances import NEW, Disk, disks, root_disk
 from rollcall.openstack.repair.work import Topic, Work
 
 
@@ -20,15 +20,26 @@ def in_order(plugged: list[Plugged]) -> list[Plugged]:
 
 def order_cards(work: Work, ports: Ports) -> None:
     """Comes after the rows are written. nova rebuilds its copy of the ports from them, every so often."""
-    several = {vm for vm, plugged in ports.plugged.items() if len(plugged) > 1}
+    several = {vm for vm, plugged in ports.plugged.items() if len(plugged) > 1 or work.servers[vm].is_behind}
     caches = (row for cell in work.databases.all("nova") for row in cell.current(schema.InfoCache))
     before = {row.instance_uuid: row.network_info for row in caches if row.instance_uuid in several}
     for vm in sorted(several):
         seen = [_Card(port.row.id, port.row.mac_address) for port in in_order(ports.plugged[vm])]
         dumped = msgspec.json.decode(before.get(vm) or "[]", type=list[_Card])
         server = work.servers[vm]
-        if server.is_half_built or seen != [card for card in dumped if card in seen]:
+        if server.is_behind:
+            _add_cards(work, vm, [card for card in seen if card not in dumped])
+        if len(seen) > 1 and (server.is_half_built or seen != [card for card in dumped if card in seen]):
             _reorder(work, vm, "cards", "virtual_interfaces", "uuid", [card.id for card in seen])
+
+
+def _add_cards(work: Work, vm: str, cards: list[_Card]) -> None:
+    """An earlier repair may have given neutron a port of this VM from OVN, and nova nothing."""
+    for card in cards:
+        work.script.about(f"Card {card.id} of VM {vm}")
+        key = {"address": f"{card.address}/{card.id}", "deleted": 0}
+        row = {**NEW, **key, "uuid": card.id, "instance_uuid": vm}
+        work.writer(work.servers[vm].cell).insert("virtual_interfaces", row, unless=key)
 
 
 def order_volumes(work: Work) -> None:
