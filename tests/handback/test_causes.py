@@ -65,6 +65,14 @@ def test_a_transient_guest_takes_its_things_along(marks, stage):
     assert desk.finish().stage == stage
 
 
+@pytest.mark.parametrize(("client", "stage"), [("hv00", "open"), ("hv01", "stopped")])
+def test_a_guest_may_open_its_own_volume_again(client, stage):
+    """Ceph forgets a client that is cut off, and lists it again some time after its return."""
+    desk = watched(guest(), rows(attachments=[{"volume": "v", "vm": "guest", "host": "hv00"}]))
+    desk.tell("hv00", rows(exports=[{"volume": "v", "host": "hv00", "client": client}]))
+    assert desk.finish().stage == stage
+
+
 @pytest.mark.parametrize(("mark", "stage"), [({"seen": "neighbours"}, "open"), ({"seen": "flows"}, "stopped")])
 @pytest.mark.parametrize("comes", [True, False])
 def test_a_neighbour_cache_may_change(mark, stage, comes):

@@ -194,7 +194,7 @@ class Watch:
         """Returns the difference, or nothing if it is none."""
         if old and new:
             return self._comparer.differing(world, table, old, new).in_words()
-        return "is gone" if old else "is new" if new and not (table == "ips" and only_reserves(world, new)) else ""
+        return "is gone" if old else "is new" if new and not _adds_nothing(world, table, new) else ""
 
     def question(self, world: World, change: Change, asked_for: Mapping[str, int]) -> Question:
         """Returns the change as the control plane is asked about it."""
@@ -240,6 +240,15 @@ def _is_a_dark_hosts_watch(world: World, export: Thing) -> bool:
     backends = {attribute(each.row, "backend") for each in world.claims.current("volumes", (volume,))}
     clients = topology.hosts_named(client) if backends == {"rbd"} else []
     return bool(clients) and all(each != host and (each in warrants or not topology.answers(each)) for each in clients)
+
+
+def _adds_nothing(world: World, table: str, row: Row) -> bool:
+    """Returns whether a new row only reserves an address, or opens a volume to a host whose guest has it attached."""
+    if table != "exports":
+        return table == "ips" and only_reserves(world, row)
+    fields = row_fields(table, row)
+    claims = world.claims.find("attachments", (fields["volume"],))
+    return any(claim.source.host == fields["client"] and not claim.ending for claim in claims)
 
 
 def _is_rebuilt(change: Change) -> bool:
