@@ -82,11 +82,86 @@ One whole night at 86d2711a, through `recover` and beside neutron's early start,
 From half the size we expected about 47 s each for writing and for verifying. **The other 70 s are not explained.** The saved export leaves out the roll call, the two exports and the real server's applying beside the scratch server's.
 That machine also had only 5 GB free by then, and the scratch server's pool is cut to a quarter of what is free at its start. Which of those it is should be measured first.
 
+## What `recover` added to the wait
+
+That night also showed `recover` waiting for things that it did not need yet.
+
+| Change | What it had cost at full size |
+| --- | --- |
+| `recover` starts while OVN's copy is being taken. Only `export` waits for the file, and it reads and loads the dump first | 21 s, and 53 s from a standby |
+| The queue is surveyed once. Whether a roster is needed now comes with the status, and the one survey is also what the operator is shown | Four or five surveys, at 5 s each |
+| The daemons are held while OVN's agent still reads. Only the list of hosts waits for that agent, which may name more | The hold's 7 s |
+| The verdict is read once for each look at the steps, and not five times | Part of the 6 s of putting the databases in place |
+
+**The first change gains little by itself when there is no standby.** OVN's agent had been reading during those 21 s too, and it ends last. We saw that only after making the change, and so made the third.
+
+**Telling a growing copy from a broken one.** A copy's two headers give its length, so one that ends early is known without reading it. `ovsdb-client` writes nothing until the server has answered, so such a file counts as growing for 5 minutes after its last change.
+A failed copy therefore costs that long, unless the operator takes it again, as the screen says. Looking for the writer's process would not work under `sudo` or over NFS. The SHA-1 in the header still guards whatever is read.
+
+**A wrong guess:** that `recover` looked at the store only every few seconds. It notices a command's end within 0.1 s. The pauses were its surveys.
+
+**A test that missed.** The first test of the single survey used tables, where the seal is asked for. Under OpenStack that step surveyed again after the last question. A trace showed it, and the test now has both cases.
+
+| From a standby, 500 hypervisors, in turns on 4 cores of a busy machine, s | Before (62844afa) | After (b00e833f and later) |
+| --- | --- | --- |
+| Wait for OVN's copy | 3.9, 3.8 | None |
+| Fence, and read every host | 2.3, 2.2 | 3.3, 3.4 |
+| Confirm and hold | 6.7, 6.4 | 5.7, 5.0 |
+| Write and verify | 30.6, 39.4 | 29.6, 28.5 |
+| **Repaired** | **45.7, 53.9** | **40.8, 38.9** |
+
+Those have seeds 9311 and up. The first row is the first change's gain, of which a second comes back in the next row, and the third row is the survey's. The hold's gain needs a night with no standby, and was not timed by itself.
+Writing and verifying has not changed, so its differences are noise.
+
+## Where writing and verifying go
+
+We sampled the stack of every process through one night at a quarter of Larkspur (seed 9301). Its 4 cores were full, so these are the CPU seconds of the steps that lie in a row.
+The last column multiplies them by five, as [two doublings](#what-grew-faster-than-the-cloud) do. It is an estimate.
+
+| Step | A quarter | Full size | In the saved export's 42 to 49 s |
+| --- | --- | --- | --- |
+| The roll call, and the store's export | About 2 | 10 | No |
+| Reading that export | 1.8 | 9 | Yes |
+| The rules, and joining their script | 9.9 | 50 | Yes |
+| Applying it to the scratch server: the longest connection's seconds | 4.7 | 23 | Yes |
+| Reading the result back: the longest table's seconds | About 2 | 10 | Yes |
+| The longest check | 2.4 | 12 | Yes |
+| Freeing the rows, and deleting the scratch server's files | About 2 | 10 | No |
+| In all | 25 | 124 | |
+
+**So about 20 of the 70 s are the export and the end of the command, and 10 more are the growth.** The other 40 to 50 s did not show at this size. The full-size machine had only 5 GiB free, and we still suspect that, but did not measure it.
+
+**Nothing here was made faster.** The rules' profile is flat: the ports take half, over 73,000 calls that each do little, and withholding and joining take 15% each. No kind of statement takes a quarter of its connection's time.
+Moving the two scans of the addresses into a fork might gain 5 s at full size, but would copy their pages on a machine that is short of memory. The goal of 180 s needs neutron's rules divided, which is [not chosen](#not-chosen).
+
 ## Under Open vSwitch
 
-We turned the saved inputs of a quarter of Larkspur into those of the Open vSwitch driver, with each port's firewall and its group's members, and with no routers or DHCP ports.
-In one run the rules took 30 s, against 11 s under OVN. Settling the security groups took 17 s of that, in a flat profile.
-The repair was then refused, since our inputs named no agent's extensions. **So `verify`, whose second repair runs those rules again on one thread, has no figure,** and neither has any larger size.
+    python -m benchmarks.recovery --driver ovs --hypervisors 1000 --seed 9402
+
+This plays the night until the repaired databases are in place. The dump has neutron's agents, each rack has a network node with its DHCP servers and routers, and each port has its group's rules and members.
+The agent's own code reads dnsmasq's files and makes the rows. The flows are not dumped and parsed, which each host does on its own processor. A test holds the made-up rules against the parser's.
+The hand-back is not played, since the simulated machines have no agents of neutron's that could report.
+
+| One run of 75edfd02 at a quarter of Larkspur, on 4 cores of a busy machine | Seconds | CPU s: commands; store |
+| --- | --- | --- |
+| Convert, start the store and enrol | 29 | 22; 22 |
+| Fence, and read every host | 9 | 13; 14 |
+| Confirm and hold, with a second survey that has since been removed | 29 | 34; 30 |
+| Write and verify | 133, of which writing was about 40 | 198; 64 |
+| Put in place | 2 | 1; 1 |
+| **Repaired** | **202** | **267; 131** |
+
+All processes together had at most 13.4 GiB, sampled every 10 s. Under OVN the same size took 148 s, and 181 and 83 CPU s, with another small night on the same cores. **Full size has not been run here.**
+
+The databases agreed with the estate, and each running port passed just what its project's rules do. **But the cloud is not whole.** Newer routers and floating IPs are [not restored](bugs/newer-routers.md), so 318 differences keep the network nodes held until an operator mends them.
+Ten dark hosts also close every subnet, since none has a registrar.
+
+These make it slower than OVN. The figures are from sampled stacks, at a quarter unless they say otherwise:
+
+- The store judges many addresses one by one, for 7 CPU s in each survey of the queue and each export. We suppose that they are the stopped VMs', whose network no host shows.
+- The rules take 24 CPU s, against 10.
+- Withholding the estate's /16 ranges writes up to two million rows at any size, so applying the script takes 25 s, against 5.
+- `verify` then runs neutron's rules again, on one thread. That took over 11 CPU s at an eighth.
 
 ## Not chosen
 
