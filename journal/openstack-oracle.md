@@ -288,6 +288,48 @@ The first try of 5001 to 5006 ended in the lab's installation, before any cloud 
 
 So ten of twelve were clean, and all six under Open vSwitch among them. Twelve in a row has not been shown.
 
+## Twelve on one commit, twice
+
+None of these had been drawn before. Six or seven ran at a time on seven cores, beside unit tests. Each row is the seed's first run.
+
+| Seed and cloud | Code | Seconds | Verdict |
+| --- | --- | --- | --- |
+| 6000 2026.2-ovs, dark | 62844afa | 934 | Clean |
+| 6001 2026.2-ovn | 62844afa | 645 | Clean |
+| 6002 2026.1-ovs, in a call | 62844afa | 800 | Clean |
+| 6003 2026.1-ovn, dark | 62844afa | 434 | **Fails.** [An unseen VM's newer port was not named](bugs/unseen-vms-newer-port-is-not-named.md) |
+| 6004 2025.2-ovs | 62844afa | 766 | Clean |
+| 6005 2025.2-ovn | 62844afa | 716 | Clean |
+| 6006 2025.1-ovs-cells, dark, in a call | 62844afa | 1,533 | Clean |
+| 6007 2025.1-ovn-cells | 62844afa | 1,244 | Clean |
+| 6008 zed-ovs-cells | 62844afa | 1,096 | **Fails.** [A lock got a second reason](bugs/second-repair-gives-a-lock-a-second-reason.md) |
+| 6009 zed-ovn, dark, in a call | 62844afa | 1,316 | Clean |
+| 6010 2026.2-ovs | 62844afa | 1,342 | Clean |
+| 6011 2026.2-ovn | 62844afa | 1,140 | Clean |
+| 6012 2026.1-ovs, dark, in a call | 48e9ea93 | 327 | **Fails.** [A deleted VM kept a deleted rule in its group](bugs/deleted-vm-keeps-its-group-open.md). We began the second twelve anew after its fix |
+| 6013 2026.1-ovn | 48e9ea93 | 548 | Clean |
+| 6014 2025.2-ovs | 353d92d2 | 946 | Clean |
+| 6015 2025.2-ovn, dark, in a call | 353d92d2 | 573 | Clean |
+| 6016 2025.1-ovs | 353d92d2 | 817 | Clean |
+| 6017 2025.1-ovn-cells | 353d92d2 | 795 | Clean |
+| 6018 zed-ovs-cells, dark | 353d92d2 | 973 | Clean |
+| 6019 zed-ovn-cells, in a call | 353d92d2 | 944 | Clean |
+| 6020 2026.2-ovs | 353d92d2 | 848 | Clean |
+| 6021 2026.2-ovn, dark | 353d92d2 | 677 | **Fails.** [The second hand-back stopped at a client that Ceph listed again](bugs/watch-stops-at-a-returning-client.md) |
+| 6022 2026.1-ovs, in an attachment | 353d92d2 | 405 | **Fails.** Oracle: the running port of that VM kept a former member that its flows had, and the oracle had left those flows out |
+| 6023 2026.1-ovn | 353d92d2 | 626 | Clean |
+| 6024 2025.2-ovs, dark | 353d92d2 | 493 | **Fails.** Oracle: a VM had moved to the dark host, and was judged as if it had not. Its port had a deleted rule for its group, whose only member it was |
+| 6025 2025.2-ovn, in a call | 353d92d2 | 501 | Clean |
+
+So ten of the first twelve were clean, and nine of the second. **Twelve in a row has not been shown.** Of 26 seeds, four failed for the product and two for the oracle. Only 6012 opened anything.
+Five of those six had a dark host or a call that was cut short, and a run that stops at its first failure can hide a second, as these show.
+
+| Run again | Code | Verdict |
+| --- | --- | --- |
+| 6008 | 542aa285 | Clean |
+| 6003 | 542aa285 | The first repair passed. **Fails:** the second [gave nova no interface for that port](bugs/unseen-vms-newer-port-is-not-named.md), so `verify` locked the VM |
+| 6012 | 542aa285 | **Fails** before it reaches its case. Oracle: a floating IP's status changed between the dump and its listing |
+
 ## Cost
 
 A whole seed took 568 to 1,425 s, on shared cores at loads of 90 to 600. Seeds of one kind now share their migrated databases, which spares about 40 s of processor time each.

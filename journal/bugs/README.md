@@ -815,6 +815,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [watch-passes-a-cut-link](watch-passes-a-cut-link.md)
 - [watch-passes-before-the-harm](watch-passes-before-the-harm.md)
 - [watch-stops-at-a-repaired-firewall](watch-stops-at-a-repaired-firewall.md)
+- [watch-stops-at-a-returning-client](watch-stops-at-a-returning-client.md)
 - [watch-stops-at-a-stopped-vms-port](watch-stops-at-a-stopped-vms-port.md)
 - [words-outlast-the-hand-back](words-outlast-the-hand-back.md)
 - [wrong-database-acts-before-the-watch](wrong-database-acts-before-the-watch.md)

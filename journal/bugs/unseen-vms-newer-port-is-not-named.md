@@ -10,4 +10,7 @@ Earlier seeds had one change or the other, and then the list was either the dump
 **Fix.** The report names the port, and report.json has the list as `withheld`. The VM is locked, and a second repair adds the card.
 We did not add the card from OVN alone. The port may have been on its way in or out, and nothing uses the copy of a locked VM.
 
-**Test.** tests/openstack/test_network_cache.py.
+**And then.** On the same seed, the second repair found that port in neutron, and so took it for one that nova had. It wrote no row of `virtual_interfaces`, and `verify` locked the VM.
+A VM that an earlier repair has locked now gets that row for each card that nova's copy lacks.
+
+**Tests.** tests/openstack/test_network_cache.py.
