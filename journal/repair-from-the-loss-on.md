@@ -104,13 +104,13 @@ A failed copy therefore costs that long, unless the operator takes it again, as 
 
 | From a standby, 500 hypervisors, in turns on 4 cores of a busy machine, s | Before (62844afa) | After (b00e833f and later) |
 | --- | --- | --- |
-| Wait for OVN's copy | 3.9, 3.8 | None |
-| Fence, and read every host | 2.3, 2.2 | 3.3, 3.4 |
-| Confirm and hold | 6.7, 6.4 | 5.7, 5.0 |
-| Write and verify | 30.6, 39.4 | 29.6, 28.5 |
-| **Repaired** | **45.7, 53.9** | **40.8, 38.9** |
+| Wait for OVN's copy | 3.9, 3.8, 3.3 | None |
+| Fence, and read every host | 2.3, 2.2, 2.4 | 3.3, 3.4, 4.4 |
+| Confirm and hold | 6.7, 6.4, 9.7 | 5.7, 5.0, 8.1 |
+| Write and verify | 30.6, 39.4, 35.5 | 29.6, 28.5, 35.4 |
+| **Repaired** | **45.7, 53.9, 52.9** | **40.8, 38.9, 50.3** |
 
-Those have seeds 9311 and up. The first row is the first change's gain, of which a second comes back in the next row, and the third row is the survey's. The hold's gain needs a night with no standby, and was not timed by itself.
+Those have seeds 9311 and up. The first row is the first change's gain, of which one or two seconds come back in the next row, and the third row is the survey's. The hold's gain needs a night with no standby, and was not timed by itself.
 Writing and verifying has not changed, so its differences are noise.
 
 ## Where writing and verifying go
