@@ -2,11 +2,12 @@
 
 from itertools import count
 
+from rollcall.client.plans import PlanFile
 from rollcall.model import requests
 from rollcall.model.protocol import agent
 from rollcall.model.signed import Generation, Permit, Warrant, sign
 from rollcall.replica.facts.fleet import sessions
-from rollcall.replica.queries import handback
+from rollcall.replica.queries import handback, plans
 from tests.ledger.desk import KEY, Desk, host_row, rows, vm
 
 SUBNET = {"subnet": "s", "network": "n", "cidr": "10.0.0.0/24"}
@@ -87,6 +88,25 @@ class Incident(Desk):
             Warrant(state.store, state.epoch.generation, sorted(self.world.topology.hosts), state.index), KEY
         )
         return self.decide(requests.HandBack(permit=sign(permit, KEY), warrants=[warrant], watch_s=watch_s, **terms))
+
+    def approved(self, goal, **terms):
+        (file := PlanFile(plan=plans.draft(self.world, requests.Goal(goal=goal, **terms)))).approve(KEY, 1e12)
+        return file
+
+    def carry_out(self, goal, **terms):
+        """As `plan`, `approve` and `apply` do."""
+        file = self.approved(goal, **terms)
+        self.decide(requests.Apply(approvals=file.approvals, warrants=file.warrants or []))
+        self.work(2 + 2 * len(file.approvals))
+        assert self.state.plans.runs[file.id].progress.state == "done"
+        return file
+
+    def hold(self):
+        """Begins with daemons that run, and holds them by a plan."""
+        self.held.clear()
+        for host in self.daemons.keys() & self.connections.keys():
+            self.tell(host)
+        return self.carry_out("hold")
 
     def hand_back(self, **terms):
         self.decide(requests.Close())

@@ -34,7 +34,12 @@ from rollcall.model.views import Plan, Progress, Step
 
 LARGE_PLAN_STEPS = 10
 CUSTOMERS_SHOWN = 40
+HOSTS_SHOWN = 40
 POLL_S = 0.1
+_ON_A_WARRANT = {
+    "hold": "by a warrant, once its agent reaches the store",
+    "unhold": "only ends its warrant: its agent holds no further daemon, and wakes none",
+}
 File = Annotated[Path, typer.Argument(help="The plan file.")]
 
 
@@ -44,6 +49,8 @@ def _show(plan: Plan, project: str, *, stderr: bool) -> None:
         if project and project not in plan_summary.customers(step):
             continue
         say(f"{number}. {step.action} {step.resource} on {step.host}", bold=True, stderr=stderr)
+        if not step.boot and (meaning := _ON_A_WARRANT.get(step.action)):
+            say(f"     {meaning}", stderr=stderr)
         for table, rows in step.rows.items():
             for row in rows:
                 say(f"     {table}: {pairs(row_fields(table, row))}", stderr=stderr)
@@ -56,6 +63,19 @@ def _summarise(planned: PlanFile, most: int | None, *, stderr: bool) -> None:
     say(f"Plan {planned.id}, by customer:", bold=True, stderr=stderr)
     for line in [*plan_summary.by_customer(planned.plan, most), *totals(planned.plan), *ways_back(planned.plan)]:
         say(line, stderr=stderr)
+
+
+def of_warrants(plan: Plan, most: int | None = HOSTS_SHOWN) -> list[str]:
+    """Returns what the plan's signature allows beyond its steps, and how to end that."""
+    if not (hosts := plan.warranted.hosts if plan.warranted else []):
+        return []
+    shown = hosts[:most]
+    named = ", ".join(shown) + f" and {len(hosts) - len(shown):,} more" * (shown != hosts)
+    return [
+        f"This also signs a warrant for each host that does not answer: {named}.",
+        "Its agent holds the old daemons there as soon as it reaches the store, and leaves the guests alone.",
+        "That lasts until `rollcall handback` or `rollcall plan unhold` releases the host.",
+    ]
 
 
 def totals(plan: Plan) -> list[str]:
@@ -132,6 +152,8 @@ def approve(
         _show(planned.plan, project, stderr=json)
     else:
         say(f"To read every row that you would sign: {command('approve', str(file), '--show')}", stderr=json)
+    for line in of_warrants(planned.plan, None if show else HOSTS_SHOWN):
+        say(line, stderr=json)
     if show:
         return print_json({"id": planned.id, "file": file, "steps": steps}) if json else None
     _confirm(steps, yes, count)
@@ -179,8 +201,9 @@ def apply(
     if planned.approvals:
         client = connect(config)
         side_by_side = not in_order and len(planned.approvals) > LARGE_PLAN_STEPS
+        what = Apply(approvals=planned.approvals, side_by_side=side_by_side, warrants=planned.warrants or [])
         try:
-            client.decide(Apply(approvals=planned.approvals, side_by_side=side_by_side), why)
+            client.decide(what, why)
         except Refused as error:
             if error.code != "plan-used":
                 raise

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import typer
 from msgspec.structs import replace
 
-from rollcall.cli.approvals import totals, ways_back
+from rollcall.cli.approvals import of_warrants, totals, ways_back
 from rollcall.cli.common import ConfigOption, JsonOption, connect, print_json, print_table, say
 from rollcall.cli.decisions import Hosts
 from rollcall.cli.resources import IdArgument, SubnetOption, make_ref
@@ -40,7 +40,7 @@ def _draft(goal: Goal, out: Path, config: Path | None, json: bool) -> None:
     print_table(["step", "host", "action", "what"], ([n, step.host, step.action, step.summary] for n, step in shown))
     if len(file.plan.steps) > STEPS_SHOWN:
         say(f"The first {STEPS_SHOWN} of {len(file.plan.steps):,} steps. `approve --show` shows them all.")
-    for line in [*totals(file.plan), *ways_back(file.plan)]:
+    for line in [*totals(file.plan), *ways_back(file.plan), *of_warrants(file.plan)]:
         say(line)
     if goal.goal in ("resolve", "conflicts") and not goal.reversible:
         with suppress(Refused, Unavailable):
@@ -146,7 +146,7 @@ _on_one("link-down", "port", "Cut a VM's port off its network. It keeps its addr
 _on_one("link-up", "port", "Connect a port again.")
 _on_one("delete", "vm", "Delete a VM, with its ports, addresses and attachments.")
 _in_bulk("leftovers", "Unbind the addresses and unexport the volumes that nothing holds.")
-_in_bulk("unhold", "Let held management daemons run again.")
+_in_bulk("unhold", "Let held management daemons run again, and end the warrants of silent hosts.")
 
 
 @app.command()
@@ -159,7 +159,7 @@ def hold(
     config: ConfigOption = None,
     json: JsonOption = False,
 ) -> None:
-    """Hold old management daemons, without touching guests."""
+    """Hold old management daemons, without touching guests. With no --host, also on silent hosts as they return."""
     if unwatched:
         from rollcall.client.rebuild import wait_settled
 

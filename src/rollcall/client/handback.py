@@ -15,11 +15,10 @@ from rollcall.model import requests
 from rollcall.model.errors import BadInput, Refused, Unavailable
 from rollcall.model.handback import HandBack
 from rollcall.model.protocol.agent import AWAITS_SIGNATURE
-from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, Warrant, sign, verify
+from rollcall.model.signed import FRESH_FOR_S, Generation, Permit, sign, verify, warrants_for
 
 POLL_S = 0.2
 PERMIT_S = 86_400
-HOSTS_PER_WARRANT = 16  # One is sent with each ping, and each takes a signature.
 OnProgress = Callable[[HandBack], None]
 
 
@@ -112,10 +111,9 @@ def release(
         secrets.token_hex(16), status.store, status.generation, "unhold" if resume else "restart", expires_at, [*kept]
     )
     key, hosts = operator_key(client.config), [each.host for each in client.hosts()]
-    shares = (hosts[first : first + HOSTS_PER_WARRANT] for first in range(0, len(hosts), HOSTS_PER_WARRANT))
     what = requests.HandBack(
         permit=sign(permit, key),
-        warrants=[sign(Warrant(status.store, status.generation, share, status.index), key) for share in shares],
+        warrants=[sign(each, key) for each in warrants_for(status.store, status.generation, hosts, status.index)],
         stamps=sign(Stamps([*stamps]), key) if stamps else msgspec.UNSET,
         watch_s=watch_s,
         despite=despite,

@@ -8,7 +8,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rollcall.model.errors import BadInput, Refused
-from rollcall.model.signed import Approval, Signed, contents, sign
+from rollcall.model.signed import Approval, Signed, Warrant, contents, sign, warrants_for
 from rollcall.model.tables import COLUMNS
 from rollcall.model.views import Plan
 
@@ -17,6 +17,7 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     format: Literal[1, 2] = 2  # A plan of format 1 can be read, but lacks what must stay.
     plan: Plan
     approvals: list[Signed] = []
+    warrants: list[Signed] | msgspec.UnsetType = msgspec.UNSET  # Only in a plan that has any, so 0.6.0 reads the rest.
 
     @classmethod
     def load(cls, path: Path) -> "PlanFile":
@@ -61,12 +62,18 @@ class PlanFile(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             for number, step in enumerate(self.plan.steps)
         ]
 
+    def _warrants(self) -> list[Warrant]:
+        plan, named = self.plan, self.plan.warranted
+        return warrants_for(named.store, plan.generation, named.hosts, plan.index) if named else []
+
     def approve(self, key: Ed25519PrivateKey, expires_at: float) -> None:
         self.approvals = [sign(document, key) for document in self._documents(expires_at)]
+        self.warrants = [sign(document, key) for document in self._warrants()] or msgspec.UNSET
 
     def check_approved(self) -> None:
         """That the approvals are for this very plan. The store and the agents check who signed them, and when."""
         signed = [contents(approval, Approval) for approval in self.approvals]
-        if signed != self._documents(signed[0].expires_at if signed else 0):
+        warrants = [contents(warrant, Warrant) for warrant in self.warrants or ()]
+        if signed != self._documents(signed[0].expires_at if signed else 0) or warrants != self._warrants():
             message = "the plan was changed after it was approved" if signed else "the plan is not approved"
             raise Refused(message, code="not-approved", next_step="Run `rollcall approve` on it.")

@@ -315,6 +315,7 @@ class RollCall(Act, frozen=True, kw_only=True):
 class Apply(Act, frozen=True, kw_only=True, omit_defaults=True):
     approvals: list[Signed]  # One for each step of one plan, in order.
     side_by_side: bool = False  # Let independent steps overlap.
+    warrants: list[Signed] = []  # Each of a `Warrant`, for the hosts that a hold cannot reach.
 
 
 class Close(Act, frozen=True, kw_only=True):

@@ -18,6 +18,7 @@ MAX_GENERATION = 2**63 - 1
 MAX_HEARD_GENERATION = 2**62  # An agent's word counts up to here, so that no agent can use up the numbers above it.
 HOLDS_FOR_S = 86_400  # After a `Permit` has expired, so that its last batch can still be held again.
 FRESH_FOR_S = 86_400  # An agent with no memory obeys only a generation signed this recently.
+HOSTS_PER_WARRANT = 16  # One is sent with each ping, and each takes a signature.
 # An agent's serial has the digits of its token's family, the seal, and its own. Those of 0.6.0 have no seal.
 _FAMILY_DIGITS, _SEAL, _OWN_DIGITS = 15, "5ea1ed07", 16
 NO_FAMILY = "1".ljust(_FAMILY_DIGITS, "0")  # Of the certificates that the operator issues with no token.
@@ -74,6 +75,11 @@ def is_leftover(step: Approval) -> bool:
     return step.action in ("unbind", "unexport") and not step.kept
 
 
+def is_on_a_warrant(step: Approval) -> bool:
+    """Returns whether the step only begins or ends its host's warrant. It names no agent: the store carries it out."""
+    return step.action in ("hold", "unhold") and not step.boot
+
+
 class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
     """Permission for each agent to release its held daemons once, and to hold them again.
 
@@ -89,7 +95,7 @@ class Permit(msgspec.Struct, frozen=True, tag="permit/1"):
 
 
 class Warrant(msgspec.Struct, frozen=True, tag="warrant/1"):
-    """Permission for each of these hosts to hold its daemons, for as long as a hand-back has left it for later.
+    """Permission for each of these hosts to hold its daemons, while a plan or a hand-back has left it for later.
 
     It has no date, since a dark host may return at any time. A later release or store ends it for a host.
     """
@@ -98,6 +104,12 @@ class Warrant(msgspec.Struct, frozen=True, tag="warrant/1"):
     generation: int
     hosts: list[str]
     index: int  # The log position at which it was signed. Only a later release ends it.
+
+
+def warrants_for(store: str, generation: int, hosts: list[str], index: int) -> list[Warrant]:
+    """Returns warrants that name each of these hosts once."""
+    shares = (hosts[first : first + HOSTS_PER_WARRANT] for first in range(0, len(hosts), HOSTS_PER_WARRANT))
+    return [Warrant(store, generation, share, index) for share in shares]
 
 
 class Revocation(msgspec.Struct, frozen=True, tag="revocation/1"):

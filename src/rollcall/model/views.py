@@ -300,12 +300,20 @@ class Step(View, kw_only=True, omit_defaults=True):
     projects: list[str] = []  # Whose resources it changes.
 
 
+class Warranted(View, kw_only=True):
+    """The hosts that a hold cannot reach. Its approval signs a warrant for each."""
+
+    store: str
+    hosts: list[str]
+
+
 class Plan(View, kw_only=True):
     format: Literal[1] = 1
     generation: int
     index: int
     title: str
     steps: list[Step]
+    warranted: Warranted | msgspec.UnsetType = msgspec.UNSET  # Unset, so that a plan of 0.6.0 keeps its id.
 
 
 class Progress(View, kw_only=True):

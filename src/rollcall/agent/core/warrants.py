@@ -1,4 +1,4 @@
-"""Keeping the daemons held on a host that a hand-back has left for later. See journal/warrants.md.
+"""Keeping the daemons held on a host that a hold or a hand-back has left for later. See journal/warrants.md.
 
 A warrant needs no session, lease or fresh generation: the host may be blind or just booted, and the store may stand by.
 So the agent judges it alone, and all that it can ever bring about is a hold.

@@ -75,12 +75,12 @@ class Database(Protocol):
 
 
 def _warn_of_dark_hosts(client: Client) -> None:
-    """Names the hosts whose daemons nothing holds while the operator restores the database."""
+    """Names the hosts whose daemons may be quicker than a warrant while the operator restores the database."""
     if dark := [each.host for each in client.hosts() if each.status in ("silent", "blind")]:
         named = ", ".join(dark[:10]) + f" and {len(dark) - 10:,} more" * (len(dark) > 10)
         say(
             f"First shut these hosts out of your database and control plane, as by a firewall rule: {named}. "
-            "If one returns while this command waits, its daemons run free, and may destroy VMs.",
+            "If one returns, its daemons run free until they are held, and may destroy VMs.",
             stderr=True,
         )
 

@@ -207,7 +207,12 @@ class Night:
         return f"Hosts on which one could still act: {len(hosts):,}." * bool(hosts - self._held)
 
     def _hold(self) -> None:
-        self.commands.run("plan", "hold", f"--out={HOLD_PLAN}")
+        HOLD_PLAN.unlink(missing_ok=True)
+        self.commands.run("plan", "hold", f"--out={HOLD_PLAN}", tolerated=Exit.REFUSED)
+        if not HOLD_PLAN.exists():
+            if self._unheld():
+                raise Refused("No hold could be drafted.", code="step-failed", next_step="Run this again.")
+            return  # A warrant has held them meanwhile.
         steps = PlanFile.load(HOLD_PLAN).plan.steps
         if lacking := self.client.recovery().without_daemons:
             say(f"Hypervisors on which no old daemon is known: {lacking:,}. {NAME_THE_DAEMON}", bold=True, stderr=True)

@@ -222,7 +222,7 @@ class Ping(Message, frozen=True):
     skips_next: bool = False  # The next comes a second later than usual, which is no silence.
     crowd: int = 0  # Agents at this gateway. What they would all do at one moment, they spread over a time to match.
     sent: float | None = None  # By the gateway's clock.
-    warrant: Signed | None = None  # While a hand-back has left this host for later. It needs no session or lease.
+    warrant: Signed | None = None  # While this host is left for later. It needs no session or lease.
 
 
 class Saved(Message, frozen=True):

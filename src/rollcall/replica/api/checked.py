@@ -67,6 +67,12 @@ class Checked(Proxy):
         for warrant in what.warrants or ():
             verify(warrant, Warrant, self._key)
 
+    def _verify_plan(self, what: requests.Apply) -> None:
+        for approval in what.approvals:
+            verify(approval, Approval, self._key)
+        for warrant in what.warrants:
+            verify(warrant, Warrant, self._key)
+
     async def rebuild(self, order: requests.Rebuild, who: str, *, serial: str) -> object:
         self._verify_order(order)
         return await self._ask("rebuild", order, who, serial=serial)
@@ -84,8 +90,7 @@ class Checked(Proxy):
         elif isinstance(decision.what, requests.Roster):
             self._verify_order(decision.what.order)
         elif isinstance(decision.what, requests.Apply):
-            approvals = decision.what.approvals
-            await asyncio.to_thread(lambda: [verify(approval, Approval, self._key) for approval in approvals])
+            await asyncio.to_thread(self._verify_plan, decision.what)
         try:
             return await self._ask("decide", decision, who, serial=serial, since=since)
         except Refused as error:  # The ledger remembers only the code of a decision that failed.

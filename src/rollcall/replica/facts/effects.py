@@ -402,6 +402,19 @@ class HoldTakenBack(Message, frozen=True):
     source: int
 
 
+class WarrantsAdded(Message, frozen=True):
+    """With a plan that holds daemons. Each is in force from now on, for every host that it names."""
+
+    warrants: list[Signed]
+
+
+class WarrantStepTaken(Message, frozen=True):
+    """The store itself has carried out this step, which is on a warrant."""
+
+    plan: str
+    place: int
+
+
 class PlanLapsed(Message, frozen=True):
     plan: str
     message: str
@@ -609,7 +622,8 @@ OfResources = (
     | CreateAbandoned
     | ActionsAbandoned
 )
-OfPlans = PlanBegan | StretchBegan | StepSent | HoldTakenBack | PlanLapsed | PlanEnded
+OfWarrants = WarrantsAdded | WarrantStepTaken
+OfPlans = PlanBegan | StretchBegan | StepSent | HoldTakenBack | PlanLapsed | PlanEnded | OfWarrants
 OfJobs = (
     Granted
     | OrderSent

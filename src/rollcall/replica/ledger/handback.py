@@ -6,7 +6,7 @@ from rollcall.model.handback import Stop
 from rollcall.model.machine import SCRIPT_HOLDS, UNHOLDABLE
 from rollcall.model.made_up import attribute
 from rollcall.model.protocol.agent import Order, Outcome
-from rollcall.model.signed import ON_DAEMONS, Permit, Signed, contents
+from rollcall.model.signed import ON_DAEMONS, Permit, Signed, Warrant, contents
 from rollcall.replica.facts import clock, effects
 from rollcall.replica.facts.facts import Facts
 from rollcall.replica.facts.fleet import sessions
@@ -34,7 +34,7 @@ def record(facts: Facts, effect: effects.OfHandBacks) -> None:
         case effects.HandedBack(left):
             if back.release:
                 _leave_for_later(facts, back.release, back.release.waiting)
-            _end_warrants(facts, back.warrants.keys() - left.keys())
+            end_warrants(facts, back.warrants.keys() - left.keys())
             state.handback = HandBack(owed=back.owed, scripted=back.scripted, left=left, warrants=back.warrants)
             state.handback.control_plane, state.handback.stamps = back.control_plane if left else "", back.stamps
             if not back.is_late:
@@ -89,10 +89,10 @@ def _of_the_release(facts: Facts, release: Release, effect: effects.OfHandBacks)
             release.sizes[kind] = machines or len(daemons)
             release.waiting = [host for host in release.waiting if host not in daemons]
             back.owed |= daemons
-            _end_warrants(facts, daemons)
+            end_warrants(facts, daemons)
         case effects.WarrantsSigned(warrants, hosts):
             release.warrants, release.warranted = [*warrants], {**hosts}
-            _end_warrants(facts, back.warrants.keys() - hosts.keys())
+            end_warrants(facts, back.warrants.keys() - hosts.keys())
             _leave_for_later(facts, release, hosts.keys() - (set(release.waiting) - back.warrants.keys()))
         case effects.StampsSigned(stamps):
             back.stamps = stamps
@@ -125,7 +125,14 @@ def _leave_for_later(facts: Facts, release: Release, hosts: Collection[str]) -> 
         _set_warrant(facts, host, release.warrants[release.warranted[host]])
 
 
-def _end_warrants(facts: Facts, hosts: Collection[str]) -> None:
+def add_warrants(facts: Facts, warrants: list[Signed]) -> None:
+    """Puts these in force for every host that they name."""
+    for warrant in warrants:
+        for host in contents(warrant, Warrant).hosts:
+            _set_warrant(facts, host, warrant)
+
+
+def end_warrants(facts: Facts, hosts: Collection[str]) -> None:
     """Lets these hosts' daemons run again, once they are woken or started anew."""
     for host in sorted(facts.state.handback.warrants.keys() & hosts):
         _set_warrant(facts, host, None)
@@ -259,7 +266,7 @@ def note_sending(facts: Facts, source: Source, action: str) -> None:
     if action not in ON_DAEMONS:
         note_action(facts)
     elif action == "unhold":
-        _end_warrants(facts, [source.host])
+        end_warrants(facts, [source.host])
     elif action == "hold" and (row := facts.state.map.reported_hosts.get(source.id)):
         others = {name for each in ("unheld", UNHOLDABLE) for name in attribute(row, each).split()}
         if attribute(row, SCRIPT_HOLDS) and (names := set(source.legacy) - others):

@@ -5,6 +5,7 @@ from operator import neg
 
 from rollcall.model.machine import UNCERTAIN
 from rollcall.model.protocol.agent import Order, Outcome
+from rollcall.model.signed import Approval
 from rollcall.model.views import Problem, Progress
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.facts import Facts
@@ -38,6 +39,10 @@ def record(facts: Facts, effect: effects.OfPlans) -> None:
             order = Order(f"{step.plan}.{step.step}.wake", "wake", step.resource, {}, approval)
             holder.tasks.append(Task(order, holder.session))
             facts.changed(holder)
+        case effects.WarrantsAdded(warrants):
+            handback.add_warrants(facts, warrants)
+        case effects.WarrantStepTaken(plan, place) if not plans.runs[plan].progress.problem:
+            _take_on_a_warrant(facts, plans.runs[plan], place)
         case effects.PlanLapsed(plan, message):
             _lapse(plans.runs[plan], message)
         case effects.PlanEnded(plan, problem):
@@ -50,11 +55,24 @@ def record(facts: Facts, effect: effects.OfPlans) -> None:
             plans.running.remove(plan)
 
 
-def _send(facts: Facts, run: Run, source: Source, place: int) -> None:
+def _end_its_wait(run: Run, place: int) -> Approval:
     step = run.step(place)
     run.waiting[step.host].remove(place)
     if not run.waiting[step.host]:
         del run.waiting[step.host]
+    return step
+
+
+def _take_on_a_warrant(facts: Facts, run: Run, place: int) -> None:
+    """A hold has nothing left to do, since its warrant came with the plan."""
+    if (step := _end_its_wait(run, place)).action == "unhold":
+        handback.end_warrants(facts, [step.host])
+    run.progress.done += 1
+    run.carried_out.append(place)
+
+
+def _send(facts: Facts, run: Run, source: Source, place: int) -> None:
+    step = _end_its_wait(run, place)
     order = Order(f"{step.plan}.{step.step}", step.action, step.resource, step.rows, run.approvals[place])
     source.tasks.append(Task(order, source.session, plan=run.progress.plan))
     run.under_way[place] = step.host

@@ -9,7 +9,7 @@ from rollcall.model.errors import BadInput, Refused
 from rollcall.model.requests import Choice, Goal
 from rollcall.model.signed import Changing
 from rollcall.model.tables import Key, Row, unpack_attributes
-from rollcall.model.views import Plan, Step
+from rollcall.model.views import Plan, Step, Warranted
 from rollcall.replica.facts.rows.claim import Claim
 from rollcall.replica.queries import census, conflicts, item_names, readings, search
 from rollcall.replica.queries import leftovers as left
@@ -302,7 +302,8 @@ def _legacy(world: World, goal: Goal) -> Plan:
         for source in world.topology.sources.get(host, ()):
             row = world.state.map.reported_hosts.get(source.id)
             held = unpack_attributes(row[-1]).get("held", "").split() if row else []
-            if (daemons := source.legacy if action == "hold" else held) and (source.reachable or goal.hosts):
+            is_asked_for = bool(goal.hosts) and not (action == "unhold" and host in world.state.handback.warrants)
+            if (daemons := source.legacy if action == "hold" else held) and (source.reachable or is_asked_for):
                 found.append(steps.on(source, action, host, f"{action} {', '.join(daemons)}", {}))
     if found and action == "unhold" and not goal.resume:
         raise Refused(
@@ -310,7 +311,38 @@ def _legacy(world: World, goal: Goal) -> Plan:
             code="may-be-in-use",
             next_step="`rollcall handback` starts them anew. --resume wakes them, unless input waits for one.",
         )
-    return _plan(world, f"{action} the old management daemons", found)
+    title, reached = f"{action} the old management daemons", {step.host for step in found}
+    if action == "unhold":
+        ending = world.state.handback.warrants.keys() & (goal.hosts or world.state.handback.warrants)
+        return _plan(world, title, found + [_on_a_warrant(action, host) for host in sorted(ending - reached)])
+    absent = [] if goal.hosts else [host for host in _out_of_reach(world) if host not in reached]
+    # A plan needs a step. If no host that answers gives it one, a daemon that was last seen running does.
+    plan = _plan(world, title, found or [_on_a_warrant(action, host) for host in absent if _may_run_free(world, host)])
+    if absent:
+        plan.warranted = Warranted(store=world.state.store, hosts=absent)
+    return plan
+
+
+def _out_of_reach(world: World) -> list[str]:
+    """Returns the hosts that do not answer, but for connected switches: OVN's agent reads for minutes at first."""
+    topology = world.topology
+
+    def is_connected_switch(host: str) -> bool:
+        sources = topology.sources.get(host, ())
+        return topology.hosts[host].kind == "switch" and any(each.stage != "silent" for each in sources)
+
+    return sorted(host for host in topology.hosts if not (topology.answers(host) or is_connected_switch(host)))
+
+
+def _may_run_free(world: World, host: str) -> bool:
+    """Returns whether the host last reported a running daemon, and has no warrant."""
+    sources = world.topology.sources.get(host, ())
+    return host not in world.state.handback.warrants and any(each.legacy for each in sources)
+
+
+def _on_a_warrant(action: Changing, host: str) -> Step:
+    summary = f"hold the daemons on {host} once it answers" if action == "hold" else f"end the warrant of {host}"
+    return Step(host=host, boot="", action=action, resource=host, rows={}, summary=summary)
 
 
 def _unheld(rows: Lookups) -> Iterator[tuple[Move, str]]:

@@ -2,9 +2,9 @@
 
 from rollcall.model import requests
 from rollcall.model.errors import Refused
-from rollcall.model.signed import Approval, contents
+from rollcall.model.signed import Approval, Signed, Warrant, contents, is_on_a_warrant
 from rollcall.model.tables import COLUMNS, Tables
-from rollcall.replica.decide.operator.common import Result, need_rebuild
+from rollcall.replica.decide.operator.common import Result, name_some, need_rebuild
 from rollcall.replica.facts import effects
 from rollcall.replica.facts.effects import Ruling
 from rollcall.replica.rules.world import World
@@ -12,6 +12,22 @@ from rollcall.replica.rules.world import World
 
 def _is_malformed(tables: Tables) -> bool:
     return any(len(row) != len(COLUMNS.get(table, ())) + 1 for table, rows in tables.items() for row in rows)
+
+
+def _warranted(world: World, steps: list[Approval], signed: list[Signed]) -> list[str]:
+    """Returns the hosts that the plan's warrants name. No agent checks the date of these, or of a step on one."""
+    warrants, own = [contents(each, Warrant) for each in signed], [step for step in steps if is_on_a_warrant(step)]
+    hosts, first = [host for warrant in warrants for host in warrant.hosts], steps[0]
+    drafted = world.state.store, first.generation, first.drafted
+    is_foreign = any(
+        first.action != "hold" or (each.store, each.generation, each.index) != drafted for each in warrants
+    )
+    if is_foreign or {step.host for step in own if step.action == "hold"}.difference(hosts):
+        next_step = "Draft and approve it with this release's `rollcall`."
+        raise Refused("The plan lacks its own warrants.", code="bad-plan", next_step=next_step)
+    if (warrants or own) and world.state.at >= first.expires_at:
+        raise Refused("The approval has expired.", code="plan-lapsed", next_step="Draft the plan again.")
+    return hosts
 
 
 def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
@@ -33,6 +49,9 @@ def apply_plan(world: World, what: requests.Apply, ruling: Ruling) -> Result:
     if plan in state.plans.trimmed:
         message = "This plan has been applied already, and its result is no longer kept."
         raise Refused(message, code="plan-lapsed", next_step="Draft it again.")
+    warranted = _warranted(world, steps, what.warrants)
     ruling.effects.append(effects.PlanBegan(plan, what.approvals, what.side_by_side))
+    ruling.effects += [effects.WarrantsAdded(what.warrants)] * bool(warranted)
     actions = [f"({step.step + 1}) {step.action} {step.resource} on {step.host}" for step in steps]
+    actions += [f"with warrants for {name_some(warranted)}"] if warranted else []
     return f"Applied plan {plan[:16]}: {', '.join(actions)}", len(steps)

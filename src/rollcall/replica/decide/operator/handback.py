@@ -69,7 +69,9 @@ def release(world: World, what: requests.HandBack, ruling: Ruling) -> Result:
 def _warrants(world: World, warrants: list[Signed], hosts: set[str], compared: int) -> effects.WarrantsSigned:
     """Spares a host of neutron's server that the database knows, since the operator starts the control plane there."""
     state, late = world.state, set(handing_back.latecomers(world, compared))
-    known = (host for host in hosts - late - state.handback.warrants.keys() if world.topology.answers(host))
+    back = state.handback
+    left = back.warrants.keys() if back.release or back.is_late else ()  # Before that, a hold's plan gave them.
+    known = (host for host in hosts.difference(late, left) if world.topology.answers(host))
     due, places = hosts.difference(host for host in known if handing_back.has_server(world, host)), dict[str, int]()
     for place, warrant in enumerate(contents(each, Warrant) for each in warrants):
         if (warrant.generation, warrant.store) == (state.epoch.generation, state.store):

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from rollcall.model.machine import CALLS
 from rollcall.model.made_up import attribute
+from rollcall.model.signed import is_on_a_warrant
 from rollcall.model.tables import COLUMNS
 from rollcall.replica.decide.plans.last_calls import PATIENCE_S, LastCall
 from rollcall.replica.facts import clock, effects
@@ -34,7 +35,7 @@ def confirm(world: World, run: Run, call: LastCall, places: Iterable[int]) -> Ru
     """Returns what is to be done about the holds among these steps, or None once the plan may end."""
     now = clock.now(world.state)
     if call.leaders is None:
-        steps = {place: run.step(place) for place in places}
+        steps = {place: step for place in places if not is_on_a_warrant(step := run.step(place))}
         call.leaders = [at for at, step in steps.items() if step.action == "hold" and _has_others(world, step.host)]
         call.index, call.waits_since = world.state.index + 1, now
     if not call.leaders:

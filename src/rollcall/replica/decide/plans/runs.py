@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from rollcall.model.signed import ON_DAEMONS, Approval, contents
+from rollcall.model.signed import ON_DAEMONS, Approval, contents, is_on_a_warrant
 from rollcall.model.tables import COLUMNS, Key, row_key
 from rollcall.replica.decide.plans import last_calls, migrations
 from rollcall.replica.decide.plans.last_calls import LastCall
@@ -62,6 +62,9 @@ def _send(world: World, run: Run, call: LastCall, ruling: Ruling, is_new: bool) 
     """If the plan `is_new`, the operator hears at once of a host that was gone beforehand."""
     state, grounds, sent = world.state, Grounds(world, run.step(0)), []
     for place in _turns(run):
+        if is_on_a_warrant(run.step(place)):
+            sent.append(Ruling([effects.WarrantStepTaken(run.progress.plan, place)]))
+            continue
         found = _prove(world, run, call, grounds, place, ruling)
         if isinstance(found, Source):
             call.waits_since, call.watched_at = None, clock.now(state)

@@ -26,7 +26,7 @@ def handback_items(world: World) -> Iterator[QueueItem]:
     if free := handing_back.running_free(world):
         evidence = [f"{host}: {', '.join(names)}." for host, names in list(free.items())[:10]]
         evidence.append("Each agent tries to hold them, and its log says why that fails. Stop them by hand.")
-        title = f"Hosts whose old daemons run, although the hand-back has left them for later: {len(free):,}"
+        title = f"Hosts whose old daemons run, although a warrant is to hold them: {len(free):,}"
         item = make_item("not-held", "", title, evidence, [])
         item.weight = _FIRST
         yield item
