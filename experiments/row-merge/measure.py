@@ -9,8 +9,8 @@ from random import Random
 
 import msgspec
 import psutil
-
 from benchmarks.ledger import timed
+
 from benchmarks.store_share import Share
 from rollcall.core.ledger import entries
 from rollcall.core.ledger.apply import apply

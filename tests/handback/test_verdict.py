@@ -19,7 +19,8 @@ def hand_back(tmp_path, monkeypatch):
     """Returns the hosts kept and whether the store stays, or else the code of the refusal."""
     progress, released = SimpleNamespace(index=1, acted=40, stage="closed", stop=None, left={}, control_plane=""), []
     client = SimpleNamespace(config=None, handback=lambda: progress, status=lambda **_: SimpleNamespace(generation=7))
-    client.hosts = lambda: [SimpleNamespace(host=host) for host in ("hv1", "net1")]
+    client.hosts = lambda: [SimpleNamespace(host=host, status="covered") for host in ("hv1", "net1")]
+    client.recovery = lambda: SimpleNamespace(returned={})
     monkeypatch.setattr(command, "connect", lambda config: client)
     monkeypatch.setattr(command.control_plane, "choose", lambda *_: None)
     monkeypatch.setattr(command, "_close_and_export", lambda *_: progress)
