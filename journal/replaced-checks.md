@@ -126,3 +126,8 @@ A second reader (a model) read both changes, and ran neither.
 
 It used to vouch for such a host only once every reading was right. It now passes over one reading beforehand: `unknown` for the VM of an open request of an ended era, which a forgotten create may yet make.
 A second reader (a model) found it as strict. To expect `absent` there was wrong, and the final check is unchanged.
+
+## A host that returns while the database is restored
+
+The expected failure in handback/test_host_left_for_later began with daemons that were held by no plan, so nothing was signed, and no sound fix could pass it.
+It now first holds them by a plan. Its assertion is unchanged, and it fails if the plan's warrants are left out.

@@ -29,6 +29,26 @@ It also refused one once it had obeyed a later generation, so an `epoch advance`
 And a host whose daemon ran at the signing, as after a reboot, was neither held nor silent, so it went to the scheduler with no watch. It now takes its turn, or is left with a warrant.
 It is not held until its turn, since such a daemon may be the control plane that the operator has just started.
 
+## From the hold on
+
+The release came [too late](bugs/host-returns-before-the-release.md): the longest wait of the night, the restore, lies before it.
+So a plan that holds every daemon also lists the hosts that do not answer. `approve` signs the same warrants for them, and the store keeps them where it keeps the release's. The agent, the gateway and the snapshot did not change.
+
+An incident may never be handed back, and a dark host can take no step. So `plan unhold` has a step that names no agent's boot, and that the store carries out itself: it ends the warrant.
+It is signed, counted, shown and used once like any other. A hold has such steps only when it would otherwise have none, for silent hosts whose daemon was last seen running.
+No agent sees the date of these steps or warrants, so the store refuses such a plan once its approval has expired.
+
+| Option | Why not |
+| --- | --- |
+| A step for every silent host | The number that a script confirms would change, and a command of 0.6.0 would sign and show steps that do nothing. It skips a field that it does not know, and so gets the plan that it always got |
+| A warrant for the hosts that the plan holds, too | It would undo the waking of a daemon that leads a migration, and freeze a neutron that the operator starts. So a held host that reboots before the release still waits for `recover`'s next step |
+| A hold whenever any host is silent | Every site with no old daemons would get a question that it cannot use |
+| An unsigned request that ends a warrant | It lets a daemon run, which only the operator's key may do |
+
+**Three traps, found by reading.** OVN's agent is still on its first reading when the daemons are held, and would have been named as absent in most recoveries. A switch that is connected gets no warrant.
+The release spared neutron's server only on a host that had no warrant, so one that had returned in good time would have stayed frozen under `--except`. Only a release's warrant now counts there.
+And a warrant can hold a daemon between `recover`'s look and its draft, which then has nothing to do. `recover` now looks again, and goes on.
+
 ## What is left
 
 No design can close the first, since the host has had no news. [The manual](../docs/handback.md#hosts-that-are-left-for-later) lists them.

@@ -6,11 +6,13 @@ import pty
 import shutil
 import subprocess
 import sys
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
+from rollcall.cli.common import Exit
 from rollcall.cli.recover import command
 from rollcall.cli.recover.night import Night
 from rollcall.client import Client, first_readings
@@ -79,6 +81,17 @@ def test_it_gives_no_word_by_itself_and_goes_on_from_wherever_it_stopped(cloud):
     assert {line["state"] for line in lines} == {"done"}
     assert cloud.tables("a")["legacy"] and (status()["phase"], status()["handback"]) == ("standby", "")
     assert question(cloud, *GIVEN) == "lost=yes"
+
+
+@pytest.mark.parametrize("unheld", ["", "Hosts on which one could still act: 1."])
+def test_it_goes_on_if_a_warrant_has_left_the_hold_nothing_to_do(tmp_path, monkeypatch, unheld):
+    def refuse(*words, tolerated=Exit.OK):
+        assert words[:2] == ("plan", "hold") and tolerated == Exit.REFUSED
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "hold.json").write_text("An earlier plan")
+    with pytest.raises(Refused) if unheld else nullcontext():
+        Night._hold(SimpleNamespace(commands=SimpleNamespace(run=refuse), _unheld=lambda: unheld))
 
 
 def test_a_person_needs_one_command(cloud):
