@@ -11,4 +11,4 @@
 
 **Fix.** A hold's plan names the hosts that do not answer, and `approve` shows them and [signs their warrants](../warrants.md#from-the-hold-on). `plan unhold` ends one, also while its host is dark.
 
-**Tests.** tests/handback/test_warrants_of_a_hold.py, and the former expected failure in test_host_left_for_later.py.
+**Tests.** handback/test_warrants_of_a_hold, outsider/test_silent_host_is_held, and the former expected failure in handback/test_host_left_for_later.
