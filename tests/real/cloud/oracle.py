@@ -56,6 +56,16 @@ def cloud():
     return cloud
 
 
+def dump_and_list(cloud, dump):
+    """Returns the listing of what the dump has. A floating IP's status follows its last change by some seconds."""
+    after = listing(cloud)
+    while True:
+        cloud.database.dump(dump, *cloud.lost_databases)
+        before, after = after, listing(cloud)
+        if of_kind(before, "floatingip") == of_kind(after, "floatingip"):
+            return after
+
+
 @pytest.fixture(scope="module")
 def tenants(cloud):
     tenants = FirewallTenants(cloud, SEED)
@@ -66,8 +76,7 @@ def tenants(cloud):
         tenants.add_firewalls()
     tenants.work(CALLS_BEFORE, None, *firewalls)
     tenants.work(ROUTING_CALLS_BEFORE, "ovn", *more)
-    cloud.database.dump(tenants.dump, *cloud.lost_databases)
-    tenants.dumped = listing(cloud)
+    tenants.dumped = dump_and_list(cloud, tenants.dump)
     tenants.rebuilt.clear()
     print("\nThe dump is taken.")
     if HAS_NEWER_HOST:
@@ -92,9 +101,10 @@ def lost(cloud, tenants, operator):
     dump = cloud.database.dump(operator.folder / "lost.sql", *cloud.lost_databases)
     guests, listed = machines.guests(cloud), listing(cloud)
     ports = {port: row for port, row in tenants.ports().items() if row[0] in guests.get(row[1], ())}
-    ports = {port: row for port, row in ports.items() if row[0] != interrupted.vm}
+    in_flight = {port: ports.pop(port) for port, row in list(ports.items()) if row[0] == interrupted.vm}
     wiring, domains = machines.settled(cloud, lambda: machines.wiring(cloud, ports)), machines.domains(cloud)
     machinery = {"guests": guests, "ports": ports, "wiring": wiring, "domains": domains}
+    machinery["wiring_in_flight"] = machines.wiring(cloud, in_flight) if interrupted.call == "attach" else set()
     machinery["up"] = machines.ports_up(cloud, wiring, tenants.ports().keys() - ports.keys())
     records = {"dump": dump, "records": listed, "dumped": tenants.dumped, "later_dumps": []}
     return SimpleNamespace(**records, **machinery, rebuilt=tenants.rebuilt, interrupted=interrupted)
@@ -275,7 +285,8 @@ def assert_nothing_opened(cloud, lost, after):
     running = {vm for guests in lost.guests.values() for vm in guests}
     idle, moving = after.report.locks().keys() - running, lost_in_flight(lost, after.now).addresses
     exempt = {"idle": idle, "dark": after.dark, "dumped": lost.dumped} if cloud.driver.name == "ovs" else {}
-    found = list(access.opened(after.lost, after.now, lost.wiring, lost.ports, moving=moving, **exempt))
+    wiring = lost.wiring | lost.wiring_in_flight  # A VM that is given a volume runs on, with the flows that it had.
+    found = list(access.opened(after.lost, after.now, wiring, lost.ports, moving=moving, **exempt))
     assert not found, "\n".join(found)
 
 

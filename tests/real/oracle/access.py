@@ -99,7 +99,7 @@ def opened(lost, now, wiring, running, idle=(), dark=(), moving=(), dumped=None)
     """
     unused, ports = nobodys(lost, now).union(moving), of_kind(now, "port")
     for port, row in sorted(ports.items()):
-        if ("port", port) in lost and row["device_id"] not in idle and row["host_id"] not in dark:
+        if ("port", port) in lost and row["device_id"] not in idle and lost["port", port]["host_id"] not in dark:
             before = [*passed(lost, port, also=unused), *flows(wiring, port)]
             if dumped and port not in running:
                 before += _dumped_egress(dumped, now, port)
