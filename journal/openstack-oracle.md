@@ -329,6 +329,7 @@ Five of those six had a dark host or a call that was cut short, and a run that s
 | 6008 | 542aa285 | Clean |
 | 6003 | 542aa285 | The first repair passed. **Fails:** the second [gave nova no interface for that port](bugs/unseen-vms-newer-port-is-not-named.md), so `verify` locked the VM |
 | 6012 | 542aa285 | **Fails** before it reaches its case. Oracle: a floating IP's status changed between the dump and its listing |
+| 6003, 6012, 6021, 6022, 6024 | 89f17660, with [the oracle's three faults mended](replaced-checks.md#the-oracle-and-revocations-between-two-repairs) | All clean. 6021's fault depends on timing, so its run may not have reached it |
 
 ## Cost
 

@@ -114,13 +114,16 @@ An independent tester (a model) read these changes.
 
 ## The oracle, and revocations between two repairs
 
-A second reader (a model) read both changes, and ran neither.
+A second reader (a model) read these changes, and ran none.
 
 | Change | Verdict |
 | --- | --- |
 | The oracle does not start a VM that the repair has locked as half deleted | **Weaker** at first, since it took the lock's word, and a false lock would have passed. It now sees for itself that no host has the folder and that no guest ran, as the reader asked. As strict so, but no seed has reached it |
 | openstack/test_random_groups makes the tenants' calls on the lost database, in place of the check whose expected failure was seed 9234 | That failure was false: the tenant had admitted the traffic again. Stricter for newer ports and for losses. At first it also excused whatever the first repair's database passed, which the reader called **weaker**. That excuse is gone |
 | The same file takes a port for unseen only if the dump has it on the dark host | Stricter. Not read again |
+| The oracle dumps again until the floating IPs are the same before and after | Stricter |
+| It lets the port of a VM whose attachment was cut short pass what its flows passed | As for every other running port |
+| It takes a port for a dark host's by the lost records, and not by the repaired ones | Stricter for a port that the repair wrongly puts there. It newly exempts one that had moved there, until the second repair |
 
 ## The simulator's operator and a forgetful host
 
