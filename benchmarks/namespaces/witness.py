@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from msgspec import to_builtins
 from msgspec.structs import asdict
 
 from rollcall.client import Client
@@ -78,7 +79,7 @@ class Witness:
             while self.now() < self._seconds:
                 with contextlib.suppress(RollcallError):
                     if (view := await client.replica()) != last:
-                        self.views.append({"at": round(self.now(), 3)} | asdict(last := view))
+                        self.views.append({"at": round(self.now(), 3)} | to_builtins(asdict(last := view)))
                 await asyncio.sleep(0.1)
 
     async def _write(self, client: AsyncClient) -> None:
