@@ -191,6 +191,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | [record-through-changes-of-members](record-through-changes-of-members.md) | What did clients see while replicas were added, removed and moved under faults? |
 | [record-through-restores](record-through-restores.md) | What did clients see through restores and power cuts, with eras? |
 | [finds-rerun](finds-rerun.md) | Which of the scripts that show bugs of 0.3.0 still do? |
+| [finds-before-0.7.0](finds-before-0.7.0.md) | Has any bug that a tester's script shows come back? |
 | [drill-simulated-machines](drill-simulated-machines.md) | How can machines be simulated and faults still be real? |
 | [drill-observer-effect](drill-observer-effect.md) | How is the drill kept from slowing what it times? |
 | [generating-estates](generating-estates.md) | How is an estate generated in parts? |
