@@ -11,6 +11,8 @@ from tests.ledger.desk import vm
 from tests.report.test_report import serving
 from tests.standby.nights import Nights
 
+BOUND = {"control_plane": "script", "by_evidence": True}
+
 
 @pytest.fixture
 def page(visit, console):
@@ -38,7 +40,7 @@ def test_each_stage_can_be_followed(page, shows):
 
     note("seal", "asking", "Is it true?")
     shows(desk, "Cloud complete", "Step 4 of 8", "Time left: about 33 min", "last spoke on <b>m")
-    expect(due).to_have_text("?Seal the subnets waits for a personIs it true?")
+    expect(due).to_have_text("?Decide whether to seal the subnets waits for a personIs it true?")
     desk.decide(requests.Close())
     note("place", "asking", "Where is that backup?")
     shows(desk, "Handing back", "Step 7 of 8")
@@ -61,6 +63,24 @@ def test_the_end_is_plain(page, shows):
     desk.finish()
     shows(desk, "Handed back", "The recovery has ended.", "far: it was never fenced.", "rollcall standby --backup")
     expect(page.locator(".steps .done")).to_have_count(8)
+    expect(page.locator(".afterwards")).to_contain_text("Not handed back, and still silent: far.")
+    expect(page.locator("main")).not_to_contain_text("One thing is left")
+
+
+def test_what_is_left_outlasts_the_new_backup(page, shows, replicas):
+    desk = Incident(dark=["far"])
+    desk.decide(requests.NoteRecovery(database="map", machine="m", step="queue", state="asking", says="", **BOUND))
+    shows(desk, "Cloud blocked", "No subnet is sealed.", "Time left: at most ")
+    desk.hand_back()
+    desk.finish()
+    desk.connect("far")
+    desk.tell("far")
+    shows(desk, "Handed back", "A second repair is due", "rollcall standby --map MAP")
+    replicas.script(status=scripted.status(phase="standby", generation=0, handed_back_at=60, backup_taken_at=10**6))
+    page.goto("")
+    expect(page.locator("h1")).to_have_text("Standing by")
+    expect(page.locator(".afterwards")).to_contain_text("rollcall rebuild --replace-backup")
+    expect(page.locator("main")).not_to_contain_text("Nobody is fenced")
 
 
 def test_it_stays_in_sight_once_the_new_backup_has_come(page, replicas):
@@ -77,3 +97,5 @@ def test_a_healthy_standby_raises_no_alarm(page, shows):
     desk.nights(1, web)
     shows(desk, "Standing by", "VMs that would be recovered100%", "2 covered", "Nothing to decide.")
     assert "blocked" not in page.locator("main").inner_text() and not page.locator(".steps").count()
+    desk.cut("a")
+    shows(desk, "Standing by", "VMs that would be recoverednot known", "Subnets that would closenot known")

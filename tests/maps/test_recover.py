@@ -56,7 +56,8 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         new.must(tmp_path / "repair/verified.sql")
         shutil.rmtree(tmp_path / "repair")  # As on another machine.
         assert "begun on" in cloud.cli("recover", "--json", codes=(3,))
-        assert "The recovery has ended" in cloud.cli("recover", *given)
+        assert "The recovery has ended" in (end := cloud.cli("recover", *given))
+        assert "still silent: hv3." in end and "VMs that the repair locks: " in end and "withholds: 3 of 3." in end
         assert not (tmp_path / "repair").exists() and (tmp_path / "repair-from-store/holds.json").exists()
         assert story.uuid_of(28) in {uuid for (uuid,) in Panel(new.url).run("SELECT uuid FROM servers")}
         generation = cloud.read(0, "status")["generation"]

@@ -21,6 +21,16 @@ class Step(View, kw_only=True):
     state: StepState
     waits_for: str = ""
     left_s: float | None = None  # An estimate. None if it is done, or takes as long as a person does, or is not known.
+    is_bound: bool = False  # That estimate takes each watch at its longest, and evidence may end it much sooner.
+    outcome: str = ""  # Of a step that is done, if it may have achieved nothing.
+
+
+class Leftover(View, kw_only=True):
+    """Something that the recovery leaves for afterwards."""
+
+    what: str
+    detail: str
+    commands: list[str] = msgspec.field(default_factory=list)
 
 
 class Recovery(View, kw_only=True):
@@ -36,6 +46,8 @@ class Recovery(View, kw_only=True):
     repair: dict[str, bytes] = msgspec.field(default_factory=dict)  # As in `KeepRepair`, and only on request.
     without_daemons: int = 0  # While provisioning is open: the hypervisors that answer, and have no known old daemon.
     knows_no_daemon: bool = False  # That is all of them.
+    # From the closing of provisioning until the next generation. The new backup is not among them.
+    afterwards: list[Leftover] = msgspec.field(default_factory=list)
 
     @property
     def due(self) -> Step | None:
@@ -43,9 +55,10 @@ class Recovery(View, kw_only=True):
         return next((step for step in self.steps if step.state != "done"), None)
 
 
-def about(seconds: float) -> str:
+def about(seconds: float, is_bound: bool = False) -> str:
     """Returns an estimate of a time, in words."""
     hours, minutes = divmod(round(seconds / 60), 60)
     if not (hours or minutes):
         return "under a minute"
-    return "about " + " ".join([f"{hours} h"] * bool(hours) + [f"{minutes} min"] * bool(minutes))
+    words = ["at most" if is_bound else "about"]
+    return " ".join(words + [f"{hours} h"] * bool(hours) + [f"{minutes} min"] * bool(minutes))

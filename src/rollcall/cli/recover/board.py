@@ -1,5 +1,6 @@
 """Tells the store what the recovery is doing, and shows the steps as the store then has them for everybody."""
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Literal
@@ -15,6 +16,7 @@ from rollcall.model.recovery import Recovery, Step, about
 from rollcall.model.requests import MAX_TEXT, NoteRecovery, StepName
 
 _MARKS = {"done": "x", "working": ">", "asking": "?", "stopped": "!", "to-come": " "}
+_SIGN_OF_LIFE_S = 60.0  # Each is a line of the audit log.
 
 
 def print_steps(recovery: Recovery, *, stderr: bool) -> None:
@@ -29,15 +31,29 @@ def print_steps(recovery: Recovery, *, stderr: bool) -> None:
     say(stderr=stderr)
 
 
+def print_afterwards(recovery: Recovery, *, stderr: bool) -> None:
+    """Prints what the recovery leaves for afterwards."""
+    if not recovery.afterwards:
+        return
+    say("Left for afterwards:", bold=True, stderr=stderr)
+    for each in recovery.afterwards:
+        say(f"- {each.what} {each.detail}", stderr=stderr)
+        for line in each.commands:
+            say(f"    {line}", stderr=stderr)
+    say(stderr=stderr)
+
+
 def _line(step: Step) -> str:
-    estimate = f" ({about(step.left_s)})" if step.left_s else ""
-    return f"[{_MARKS[step.state]}] {step.title}{estimate}" + f". {step.waits_for}" * bool(step.waits_for)
+    estimate = f" ({about(step.left_s, step.is_bound)})" if step.left_s else ""
+    words = step.waits_for or step.outcome
+    return f"[{_MARKS[step.state]}] {step.title}{estimate}" + f". {words}" * bool(words)
 
 
 def time_left(recovery: Recovery) -> str:
     """Returns the estimate as a sentence."""
     is_whole = all(step.left_s is not None for step in recovery.steps if step.state != "done")
-    return f"Time left: {about(recovery.left_s)}" + ", and the steps that have no figure" * (not is_whole) + "."
+    figure = about(recovery.left_s, any(step.is_bound for step in recovery.steps))
+    return f"Time left: {figure}" + ", and the steps that have no figure" * (not is_whole) + "."
 
 
 def last_word(recovery: Recovery) -> str:
@@ -50,6 +66,7 @@ def last_word(recovery: Recovery) -> str:
 class Board:
     def __init__(self, client: Client, first: NoteRecovery) -> None:
         self._client, self._note, self._time_left = client, first, ""
+        self._told_at = time.monotonic()
 
     def begin(self, step: StepName, why: str) -> None:
         """Notes that a step is being taken, and shows all of them."""
@@ -66,11 +83,13 @@ class Board:
         self._tell(says=what)
 
     def show_time_left(self) -> None:
-        """Shows it if it has changed."""
+        """Shows it if it has changed. Every minute it also tells the store that the command still runs."""
         with suppress(Unavailable):
             if (recovery := self._client.recovery()).left_s and time_left(recovery) != self._time_left:
                 self._time_left = time_left(recovery)
                 say(self._time_left, stderr=True)
+            if time.monotonic() - self._told_at >= _SIGN_OF_LIFE_S:
+                self._tell(says="It is under way.")
 
     @contextmanager
     def asking(self, question: str) -> Iterator[None]:
@@ -111,6 +130,6 @@ class Board:
 
     def _tell(self, **changes: object) -> None:
         """A note is only for people, so the recovery goes on without one."""
-        self._note = replace(self._note, **changes)
+        self._note, self._told_at = replace(self._note, **changes), time.monotonic()
         with suppress(Refused, Unavailable):
             self._client.decide(replace(self._note, says=one_line(self._note.says)[:MAX_TEXT]))

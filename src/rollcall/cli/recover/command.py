@@ -11,7 +11,7 @@ from rollcall.cli.common import ConfigOption, connect, print_json, say
 from rollcall.cli.control_plane import OPENSTACK, ControlPlaneOption, NeutronOption
 from rollcall.cli.export import NorthboundOption
 from rollcall.cli.maps import MapOption
-from rollcall.cli.recover.board import Board, last_word, print_steps
+from rollcall.cli.recover.board import Board, last_word, print_afterwards, print_steps
 from rollcall.cli.recover.databases import Database, Mapped, MendedOpenStack, OpenStack, Tables, option
 from rollcall.cli.recover.night import Night
 from rollcall.cli.recover.operator import Answers, Commands
@@ -135,6 +135,7 @@ def _first_note(database: Database, script: str, watch: float | None) -> NoteRec
 
 def _conclude(recovery: Recovery, json: bool, words: str) -> None:
     print_steps(recovery, stderr=json)
+    print_afterwards(recovery, stderr=json)
     if words:
         say(words, bold=True, stderr=json)
     if json:

@@ -6,6 +6,7 @@ from rollcall.model.recovery import Recovery, Step, StepState
 from rollcall.model.requests import NoteRecovery, StepName
 from rollcall.replica.facts.operator import Noted
 from rollcall.replica.queries import handback, time_left
+from rollcall.replica.queries.afterwards import afterwards
 from rollcall.replica.queries.status import needs_roster
 from rollcall.replica.rules import handing_back
 from rollcall.replica.rules.world import World
@@ -13,10 +14,10 @@ from rollcall.replica.rules.world import World
 ORDER: tuple[StepName, ...] = get_args(StepName)
 _TRUSTED_S = 900.0  # A command that was killed cannot say so. After this long the ledger's word goes first.
 _TITLES: dict[StepName, str] = {
-    "fence": "Fence the old controllers, and find what runs",
+    "fence": "Order the fence, and find what runs",
     "hold": "Hold the old daemons",
     "hosts": "Confirm the list of hosts",
-    "seal": "Seal the subnets",
+    "seal": "Decide whether to seal the subnets",
     "queue": "Decide what is in doubt",
     "write": "Close provisioning, and write the export or the repair",
     "place": "Put the database in place",
@@ -40,16 +41,21 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
     """Returns each step with its state, what the one that is due waits for, and the time left."""
     state, is_open = world.state, world.state.epoch.signed is not None
     has_ended = state.awaits_a_backup and not is_open
-    generation = state.epoch.last_generation if has_ended else state.epoch.generation
+    generation = state.epoch.generation if is_open else state.epoch.last_generation
     noted = state.operator.noted if state.operator.noted and state.operator.noted.generation == generation else None
+    left_over, noted = afterwards(world, noted), noted if is_open or has_ended else None
     due = None if has_ended else _due(world, noted) if is_open else ("fence", "to-come", "No rebuild has been ordered.")
     titles, reached = _TITLES | _OWN_TITLES.get(noted.note.database if noted else "", {}), len(ORDER)
     steps = [Step(step=name, title=titles[name], state="done") for name in ORDER]
     if due:
         reached = ORDER.index(due[0])
         for step in steps[reached:]:
-            step.state, step.left_s = "to-come", _left_s(world, step.step, noted)
+            step.state = "to-come"
+            step.left_s, step.is_bound = _left_s(world, step.step, noted)
         steps[reached].state, steps[reached].waits_for = due[1:]
+    if is_open and reached > (place := ORDER.index("seal")) and not state.handback.release:  # That ends every seal.
+        count = len(state.operator.sealed)
+        steps[place].outcome = f"Subnets sealed: {count:,}." if count else "No subnet is sealed."
     is_early = is_open and not is_quick(world) and not state.handback.closed
     lacking, is_none_known = time_left.without_daemons(world) if is_early else ([], False)
     return Recovery(
@@ -64,6 +70,7 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
         repair=noted.repair if noted and with_repair else {},
         without_daemons=len(lacking),
         knows_no_daemon=is_none_known,
+        afterwards=left_over,
     )
 
 
@@ -116,15 +123,18 @@ def _releasing(world: World, note: NoteRecovery | None) -> _Due:
     return "release", "working", counts + " Start your control plane now, if it does not run." * (not has_started)
 
 
-def _left_s(world: World, name: StepName, noted: Noted | None) -> float | None:
+def _left_s(world: World, name: StepName, noted: Noted | None) -> tuple[float | None, bool]:
+    """Returns a step's estimate, and whether that is a bound."""
     state, note = world.state, noted.note if noted else None
     trial = state.standby.trial or (state.standby.interrupted[3] if state.standby.interrupted else None)
     if name == "write" and trial and (took_s := trial.took_s):
         is_at_it = noted and note and (note.step, note.state) == ("write", "working")
-        return max(took_s - (state.at - noted.at if noted and is_at_it else 0), 0)
+        return max(took_s - (state.at - noted.at if noted and is_at_it else 0), 0), False
     if name != "release" or not state.epoch.has_settled:
-        return None
+        return None, False
     if release := state.handback.release:
-        return time_left.of_the_release(world, release).seconds
-    pace = time_left.Pace(note.watch_s, note.control_plane, note.by_evidence) if note else time_left.usual_pace(world)
-    return time_left.before_the_release(world, time_left.with_daemons(world), pace).seconds
+        found = time_left.of_the_release(world, release)
+    else:
+        terms = note and time_left.Pace(note.watch_s, note.control_plane, note.by_evidence)
+        found = time_left.before_the_release(world, time_left.with_daemons(world), terms or time_left.usual_pace(world))
+    return found.seconds, found.is_bound

@@ -30,6 +30,7 @@ class Pace(NamedTuple):
 class Estimate(NamedTuple):
     seconds: float
     batches: int  # In the lane that takes longest, or in all if they go one after another.
+    is_bound: bool = False  # That lane's watches count at their longest, since none has shown how soon it can end.
 
 
 def usual_pace(world: World) -> Pace:
@@ -78,7 +79,12 @@ def _estimate(
         assert release
         seconds[lane] += round(_rest(world, lane, batch, pace, release))
         batches[lane] += 1
-    return max((Estimate(seconds[lane], batches[lane]) for lane in batches), default=Estimate(0, 0))
+    estimates = (Estimate(seconds[lane], batches[lane], _is_bound(lane, pace, release)) for lane in batches)
+    return max(estimates, default=Estimate(0, 0))
+
+
+def _is_bound(lane: str, pace: Pace, release: Release | None) -> bool:
+    return pace.by_evidence and pace.control_plane != "openstack" and not (release and lane in release.watched_s)
 
 
 def _start_and_watch(lane: str, pace: Pace, release: Release | None) -> tuple[float, float]:

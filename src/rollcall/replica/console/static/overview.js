@@ -3,7 +3,7 @@
 import { address, badge, byName, clock, command, counted, el, empty, explainLink, joined } from "./dom.js";
 import { link, note, number, prose, section, tally } from "./dom.js";
 import { handback, isReleasing, STAGES } from "./handback.js";
-import { recovery } from "./recovery.js";
+import { afterwards, leftovers, recovery } from "./recovery.js";
 import { live, read, readQueue, when } from "./store.js";
 
 const TOP_ITEMS = 10;
@@ -35,6 +35,7 @@ const PHASES = {
   "handing-back": "Provisioning is closed: the cloud is being handed back.",
   "rolled-back": "This store is an old copy, and provisions nothing.",
 };
+const UNFINISHED = "The store stands by, but the recovery has left work for afterwards.";
 const CLOUD = {
   blocked: "No placement is possible yet.",
   open: "Provisioning works wherever a scope is open.",
@@ -62,7 +63,8 @@ function headline(status) {
   const counts = Object.entries(busy)
     .filter(([, count]) => count)
     .map(([what, count]) => `${number(count)} ${what}`);
-  const meaning = STAGES[status.handback] ?? PHASES[status.phase] ?? CLOUD[status.cloud];
+  const isUnfinished = status.phase === "standby" && leftovers()?.length;
+  const meaning = isUnfinished ? UNFINISHED : (STAGES[status.handback] ?? PHASES[status.phase] ?? CLOUD[status.cloud]);
   return el(
     "div.headline",
     {},
@@ -80,17 +82,21 @@ function meter(label, done, total, meaning) {
 }
 
 // A standby fences nobody and opens no scope, so its figures are those of its last rehearsal.
-function rehearsal({ hosts: { expected = 0, covered = 0, reported = 0 }, sample, backup_taken_at }) {
+function rehearsal({ hosts: { expected = 0, covered = 0, reported = 0, connected = 0 }, sample, backup_taken_at }) {
   const figure = (label, value, meaning) =>
     el("div.card.meter", {}, el("h2", {}, label), el("p", {}, el("strong", {}, value)), el("small", {}, meaning));
   const share = sample && `${number(Math.floor(sample.recovered * 10_000) / 100)}%`;
+  const isOvertaken = sample && expected - reported - covered - connected > sample.silent;
+  const again = () => ["A host has fallen silent since the last rehearsal. ", link("standby", {}, "Rehearse now")];
+  const forecast = (label, ...known) => figure(label, ...(isOvertaken ? ["not known", again()] : known));
+  const checks = link("standby", {}, "Every check of readiness");
   return el(
     "div.meters",
     {},
     meter("Hosts reporting", reported + covered, expected, "Each sends a list of all that it holds."),
     backup_taken_at && figure("Last backup", clock(backup_taken_at).slice(0, 16), "In UTC."),
-    sample && figure("VMs that would be recovered", share, "If the database were lost now."),
-    sample && figure("Subnets that would close", number(sample.blocked), link("standby", {}, "Every check of readiness")),
+    sample && forecast("VMs that would be recovered", share, `Had the database been lost at ${clock(sample.at)}.`),
+    sample && forecast("Subnets that would close", number(sample.blocked), checks),
   );
 }
 
@@ -170,6 +176,7 @@ function holdups(status) {
 }
 
 function nextDecisions({ items, total }) {
+  if (!items.length && leftovers()?.length) return empty("Nothing now, but see what is left for afterwards.");
   if (!items.length) return empty("Nothing to decide.");
   const line = (item) => el("li", {}, link("queue", { item: item.id }, prose(item.title)));
   const more = total > TOP_ITEMS && note(link("queue", {}, `All ${counted(total, "item")}`));
@@ -188,6 +195,9 @@ function decisions(status) {
 export function overview() {
   const { status } = live;
   const racks = section("Racks", el("div", {}, holdups(status)), when(read("hosts"), map));
-  const columns = [el("div", {}, handback(), racks), el("div", {}, recovery(), section("To decide", decisions(status)))];
+  const columns = [
+    el("div", {}, afterwards(), handback(), racks),
+    el("div", {}, recovery(), section("To decide", decisions(status))),
+  ];
   return [headline(status), progress(status), el("div.columns", {}, columns)];
 }

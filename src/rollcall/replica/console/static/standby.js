@@ -2,6 +2,7 @@
 
 import { badge, clock, command, el, empty, qualifiedLink, filter, note, number } from "./dom.js";
 import { PAGE_ROWS, pageOf, pager, prose, section, table } from "./dom.js";
+import { afterwards } from "./recovery.js";
 import { live, read, when } from "./store.js";
 
 const CAUSES = ["duplicate", "rogue", "orphaned", "missing", "changed", "stuck"];
@@ -115,6 +116,7 @@ export function standby(parameters) {
   const page = { standing: parameters.standing, limit: PAGE_ROWS, offset: (pageOf(parameters) - 1) * PAGE_ROWS };
   return [
     heading,
+    afterwards(),
     section("If the database were lost now", when(read("readiness"), checks)),
     section(
       "Drift over time",

@@ -65,7 +65,8 @@ export function askAgain() {
 }
 
 function isOutdated(entry, now) {
-  const lastsMs = ["handback", "recovery"].includes(entry.name) ? HANDBACK_MS : AGE_MS;
+  const countsDown = ["handback", "recovery"].includes(entry.name) && live.status.phase !== "standby";
+  const lastsMs = countsDown ? HANDBACK_MS : AGE_MS;
   const hasAged = now - entry.at > (entry.data?.next ? CURSOR_MS : lastsMs);
   return hasAged || entry.version !== version || entry.visit !== visit;
 }
