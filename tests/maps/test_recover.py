@@ -44,7 +44,8 @@ def test_it_releases_nothing_until_the_database_shows_the_repair(engine, tmp_pat
         assert "You can restore" in cloud.log("cli")
         assert hosts == f"hosts={len(cloud.hosts)}"
         assert cloud.log("cli").count("Read the backup") == 1, "the standby has it already"
-        queue = question(cloud, *given, *answering(hosts, "seal=no"))
+        queue = question(cloud, *given, *answering(hosts))
+        assert queue.startswith("queue="), "beside hv3 no subnet can be sealed"
         assert ": no answer" in cloud.log("cli")
         assert "will give out none: 3 of 3" in cloud.cli("recover", *given, *answering("seal=no"), "--json", codes=(3,))
         assert question(cloud, *given, *answering("seal=no", queue)) == "repair=yes"

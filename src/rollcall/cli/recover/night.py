@@ -243,8 +243,17 @@ class Night:
     def _unsealed(self) -> str:
         if self._answered & {"seal", "queue"} or self.client.handback().stage != "open":
             return ""
-        is_due = self.offers_seal or self._items("unfiltered", "retired-registrar")
+        is_offered = self.offers_seal and not self._is_too_late_to_seal()
+        is_due = is_offered or self._items("unfiltered", "retired-registrar")
         return "A silent host blocks each subnet that has neither a registrar nor a seal." * bool(is_due)
+
+    def _is_too_late_to_seal(self) -> bool:
+        """Returns whether silent hosts block every subnet already, so that a seal could only fail."""
+        silent = self.client.status(allow_stale=False).hosts.get("silent")
+        return bool(silent) and set(self._subnet_states()) == {"blocked"}
+
+    def _subnet_states(self) -> Counter[str]:
+        return Counter(each.state for each in self.client.scopes() if each.scope.startswith("subnet:"))
 
     def _seal(self) -> None:
         question = (
@@ -275,7 +284,7 @@ class Night:
         """Returns a warning if some would give out no address. This is the last chance to add a range."""
         if self.database.northbound or not self._items():
             return ""
-        states = Counter(each.state for each in self.client.scopes() if each.scope.startswith("subnet:"))
+        states = self._subnet_states()
         return (
             f"Subnets that cannot prove an address free, and so will give out none: {states['blocked']:,} of "
             f"{states.total():,}. To make VMs there, say no, and first work through the queue or add a range that "
