@@ -10,7 +10,7 @@ and a list with no step due was finished. Nothing asked what a step had achieved
 | What it said | What it says now |
 | --- | --- |
 | "One thing is left", and "Nothing to decide" beside a host that had come back too late | `Recovery.afterwards` lists the hosts, the locks, the withheld subnets and the commands |
-| A tick for "Seal the subnets" and for "Fence the old controllers" | The titles name what the step always does, and the seal has its count |
+| A tick for "Seal the subnets" and for "Fence the old controllers" | The titles name what the step always does, and the seal and the hold have their counts |
 | "About 24 min" for a release that took 2 | "At most", until a lane has shown how long its watch takes |
 | "0 subnets would close" beside a silent host | "Not known", since the figure was from before the silence |
 | A "last spoke" that stood still for the whole release | A note every minute |

@@ -79,3 +79,11 @@ def test_an_estimate_is_a_bound_if_evidence_of_unknown_speed_can_end_a_watch(pla
     desk = Incident(2)
     note(desk, "queue", control_plane=plane, by_evidence=by_evidence)
     assert recovery(desk.world).steps[-1].is_bound == is_bound
+
+
+def test_a_hold_that_is_still_being_carried_out_says_so():
+    desk = Incident(2)
+    desk.held.discard("hv00")
+    desk.tell("hv00")
+    note(desk, "hosts")
+    assert recovery(desk.world).steps[1].outcome == "Hosts on which one could still act: 1."

@@ -57,6 +57,8 @@ def recovery(world: World, with_repair: bool = False) -> Recovery:
         count = len(state.operator.sealed)
         steps[place].outcome = f"Subnets sealed: {count:,}." if count else "No subnet is sealed."
     is_early = is_open and not is_quick(world) and not state.handback.closed
+    if is_early and reached > (place := ORDER.index("hold")):  # `recover` goes on while its plan is carried out.
+        steps[place].outcome = _unfinished(world, "hold")
     lacking, is_none_known = time_left.without_daemons(world) if is_early else ([], False)
     return Recovery(
         stage="ended" if has_ended else "under-way" if is_open else "none",
