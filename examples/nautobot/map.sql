@@ -5,6 +5,7 @@
 -- rollcall: deletes virtualization_virtualmachine, virtualization_vminterface
 -- rollcall: deletes ipam_ipaddress, ipam_ipaddresstointerface, ipam_ipaddressrange
 -- No machine knows what you call a card.
+-- rollcall: never volumes
 -- rollcall: differs virtualization_vminterface.name, virtualization_vminterface._name
 
 -- rollcall: prelude

@@ -1,12 +1,14 @@
 """`differs` should excuse only what a repair cannot know."""
 
+from pathlib import Path
+
 import pytest
 
 from examples.panel import story
 from examples.panel.panel import Panel
 from rollcall.maps.checks import agreement
-from rollcall.maps.cloud import Evidence, Reading, Row
-from rollcall.maps.mapfile import read_map
+from rollcall.maps.cloud import Evidence, Holder, Reading, Row
+from rollcall.maps.mapfile import Map, read_map
 from rollcall.maps.rehearsal import rehearse
 from rollcall.model.errors import Refused
 from tests.maps import hosting
@@ -45,7 +47,21 @@ def test_what_a_map_ignores_is_called_unproven(tried):
     assert any("plan_id" in line for line in tried(*OVERWRITES, DIFFERS, "ignores servers.plan_id").unproven)
 
 
-def test_what_vms_have_and_a_map_does_not_read_is_called_unproven():
+def test_disks_that_only_domains_show_and_a_map_does_not_read_are_called_unproven():
     evidence = Evidence(attachments={("disk", "vm"): Row(volume="disk", vm="vm", state="live")})
-    (line,) = agreement.unread(evidence, Reading())
-    assert "read volumes" in line and not agreement.unread(evidence, Reading(columns={"volumes": ()}))
+    (line,) = agreement.check_unread(map := Map(Path("map.sql"), ""), evidence, Reading())
+    assert "read volumes" in line and not agreement.check_unread(map, evidence, Reading(columns={"volumes": ()}))
+
+
+@pytest.mark.parametrize("table", ["ports", "ips", "volumes"])
+def test_a_map_fails_unless_it_reads_what_vms_have_or_says_that_its_database_has_none(tmp_path, table):
+    evidence = Evidence(attachments={("disk", "web"): Row(volume="disk", vm="web", state="live")})
+    evidence.rows["volumes"]["disk"] = Row(state="live")
+    evidence.rows["ports"]["card"] = Row(vm="web", state="live")
+    evidence.add_holder("s", "10.0.0.5", Holder("card", state="live"))
+    dump = Reading(columns={other: [] for other in ("ports", "ips", "volumes") if other != table})
+    with pytest.raises(Refused, match=f"no `read {table}`") as refusal:
+        agreement.check_unread(read_map(hosting.map_for("sqlite", tmp_path)), evidence, dump)
+    assert refusal.value.evidence[0].startswith("vm web has ")
+    edit = "-- rollcall: read vms", f"-- rollcall: never {table}\n-- rollcall: read vms"
+    assert not agreement.check_unread(read_map(hosting.map_for("sqlite", tmp_path, *edit)), evidence, dump)

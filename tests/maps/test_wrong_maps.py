@@ -103,6 +103,11 @@ WRONG = {
         "repair approved deletions",
         r"vm \d+ is still there",
     ),
+    "no volumes, although a storage agent lists them": (
+        ("read volumes, ids from counters.last_id", "check volumes", "read attachments", "check attachments"),
+        "no `read volumes`",
+        r"vm \d+ has volume \d+",
+    ),
     "a failed check": (
         ("WHERE s.deleted_at IS NOT NULL;", "WHERE s.plan_id = 2;"),
         "check no card",

@@ -37,6 +37,7 @@ OPTIONAL_KINDS = (
     "second-volume",
     "detach",
 )
+UNRECORDED = ("ports", "ips", "volumes", "scheduler")  # What some have none of, so that a map may rightly leave it out.
 STAMPS = "rollcall_repairs"  # The one table that a repair adds.
 VERBS = ("close", "open", "at-work", "first-round", "asked")  # Of a hand-back. The last three are queries.
 _MOST_EVIDENCE = 10
@@ -195,8 +196,8 @@ class _Parser:
             map.database = rest
         elif word in ("writes", "deletes", "differs", "ignores", "never"):
             getattr(map, word).extend(filter(None, (each.strip() for each in rest.split(","))))
-            if strange := set(map.never) - set(OPTIONAL_KINDS):
-                raise BadInput(f"{min(strange)} is none of {', '.join(OPTIONAL_KINDS)}")
+            if strange := set(map.never) - {*OPTIONAL_KINDS, *UNRECORDED}:
+                raise BadInput(f"{min(strange)} is none of {', '.join((*OPTIONAL_KINDS, *UNRECORDED))}")
         else:
             known = ", ".join((*_ALLOWED, "database", "writes", "deletes", "differs", "ignores", "never"))
             raise BadInput(f"`{word[:40]}` is none of {known}")

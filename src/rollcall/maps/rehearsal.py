@@ -43,7 +43,7 @@ def rehearse(map: Map, dump: Path, forecast: Path | None, earlier: Path | None, 
             evidence = under_the_dumps_ids(read_export(forecast), site.dump)
             agreement.check(map, evidence, site.dump, is_fresh=True)
             passed.shown.append("The dump's reading agrees with the machines.")
-            passed.unproven += agreement.unread(evidence, site.dump)
+            passed.unproven += agreement.check_unread(map, evidence, site.dump)
         else:
             evidence = _imagined(site.dump)
             passed.unproven.append("Only `rollcall readiness` compares the reading with the machines.")

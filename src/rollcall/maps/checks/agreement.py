@@ -1,10 +1,11 @@
 """A dump is stale, but mostly right. A read that mostly contradicts the machines has a wrong column, unit or id."""
 
 from collections.abc import Iterator
+from itertools import islice
 from typing import NamedTuple
 
 from rollcall.maps.cloud import NAMED, Evidence, Reading, Row
-from rollcall.maps.mapfile import Map
+from rollcall.maps.mapfile import MARK, Map
 from rollcall.maps.plan import COMPARED, are_alike, reported
 
 _FEWEST = 3  # Of rows. Fewer may all have changed.
@@ -46,19 +47,30 @@ def check(map: Map, evidence: Evidence, dump: Reading, *, is_fresh: bool) -> Non
             raise map.wrong(map.reads[table], problem, wrong[:5])
 
 
-def unread(evidence: Evidence, dump: Reading) -> list[str]:
-    """Returns a sentence for each kind of thing that VMs have, and that the map does not read."""
-    ports = {id for id, row in evidence.rows["ports"].items() if row["state"] == "live" and row["vm"]}
-    counts = {
-        "ports": len(ports),
-        "ips": sum(each.state == "live" and each.port in ports for held in evidence.ips.values() for each in held),
-        "volumes": len({row["volume"] for row in evidence.attachments.values() if row["state"] == "live"}),
+def check_unread(map: Map, evidence: Evidence, dump: Reading) -> list[str]:
+    """Fails if VMs have a kind of thing that the map neither reads nor says `never` of. Returns what is unproven."""
+    ports = {id: row["vm"] for id, row in evidence.rows["ports"].items() if row["state"] == "live" and row["vm"]}
+    disks = [row for row in evidence.attachments.values() if row["state"] == "live"]
+    listed = {id for id, row in evidence.rows["volumes"].items() if row["state"] == "live"}
+    shown = {
+        "ports": (f"vm {vm} has port {port}" for port, vm in ports.items()),
+        "ips": (
+            f"vm {ports[each.port]} has ip {ip}"
+            for (_, ip), holders in evidence.ips.items()
+            for each in holders
+            if each.state == "live" and each.port in ports
+        ),
+        "volumes": (f"vm {row['vm']} has volume {row['volume']}" for row in disks if row["volume"] in listed),
     }
-    return [
-        f"The machines show {count:,} {table} of VMs. With no `read {table}`, a repair would lack the newer ones."
-        for table, count in counts.items()
-        if count and table not in dump.columns
-    ]
+    unread = [table for table in shown if table not in dump.columns and table not in map.never]
+    for table in unread:
+        if found := list(islice(shown[table], 5)):
+            problem = (
+                f"a repair would lack the newer {table}. If your database records none, say `{MARK} never {table}`"
+            )
+            raise map.wrong(f"no `read {table}`", problem, found)
+    unlisted = "VMs have disks that no storage agent lists. With no `read volumes`, a repair would lack the newer ones."
+    return [unlisted] if disks and "volumes" in unread else []
 
 
 def _tallies(evidence: Evidence, dump: Reading) -> Iterator[_Tally]:
