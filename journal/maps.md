@@ -85,6 +85,6 @@ An independent tester (a model) wrote 23 wrong maps for a schema of its own. Wit
 | --- | --- |
 | The release frees the application's own blocked addresses | Fails. [The rehearsal had released nothing](bugs/second-repair-releases-no-stand-in.md), so the step never ran |
 | `open` opens every host; `at-work` gives ids; `asked` excuses everything | Each fails. The sections used to be run once, and not judged |
-| `close` changes only a host that was closed already | Warns, since an application may have no scheduler |
+| `close` changes only a host that was closed already | Fails, since a second `close` must change what `open` has opened. An application with no scheduler says `never scheduler`. A `close` that misses half of the hosts only warns, since a right one looks the same where those are all closed already |
 | No volumes are read, although a storage agent lists some that VMs have | Fails, as for ports and addresses. It only warned at first, since Nautobot's right map looks the same. Such a map now says `never volumes`. Disks that only domains show still warn, since many databases rightly have no row for a root disk |
 | The withholding also marks addresses that are in use | Still passes. They read as taken either way, and it costs only capacity |

@@ -103,6 +103,7 @@ def test_a_rehearsal_finds_a_section_that_misleads(engine, tmp_path):
 
     mistakes = [
         ("open", "'handback' AND name IN (SELECT host FROM rc_batch)", "'handback'"),
+        ("close", "WHERE state = 'up' AND", "WHERE state = 'down' AND"),
         ("at-work", "SELECT name FROM nodes;", "SELECT synced FROM nodes;"),
         ("asked", "ON j.vm = c.vm", "ON 1 = 1"),
         ("first-round", "SELECT name FROM nodes JOIN", "SELECT synced FROM nodes JOIN"),
@@ -110,7 +111,12 @@ def test_a_rehearsal_finds_a_section_that_misleads(engine, tmp_path):
     ]
     with restored(read_map(Path(written(tmp_path, engine, SECTIONS))), dump) as scratch:
         assert not tried() and not tried("SELECT name FROM nodes;", "SELECT name FROM nodes WHERE synced > 9;")
-        assert "changes no row" in tried("WHERE state = 'up' AND", "WHERE state = 'down' AND")[0]
+        assert "changes no row" in tried("WHERE state = 'up' AND", "WHERE state = 'up' AND synced = 1 AND")[0]
+        closing = SECTIONS[SECTIONS.index("-- rollcall: handback close") : SECTIONS.index("-- rollcall: handback open")]
+        assert not tried(closing, "-- rollcall: never scheduler\n-- rollcall: handback close\nSELECT 1;\n")
         for section, right, wrong in mistakes:
             with pytest.raises(Refused, match=f"handback {section}.*: it"):
                 tried(right, wrong)
+        reading.rows["hosts"]["hv02"] = Row(host="hv02")
+        with pytest.raises(Refused, match=r"handback close.*closes no host"):  # It changes one that was closed.
+            tried("WHERE state = 'up' AND", "WHERE state = 'broken' AND")

@@ -7,7 +7,7 @@ from rollcall.database.session import Scratch, Session
 from rollcall.maps.checks.side_effects import Snapshot
 from rollcall.maps.cloud import Reading
 from rollcall.maps.handback import given_to, require_sections
-from rollcall.maps.mapfile import VERBS, Map, Section
+from rollcall.maps.mapfile import MARK, VERBS, Map, Section
 from rollcall.maps.numbering import is_number
 from rollcall.maps.reading import blaming
 from rollcall.model.ids import as_uuid
@@ -22,7 +22,7 @@ def check(map: Map, scratch: Scratch, dump: Reading) -> list[str]:
     with_vms = {vm["host"] for vm in dump.rows["vms"].values()} - {""}
     hosts = sorted(with_vms.union(dump.rows["hosts"]))
     batch: list[Item] = [{"host": host, "within_s": 60} for host in sorted(with_vms) or hosts or ["host"]]
-    unproven = _check_scheduling(map, sections["close"], sections["open"], scratch, batch)
+    unproven = _check_scheduling(map, sections["close"], sections["open"], scratch, batch, bool(hosts))
     for section in (sections[verb] for verb in ("at-work", "first-round") if verb in sections):
         with scratch.connect() as session, blaming(map, section):
             names_others = _names_no_host(section, session, _run(section, session, batch), hosts)
@@ -51,8 +51,10 @@ def _run(section: Section, session: Session, items: list[Item]) -> set[str]:
     return set()
 
 
-def _check_scheduling(map: Map, closing: Section, opening: Section, scratch: Scratch, batch: list[Item]) -> list[str]:
-    """Closes each half of the hosts, opens none of them, and then opens them all."""
+def _check_scheduling(
+    map: Map, closing: Section, opening: Section, scratch: Scratch, batch: list[Item], are_real: bool
+) -> list[str]:
+    """Closes each half of the hosts, opens none of them, opens them all, and then closes and opens them once more."""
 
     def state() -> Snapshot:
         with scratch.connect() as session:
@@ -70,8 +72,16 @@ def _check_scheduling(map: Map, closing: Section, opening: Section, scratch: Scr
     run(opening, [])
     before = state()
     run(opening, batch)
-    if any(changes) and state() == before:
+    opened = state()
+    if any(changes) and opened == before:
         raise map.wrong(opening, "it must open the hosts of rc_batch that `close` has closed, and no others")
+    if "scheduler" in map.never:
+        return []
+    run(closing, batch)
+    if are_real and state() == opened:
+        problem = f"it closes no host that is open. If your application places no VMs, say `{MARK} never scheduler`"
+        raise map.wrong(closing, problem, [f"no row of host {each['host']} changes" for each in batch[:5]])
+    run(opening, batch)
     return ["`handback close` changes no row for half of the hosts, so a scheduler may use them."] * (not all(changes))
 
 
