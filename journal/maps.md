@@ -87,4 +87,5 @@ An independent tester (a model) wrote 23 wrong maps for a schema of its own. Wit
 | `open` opens every host; `at-work` gives ids; `asked` excuses everything | Each fails. The sections used to be run once, and not judged |
 | `close` changes only a host that was closed already | Fails, since a second `close` must change what `open` has opened. An application with no scheduler says `never scheduler`. A `close` that misses half of the hosts only warns, since a right one looks the same where those are all closed already |
 | No volumes are read, although a storage agent lists some that VMs have | Fails, as for ports and addresses. It only warned at first, since Nautobot's right map looks the same. Such a map now says `never volumes`. Disks that only domains show still warn, since many databases rightly have no row for a root disk |
-| The withholding also marks addresses that are in use | Still passes. They read as taken either way, and it costs only capacity |
+| The withholding also marks addresses that are in use | Fails. They read as taken either way, so it passed at first: both VMs that the second repair deleted had already lost their addresses. It now also deletes one that has kept its own |
+| The withholding reaches a proven subnet's pool (not the tester's) | Fails. Reading back missed an address that was neither free nor taken, and the planted silence could leave no pool proven. Within a subnet that is partly in doubt it passes, since a right map may close that whole |

@@ -65,3 +65,15 @@ def test_a_map_fails_unless_it_reads_what_vms_have_or_says_that_its_database_has
     assert refusal.value.evidence[0].startswith("vm web has ")
     edit = "-- rollcall: read vms", f"-- rollcall: never {table}\n-- rollcall: read vms"
     assert not agreement.check_unread(read_map(hosting.map_for("sqlite", tmp_path, *edit)), evidence, dump)
+
+
+def test_an_address_that_withholding_has_marked_while_it_was_in_use_is_found_when_its_vm_is_deleted(tried):
+    """Until then it reads as taken, with or without the mark."""
+    marks = "UPDATE addresses SET state = 'blocked' WHERE state = 'used' AND nic_id IS NOT NULL"
+    marks += " AND subnet_id IN (SELECT subnet FROM rc_withheld r JOIN subnets s ON s.id = r.subnet AND s.pooled);\n"
+    edits = "-- rollcall: repair withheld\n", f"-- rollcall: repair withheld\n{marks}"
+    edits += "FROM addresses WHERE state = 'used'", "FROM addresses WHERE state = 'used' OR nic_id IS NOT NULL"
+    edits += "SET state = 'free', nic_id = NULL", "SET state = replace(state, 'used', 'free'), nic_id = NULL"
+    with pytest.raises(Refused, match="repair withheld") as refusal:
+        tried(*edits)
+    assert "is no longer offered" in refusal.value.evidence[0]

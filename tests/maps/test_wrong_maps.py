@@ -73,6 +73,14 @@ WRONG = {
         "repair withheld",
         r"2001:\S+ of subnet 2 is not proven free",
     ),
+    "withholding that reaches a proven subnet": (
+        (
+            "'blocked' FROM rc_withheld r WHERE a.subnet_id = r.subnet AND a.address = r.first_ip",
+            "'blocked' FROM rc_withheld r WHERE a.state = 'free'",
+        ),
+        "repair withheld",
+        r"address 10\.\S+ of subnet \d is proven free, but is no longer offered",
+    ),
     "a counter that does not leap": (
         ("SET last_id = r.last_volume", "SET last_id = last_id"),
         "read volumes",

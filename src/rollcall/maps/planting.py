@@ -194,11 +194,15 @@ class _Garden:
             self.evidence.attachments[disk["volume"], vm["vm"]] = disk.but(**standing | {"state": of_parts})
 
     def silence(self, vm: Row) -> None:
-        """A silent host also leaves unproven the subnets that it reaches. Here that is one of each sort."""
+        """A silent host also leaves unproven the subnets that it reaches.
+
+        Here those are the VM's own, and one of each other sort. The rest show a map that withholds too much."""
         self._set_standing(vm, "unknown", **_SILENT)
         self.evidence.may_hide_volumes = True
-        sorts = {(":" in row["cidr"], row["pooled"]): id for id, row in self._dump.rows["subnets"].items()}
-        for id in {*sorts.values(), *dict(self._keys(vm))} & self._rows["subnets"].keys():
+        own = dict(self._keys(vm))
+        own_last = sorted(self._dump.rows["subnets"].items(), key=lambda each: each[0] in own)
+        sorts = {(":" in row["cidr"], row["pooled"]): id for id, row in own_last}
+        for id in {*sorts.values(), *own} & self._rows["subnets"].keys():
             self._rows["subnets"][id] = self._rows["subnets"][id].but(proof="")
 
     def delete_and_reuse_its_address(self, vm: Row) -> None:

@@ -92,6 +92,7 @@ def _repair_again(site: Site, first: Evidence, done: Repair) -> Repair:
     """Tries the repair that follows once every host has answered, and the operator has approved each deletion."""
     evidence, holds = as_it_reads(site.dump), done.holds
     absent = {id for id in holds.vms if first.rows["vms"].get(id, Row())["state"] == "absent"}
+    absent.update(_bystanders(site.dump, first, done)[-1:] if site.map.mentions("rc_deleted") else ())
     for table, ids in (("vms", holds.vms), ("volumes", holds.volumes)):
         for row in (evidence.rows[table][id] for id in ids if id in evidence.rows[table]):
             row.update(state="live", reason="", power="running")
@@ -106,6 +107,17 @@ def _repair_again(site: Site, first: Evidence, done: Repair) -> Repair:
     map = site.map
     earlier = holds if map.mentions("rc_released") else msgspec.structs.replace(holds, withheld={})
     return repair(site, evidence, earlier, gone(evidence, site.dump, holds) if map.mentions("rc_deleted") else ())
+
+
+def _bystanders(repaired: Reading, first: Evidence, done: Repair) -> list[str]:
+    """Returns the running VMs that a repair has not staged, and that have an address in a pool that it has withheld.
+
+    A mark that the withholding has put on such an address shows only once its VM is deleted."""
+    pools = {id for id in done.holds.withheld if repaired.rows["subnets"].get(id, Row())["pooled"] == "true"}
+    ports = {each.port for key, holders in repaired.ips.items() if key[0] in pools for each in holders}
+    vms = {row["vm"] for id, row in repaired.rows["ports"].items() if id in ports} - done.plan.rows["vms"].keys()
+    live = (id for id in vms if first.rows["vms"].get(id, Row())["state"] == "live")
+    return sorted(id for id in live if repaired.rows["vms"][id]["power"] == "running")
 
 
 def _bring_back(site: Site, deleted: list[tuple[Reading, str]]) -> None:

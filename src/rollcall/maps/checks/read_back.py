@@ -175,6 +175,9 @@ class _Comparison:
             yield f"address {ranges.address(span[0])} of subnet {subnet} is not proven free, but can be given out"
         closed = {row["subnet"] for row in self._repaired.withheld} - {row["subnet"] for row in self._dump.withheld}
         yield from (f"subnet {subnet} is proven, but has been withheld" for subnet in sorted(closed - spans.keys()))
+        for subnet, ip in sorted(self._dump.pool.keys() - self._repaired.pool.keys()):
+            if subnet not in spans and (subnet, ip) not in self._repaired.ips:
+                yield f"address {ip} of subnet {subnet} is proven free, but is no longer offered"
         for subnet, (span, *_) in ranges.unguarded(self._repaired, self._still_withheld()).items():
             yield f"address {ranges.address(span[0])} of subnet {subnet} was withheld and not released, but is free"
 
