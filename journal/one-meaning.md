@@ -15,7 +15,9 @@ The meaning that users already see keeps the word, since a public name cannot ch
 | Gap | A migration's time on no host (`gap_s`) | `State.history`, disappearance, hole, `leaderless_s` and the agent's `lapses` |
 | Proof | What shows that nobody has a thing (`Proof`, and an address's `proof`) | Nonce and `ChallengeReply`. `rules/grants/proofs.py` is `checks.py` |
 
-Stored and sent names stay, by `name=` and `tag=`, and tests/formats compares them with the last release's. Earlier pages of this journal keep the old words.
+Stored and sent names stay, by `name=` and `tag=`, and tests/formats/test_encoded_names.py lists each renamed field with its encoded name.
+This page first said that the comparison with the last release's files covered them all. An independent reader (a model) removed `name="batch"` and the feed's `name="gaps"`, and all 619 format tests passed.
+That comparison goes by the names in the code, and the feed's `Missing` lies outside the state that it walks. Earlier pages of this journal keep the old words.
 
 ## Not taken
 
