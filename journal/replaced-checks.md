@@ -134,3 +134,12 @@ A second reader (a model) found it as strict. To expect `absent` there was wrong
 
 The expected failure in handback/test_host_left_for_later began with daemons that were held by no plan, so nothing was signed, and no sound fix could pass it.
 It now first holds them by a plan. Its assertion is unchanged, and it fails if the plan's warrants are left out.
+
+## The formats of 0.7.0
+
+An independent reader (a model) read two changed checks, and found both as strict as before, with a remark on each.
+
+| Change | Remark |
+| --- | --- |
+| The comparison with a release's fields maps the renamed ones to their new names | No test pinned every encoded name, so two `name=` could be removed unnoticed. formats/test_encoded_names now does |
+| formats/test_killed awaits no migration of 0.7.0's files | The exemption went by `__version__`, so a new format under the same version would have kept it. It now goes by the entries' format |

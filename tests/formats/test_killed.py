@@ -7,17 +7,19 @@ from pathlib import Path
 
 import pytest
 
-from rollcall import __version__
 from rollcall.agent.memory import StateFile
 from rollcall.backup.read import read_backup
 from rollcall.client.plans import PlanFile
 from rollcall.common import config
+from rollcall.replica.facts import entries
 from tests.formats import killed
 from tests.outsider.cloud import Cloud, until
 from tests.outsider.test_upgrade import is_migrated, stop
 
+ENTRY_FORMATS = {"0.4.0": b"\x02", "0.5.0": b"\x03", "0.6.0": b"\x04", "0.7.0": b"\x05"}
 
-@pytest.fixture(params=["0.4.0", "0.5.0", "0.6.0", "0.7.0"])
+
+@pytest.fixture(params=ENTRY_FORMATS)
 def files(request):
     return Path(__file__).parent / request.param / "killed"
 
@@ -54,7 +56,7 @@ def check(cloud, files):
 def test_every_replica_answers_as_the_release_did_also_from_its_new_snapshot_or_a_disk_from_before(cloud, files):
     cloud.start(*cloud.replicas)
     check(cloud, files)
-    until(lambda: files.parent.name == __version__ or is_migrated(cloud))
+    until(lambda: ENTRY_FORMATS[files.parent.name] == entries.FORMAT or is_migrated(cloud))
     stop(cloud)
     put_back(cloud, files, 2)
     cloud.start(*cloud.replicas)
