@@ -36,7 +36,7 @@ And only `path` was checked for its mount, so the volumes of a missing disk belo
 | **Doubt an empty subfolder unless this agent saw it being made or emptied** | Built. Its device and inode tell an emptied folder from an uncovered one, also on a server. `.keep` ends the doubt, and a folder that `name` rules out raises none |
 | Remember the harmless ones too | Lost. A disk can come and go there while no agent runs |
 
-A disk that no agent saw, that no table names, and whose mount point was removed or has other files, has left no trace on the machine. Its volumes are not in the folder, and read as deleted ones do.
+A disk that no agent saw, that no table names, and whose mount point was removed or has other files, has left no trace on the machine. Its volumes are not in the folder, and [read as deleted ones do](bugs/missing-disk-with-no-trace.md).
 
 **Reading.** Another process lists the folder, since a dead server can hold one for ever. Each scan looks at every file's inode. A header is read when its file is new, and again, if it was written, at an export or a whole reading.
 With 90,000 files in memory, the first scan took 4.5 s of processor time, and later ones 2.8 s. A server adds its own time.

@@ -10,4 +10,4 @@ Every repair also fails if it leaves a sequence behind its own column. PostgreSQ
 
 **What is left.** A map can name the ids' own column although the application counts in a row elsewhere. The dumps bear that column out too.
 
-**Tests.** tests/maps/test_counters.py.
+**Tests.** tests/maps/test_counters.py, where what is left is an expected failure.

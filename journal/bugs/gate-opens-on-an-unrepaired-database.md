@@ -20,7 +20,7 @@ With no control plane there are no such words, so the store waits for one on the
 | Keep the stamps unsigned | They go into SQL under the operator's login, so a stolen replica could run its own |
 | Stop the release when a resumed command finds no stamp | It may only have been given the wrong server |
 
-**Not covered.** A map's database has only the repair's stamp, since the command may not be allowed to write there. One that was reloaded from tables has none.
+**Not covered.** A map's database has only the repair's stamp, since the command may not be allowed to write there. One that was reloaded from tables has none, so its release goes on after a second loss. That is an expected failure in tests/handback/test_command.py.
 
 **Also fixed.** A command that was killed after the store had returned to standby left its invitation, and the twins of the gate's workers, in `ovn_hash_ring`. The next one saw nothing to do.
 The release's own stamp is now removed last, so the next command knows that it must finish. If none is ever run, the rows do nothing, and neutron's own cleaning of the ring removes them by their age.

@@ -13,4 +13,4 @@ With tables it only warns, since 0.6.0's nightly jobs must keep their exit code.
 
 **What is left.** A host with two daemons, of which `legacy` names one, still reads as held.
 
-**Tests.** tests/standby/test_readiness.py and tests/maps/test_recover.py.
+**Tests.** tests/standby/test_readiness.py and tests/maps/test_recover.py. What is left is an expected failure in tests/machines/test_legacy.py.

@@ -17,6 +17,7 @@ from rollcall.model.signed import sign
 from rollcall.model.views import Problem
 from rollcall.replica.queries import plans
 from tests.ledger.desk import KEY, merged, vm
+from tests.open_bugs import bug
 from tests.standby.test_cycle import Cycle
 
 RIGHT = vm("on-hv00", "hv00"), vm("on-hv01", "hv01")
@@ -85,6 +86,14 @@ def test_a_release_goes_on_only_with_the_repaired_databases(desk, monkeypatch, o
     monkeypatch.setattr(command.procedure, "wait", lambda *_: desk.progress)
     desk.hand_back(control_plane="openstack", stamps=sign(applied.Stamps([verdict.stamp]), KEY))
     assert desk.command(option) == "database-differs"
+
+
+@pytest.mark.parametrize("when", ["before the release", bug("in it", "gate-opens-on-an-unrepaired-database")])
+def test_no_daemon_is_released_onto_reloaded_tables_that_were_lost_again(desk, when):
+    if when == "in it":
+        desk.hand_back()
+    desk.command("--backup=stale", database=RIGHT[:1])
+    assert desk.held
 
 
 def test_the_release_is_signed_with_the_repairs_stamp(desk, monkeypatch):

@@ -11,6 +11,7 @@ from rollcall.agent.machines.storage import mounts
 from rollcall.model.machine import ActionFailed, Blind
 from rollcall.model.tables import make_row
 from tests.machines.samples import find, one, some_uuid
+from tests.open_bugs import bug
 
 CINDERS = some_uuid("data")
 
@@ -143,6 +144,12 @@ def test_a_mount_is_remembered_by_the_next_agent(node, tmp_path, monkeypatch):
     why = one(whole(node(files)), "hosts", unsure="volumes")["unsure_why"]
     os.remove(re.search(r"delete (\S+),", why)[1])
     assert "unsure" not in one(whole(node(files)), "hosts")
+
+
+@pytest.mark.parametrize("left", ["an empty folder", bug("a stray file", "missing-disk-with-no-trace")])
+def test_a_disk_that_went_missing_before_any_agent_ran_is_doubted(node, tmp_path, left):
+    (tmp_path / "pool").mkdir()
+    assert find(whole(node({"pool/stray": b"x"} if left == "a stray file" else {})), "hosts", unsure="volumes")
 
 
 @pytest.mark.parametrize("remedy", ["remove", "mark", "fill"])

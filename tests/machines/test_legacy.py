@@ -13,6 +13,7 @@ from rollcall.agent.machines.processes import Process
 from rollcall.model.errors import BadInput
 from rollcall.model.machine import ActionFailed
 from tests.machines.samples import one
+from tests.open_bugs import bug
 
 DAEMON = """
 import subprocess, sys, threading
@@ -157,3 +158,19 @@ def test_a_daemon_that_nothing_would_start_again_is_not_killed(tmp_path, monkeyp
                 assert launcher.stdout.readline().strip() not in (b"", str(pid).encode())
         finally:
             os.killpg(launcher.pid, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("named", [2, bug(1, "unknown-daemon-reads-held")])
+def test_a_host_reads_held_only_once_both_of_its_daemons_are(machine, tmp_path, named):
+    names = [f"daemon-{uuid.uuid4()}" for _ in range(2)]
+    agent = machine({"type": "exec", "command": ["echo", "{}"], "timeout_s": 60}, legacy=names[:named])
+    with contextlib.ExitStack() as stack:
+        pids = []
+        for name in names:
+            (tmp_path / name).write_text("import sys; print(flush=True); sys.stdin.read()")
+            daemon = subprocess.Popen([sys.executable, tmp_path / name], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stack.enter_context(daemon).stdout.readline()
+            stack.callback(daemon.kill)
+            pids.append(daemon.pid)
+        agent.act("hold", {})
+        assert agent.scan().legacy or all(map(processes.is_stopped, pids))

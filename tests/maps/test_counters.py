@@ -8,6 +8,7 @@ from rollcall.maps.mapfile import read_map
 from rollcall.maps.rehearsal import rehearse
 from rollcall.model.errors import Refused
 from tests.maps import hosting, servers
+from tests.open_bugs import bug
 
 NO_LEAP = "UPDATE counters SET last_id = r.last_volume FROM rc_leap r WHERE name = 'volumes';\n", ""
 
@@ -50,3 +51,13 @@ def test_the_right_counters_are_borne_out(tried):
 def test_a_sequence_that_is_left_behind_the_new_rows_is_refused(tried):
     with pytest.raises(Refused, match=r"could reuse an id.*servers.id"):
         tried("from servers.id", "from addresses.id", earlier=None)
+
+
+@pytest.mark.parametrize("named", ["plans.id", bug("volumes.id", "anothers-counter", pytest.fail.Exception)])
+def test_a_map_that_leaves_a_counter_in_a_row_behind_is_refused(tried, named):
+    """It inserts a row to raise the column that it names, as a right map does if that column is the counter."""
+    row = "INSERT INTO volumes (id, path, size_gb) SELECT last_volume, 'leap' || last_volume, 0 FROM rc_leap"
+    row += " WHERE last_volume NOT IN (SELECT id FROM volumes);\n"
+    unread = "held AS locked FROM volumes;", "held AS locked FROM volumes WHERE path NOT LIKE 'leap%';"
+    with pytest.raises(Refused):
+        tried("from counters.last_id", f"from {named}", NO_LEAP[0], row, *unread, earlier=None)
