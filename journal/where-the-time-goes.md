@@ -79,7 +79,7 @@ So the next steps are to start `recover` before OVN's copy has ended, to survey 
 ## The rebuild on separate machines
 
 Five replicas and a conductor had 8 cores each, and 50 machines of 4 cores ran an agent in a process for each host. They are virtual, with tunnelled links.
-The build is 5f525176. [The manual](../docs/performance.md#on-separate-machines) has every run, in turn with 0.6.0. These are the first of each size, with seeds 81001 and 81010.
+The build is 5f525176. [Another page](figures-of-earlier-builds.md#the-first-fleet-of-070) has every run, in turn with 0.6.0. These are the first of each size, with seeds 81001 and 81010.
 
 | Seconds from the order: half, 90%, last | Larkspur, 4,200 agents | Ten times that |
 | --- | --- | --- |
@@ -115,3 +115,57 @@ At e919c929, with seeds 90201 and 90210, it settled in 2.1 and 17.2 s, in single
 
 Two questions are left for other machines. What does the rebuild take on separate machines, in three checked turns with 0.6.0, and with many reads or a killed leader at ten times Larkspur?
 And what does the whole night take with this release's `recover`?
+
+### The night
+
+    python -m benchmarks.recovery --hypervisors 4000 --api-workers 1 --seed 99101    # bedcaeb0; 99102 with --standby, on 2c798ff9
+
+One run each, on one machine like those above. The Open vSwitch column (`--driver ovs`, seed 99103, 2c798ff9) had another, with 128 GiB. "Before" is the last table's "Now", so its differences include the machines'.
+
+| Phase, s | Before | Now | Standby | Open vSwitch | Limit | Idle now |
+| --- | --- | --- | --- | --- | --- | --- |
+| Convert the dump | 17 | 17 | 0 | 10 | 5 | 84% |
+| Start the store, enrol, `doctor` | 37 | 31 | 0 | 30 | 7 | 69% |
+| Wait for OVN's copy | 21 | 0 | 0 | | 0 | |
+| Fence, and read every host | 46 | 74 | 23 | 14 | 35 | 23% |
+| Confirm and hold | 27 | 9 | 8 | 56 | 1 | 50% |
+| Write and verify | 173 | 105 | 147 | 396 | 60 | 79% |
+| Put in place | 6 | 3 | 3 | 4 | 3 | 90% |
+| **Repaired** | **326** | **238** | **181** | **510** | **96** | 60% |
+| Close the hosts, and start the control plane | 31 | 16 | 22 | | 20 | 72% |
+| The first host passes | 22 | 16 | 20 | | 20 | 85% |
+| `server create` | 32 | 14 | 17 | | 20 | 85% |
+| **The first VM** | **410** | **284** | **240** | | **156** | 63% |
+| **The last hypervisor opens** | **1,805** | **1,697** | **STANDBY_LAST** | | **1,490** | 81% |
+
+Half the hosts were read after 16 s, 90% after 28, and the last, the `ovn` agent, after 74. That phase probably grew because OVN's one thread now serves the copy, neutron and the agent at once, while the dump is loaded.
+Half were open to customers 1,138 s after the repair, and 90% with the last, after 1,459. No phase spent 1% of the cores waiting for the disk.
+
+**What stands in the way of 180 s is ours, and not OpenStack's.** Writing and verifying leave four fifths of the cores idle, and [their profile is flat](repair-from-the-loss-on.md), so only dividing the rules among processes would help much.
+From a standby the dump's load falls into that phase, since the hosts are read sooner. Keeping a standby's dump loaded was not built. Under Open vSwitch that phase is nearly four times as long, with 88% of the cores idle, and we did not profile it at this size.
+After the first VM the time is nova-compute's own: its nine starts and first rounds took 1,417 s, and all our steps between them 30.
+
+### The rebuild
+
+The fleet was as above, with 62844afa. [The manual](../docs/performance.md#on-separate-machines) has every run. These are the three at ten times Larkspur, and the first at its own size.
+
+| Seconds from the order: half, 90%, last | Larkspur, 99001 | 10x, 99011 | 99012 | 99013 |
+| --- | --- | --- | --- | --- |
+| An agent has its session | 0.66, 0.70, 0.86 | 4.5, 9.3, 11.6 | 5.9, 12.5, 18.8 | 10.4, 19.9, 24.2 |
+| Its report is saved | 1.37, 1.56, 1.74 | 6.1, 10.8, 12.8 | 7.8, 14.7, 19.2 | 12.6, 21.6, 24.5 |
+| It has had the roll call | 1.79, 1.81, 1.89 | 13.0, 13.1, 13.4 | 19.3, 19.4, 20.0 | 24.7, 24.8, 25.1 |
+| The backup is read; saved | 2.0; 2.5 | 8.2; 11.5 | 10.6; 14.1 | 3.7; 15.7 |
+| **Settled** | **2.6** | **15.2** | **21.7** | **27.2** |
+| **The limit** | **0.5** | **5** | **5** | **5** |
+| A read in the storm: typical; slowest 1% | 0.06; 0.35 | 0.11; 0.51 | 0.08; 1.27 | 0.06; 2.74 |
+| Until 90% were saved, replicas' cores: computing | 34 to 39% | 50 to 62% | 43 to 51% | 35 to 43% |
+| Waiting for the disk | 0.4% or less | 0.7% or less | 0.6% or less | 0.5% or less |
+| **Taken by its host, of the worst replica** | 20% | 6% | 37% | 48% |
+| Five agents' machines: computing | 6 to 10% | 15 to 23% | 12 to 21% | 11 to 21% |
+
+**The slowest replica sets the time.** We first took the rise from run to run for something that our script left behind, but it follows the last but one row.
+A further run, which was not checked, had a profiler on each store for 17 s of the storm. One replica lost 42% to its host. Its rules' thread was in the event loop for 17% of the samples, and those of the three that lost under 10% for 51 to 58%.
+That is [the pace](pacing.md) as it was designed: the others wait for a store that is up to 2.5 times as slow, since it serves reads and agents too. Leaving it behind sooner would trade its reads for the others' time, and was not tried here.
+
+That slowest thread's samples went to applying reports (29%), other entries (13%), receiving (10%), reads (8%) and judging (5%), and no single function had over 5%.
+So with five well-served replicas, what is left is [the rules' work in Python](the-stores-socket.md#what-is-left), on one thread. At Larkspur's size the conductor's reading of the backup took 0.9 to 2.0 s, which alone is about the goal.
