@@ -45,6 +45,7 @@ These decisions bind today's design: [eras](eras.md), [holds](holds.md), [effect
 | **The ledger** | |
 | [the-rebuild-in-0.7.0](the-rebuild-in-0.7.0.md) | What stalled the storm, and what is left? |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | What was measured before 0.7.0, and not since? |
+| [the-record-of-0.7.0](the-record-of-0.7.0.md) | Did the release keep its promises under load and faults? |
 | [the-stores-socket](the-stores-socket.md) | Why did the rules' thread stand idle in a storm? |
 | [a-reserve-of-memory](a-reserve-of-memory.md) | What does untouched memory cost a first rebuild? |
 | [the-export-at-ten-times](the-export-at-ten-times.md) | Where does a large export's time go? |
