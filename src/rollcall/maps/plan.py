@@ -110,9 +110,18 @@ class _Planner:
                 self.plan.left_out.append(f"VM {id} is not in the dump, and no machine shows it. It may be deleted")
             elif fact["state"] == "live" or (is_new and fact["state"] != "absent"):
                 self._follow("vms", id, fact, uuid=uuid_of(fact), name=fact["name"] or fact["domain"] or id)
+            elif not is_new and self._last_ran_on_a_silent_host(fact):
+                # A returning daemon may destroy a domain whose row names another host.
+                self._follow("vms", id, Row(host=reported("vms", fact, self._dump).get("host", "")))
         for id in self._dump.rows["vms"] | self.plan.rows["vms"]:
             if why := self._doubt_of_vm(self._fact("vms", id), self._dump.rows["vms"].get(id, _NONE)):
                 self._lock("vms", id, why)
+
+    def _last_ran_on_a_silent_host(self, fact: Row) -> bool:
+        """Returns whether the VM's latest report is a silent host's, and no other host claims it."""
+        is_only_claim = fact["reason"] == "unreachable" and not fact["disputed"]
+        is_silent = self._fact("hosts", fact["host"])["state"] == "unknown"
+        return is_only_claim and is_silent and fact["power"] in ("running", "paused")
 
     def _lookalikes(self) -> dict[str, str]:
         """Returns the new VMs that share a MAC or a domain's name with one in doubt, whose UUID the dump lacks."""
