@@ -9,10 +9,11 @@ Each script's last result, after the adaptations below. They shared five cores o
 
 | Scripts | Commit | Right | Show their bug | Did not run | Not tried | Controls that were run, all right |
 | --- | --- | --- | --- | --- | --- | --- |
-| 41, of 0.6.0 | 62844afa; two that need a cloud on fc4ade41 | 41 | 0 | 0 | 0 | 39 |
-| 206, of 0.5.0 | 62844afa; `owner_forgotten_with_history` on b1558f11 | 206 | 0 | 0 | 0 | None |
-| 196, of 0.3.0 | 62844afa | 196 | 0 | 0 | 0 | None |
-| Again: 87 of the 206, on the ledger, holds and the hand-back, and the four on systemd | 542aa285 | 91 | 0 | 0 | 0 | None |
+| 41, of 0.6.0 | 62844afa; two that need a cloud on fc4ade41 | 41 | 0 | 0 | 0 | 41, two of them on b1558f11 |
+| 206, of 0.5.0 | 62844afa; `owner_forgotten_with_history` on b1558f11 | 206 | 0 | 0 | 0 | 120, on 2c798ff9 |
+| 196, of 0.3.0 | 62844afa | 196 | 0 | 0 | 0 | 167, on 2c798ff9 |
+| Again: 87 of the 206, on the ledger, holds and the hand-back, and the four on systemd | 542aa285 | 91 | 0 | 0 | 0 | |
+| Again: 36, on the hand-back and the repair or at first not right. None needs a cloud | 2c798ff9 | 36 | 0 | 0 | 0 | |
 
 At the first try three scripts showed their bug, and 15 could not run, for want of an adaptation, of MySQL or of time. None was the product's fault.
 
@@ -46,7 +47,8 @@ The OpenStack rigs still start the control plane first and give `--watch`, as th
 ## What this does not show
 
 - The four scripts about a chosen request id (`new_store_refuses_a_made_vm`, `restore_from_observing_refuses_a_made_vm`, `restore_remakes_a_deleted_vm` and `unmarked_vm_is_made_twice`) now send an id with an era. With their own ids, three stop at `request-id-has-no-era`, which ends their bug at its root.
-- The controls of the two older sets were not run. In their place we read the last line of nearly every log, which for most names the refusal. Some scripts print only that they are right, and could have passed for another reason.
+- The other controls of the two older sets were not run, for lack of time. They include all that need a cloud, `volume_group_destroys_a_volume` among them. We read the last line of nearly every log, which for most names the refusal.
+  A script that prints only that it is right, and had no control, could have passed for another reason.
 - `newer_floating_range_is_lost` is right because `verify` refuses, as it [has since 0.6.0](bugs/newer-floating-range-is-lost.md).
 - The five scripts that need a booted systemd or libvirt 11 first ran in a Debian 13 root, on a wheel of a slightly later commit, and the two for MySQL on 8.4.
 
@@ -56,5 +58,6 @@ The OpenStack rigs still start the control plane first and give `--watch`, as th
 | --- | --- |
 | `make test-playbook` | Five passed, after [one fix](bugs/playbook-needs-a-replica-for-the-timer.md) |
 | `make test-benchmarks` | 37 of 38 passed on fc4ade41. `namespaces` could no longer save a replica's view, which had gained a nested field. It passes since that was mended |
+| `make test-releases` | Four of its six kinds of cloud passed on b1558f11: Zed with either driver, 2025.1 with Open vSwitch and 2026.2 with OVN, all with cells. 2026.2 with Open vSwitch and cells was not run, and 2025.1 with OVN was left to CI |
 
 We deleted `benchmarks.ledger`. `benchmarks.index` and `benchmarks.bulk` time the same work as a store does it, and no figure cited it.
