@@ -42,10 +42,11 @@ FIELDS = {
 
 @pytest.fixture(scope="module")
 def structs():
-    """Those of every module that may rename anything, by their names in `rollcall`."""
+    """Those of every module that may rename anything and needs no optional binding, by their names in `rollcall`."""
     found = {}
     for path in SOURCE.glob("rollcall*/**/*.py"):
-        if re.search(r"\b(name|rename|tag)=", path.read_text()):
+        text = path.read_text()
+        if re.search(r"\b(name|rename|tag)=", text) and not re.search(r"^import (libvirt|rados)$", text, re.M):
             module = importlib.import_module(".".join(path.relative_to(SOURCE).with_suffix("").parts))
             for kind in vars(module).values():
                 if isinstance(kind, type) and issubclass(kind, msgspec.Struct) and kind.__module__ == module.__name__:
