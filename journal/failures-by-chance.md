@@ -110,3 +110,8 @@ test_live_hand_back starts a held host's stopped guest by hand, and expected the
 libvirt starts every guest paused, the agent's scan fell into that moment, and the store names the first change that it saw. Both are true, and the host stayed held either way, so the test now takes both.
 
 The same run had [a real race](bugs/lapsed-request-still-holds-its-vm-id.md).
+
+## A warm cache hid a failure of lint
+
+A fresh clone of 2c798ff9 failed `ruff check`, which had passed in every working copy. A benchmark had been deleted, so an experiment's import of it was now sorted as a third party's, and ruff's cache did not notice another file's end.
+That was no chance, and the import is sorted anew. The labs and the simulated tests of that run passed.

@@ -5,7 +5,7 @@ Five replicas, a gateway and 15 or 16 `exec` agents were real processes. The old
 
 ## Ten fresh seeds on 2c798ff9
 
-Each ran once, on a busy machine, and had a restore, reboots and a zombie store. Six had a hand-back or an upgrade. There were 446,957 requests and 530 faults. **None showed a wrong answer beyond the documented limits.**
+Each ran once, on a busy machine, and had a restore, reboots and a zombie store. Five had a hand-back, and one an upgrade. There were 446,957 requests and 530 faults. **None showed a wrong answer beyond the documented limits.**
 
 The checker flagged 512 things, and each was traced.
 
@@ -19,6 +19,8 @@ The checker flagged 512 things, and each was traced.
 | 5 | The harness had not cancelled its reservations |
 
 Two of the hand-backs were cancelled at the harness's deadline, since [`status` hid a renewal](bugs/status-hides-renewal-in-a-release.md). With its operator mended, four more fresh seeds (267,619 requests, 214 faults) all reached standby and a second rebuild, with nothing untraced.
+
+Four more ran on 65642ea5, after a hold's plan had gained warrants, with nothing untraced. None was aimed at that change.
 
 Of 628 plain requests outside hand-backs, 290 were granted, and 332 failed within 15 s of a fault of the store or of what their subnet rests on. Faults were nearly constant, so that measures no availability.
 
