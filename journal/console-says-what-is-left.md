@@ -22,3 +22,8 @@ No stored format was to change, which decided the rest.
   lists only the VMs that verification locked besides. So the console gives no count there, rather than one that is too low.
 - **The seal has no mark of its own.** The release ends every seal, so the store then no longer knows whether there was one, and a dash would have turned into a tick.
 - **Each sign of life is a line of the audit log,** as every note is. That is why there is one a minute and only in the release, and none while a question waits.
+
+## A second reading
+
+Another independent tester (a model) read 13 captures of a night with these changes. It was right at 11 and partly right at 2, where the first had been right at 7 of 18.
+It still could not tell that the database was lost before `recover` began, whether a returned host's daemon was held, or that no VM could be made at the end. Those are not mended.

@@ -89,3 +89,8 @@ An independent tester (a model) wrote 23 wrong maps for a schema of its own. Wit
 | No volumes are read, although a storage agent lists some that VMs have | Fails, as for ports and addresses. It only warned at first, since Nautobot's right map looks the same. Such a map now says `never volumes`. Disks that only domains show still warn, since many databases rightly have no row for a root disk |
 | The withholding also marks addresses that are in use | Fails. They read as taken either way, so it passed at first: both VMs that the second repair deleted had already lost their addresses. It now also deletes one that has kept its own |
 | The withholding reaches a proven subnet's pool (not the tester's) | Fails. Reading back missed an address that was neither free nor taken, and the planted silence could leave no pool proven. Within a subnet that is partly in doubt it passes, since a right map may close that whole |
+
+## The tester's wrong maps, at the release
+
+An independent tester (a model) wrote 23 wrong maps for a schema of its own. On 65642ea5, 22 failed `readiness`, and the right one passed.
+The one that still reads "Ready." gives every volume's `path` under the wrong folder, both where it reads and where it writes. We did not trace why it passes or what its repair would do, and it has no expected failure.

@@ -135,6 +135,8 @@ A second reader (a model) found it as strict. To expect `absent` there was wrong
 The expected failure in handback/test_host_left_for_later began with daemons that were held by no plan, so nothing was signed, and no sound fix could pass it.
 It now first holds them by a plan. Its assertion is unchanged, and it fails if the plan's warrants are left out.
 
+An independent tester (a model) read that change, and found it as strict. So it found two others: tests of clouds with no daemons now turn off the new check for an unknown one, which has its own test, and `recover`'s tests no longer answer a question about a seal that could only fail.
+
 ## The formats of 0.7.0
 
 An independent reader (a model) read two changed checks, and found both as strict as before, with a remark on each.

@@ -20,7 +20,7 @@ The checker flagged 512 things, and each was traced.
 
 Two of the hand-backs were cancelled at the harness's deadline, since [`status` hid a renewal](bugs/status-hides-renewal-in-a-release.md). With its operator mended, four more fresh seeds (267,619 requests, 214 faults) all reached standby and a second rebuild, with nothing untraced.
 
-Four more ran on 65642ea5, after a hold's plan had gained warrants, with nothing untraced. None was aimed at that change.
+Four more ran on 65642ea5, after a hold's plan had gained warrants, with nothing untraced. A second tester ran two more there (116,752 requests), and six stories aimed at that change, and found [one gap](bugs/held-then-dark-gets-no-warrant.md).
 
 Of 628 plain requests outside hand-backs, 290 were granted, and 332 failed within 15 s of a fault of the store or of what their subnet rests on. Faults were nearly constant, so that measures no availability.
 

@@ -136,7 +136,7 @@ One run each, on one machine like those above. The Open vSwitch column (`--drive
 | The first host passes | 22 | 16 | 20 | | 20 | 85% |
 | `server create` | 32 | 14 | 17 | | 20 | 85% |
 | **The first VM** | **410** | **284** | **240** | | **156** | 63% |
-| **The last hypervisor opens** | **1,805** | **1,697** | **STANDBY_LAST** | | **1,490** | 81% |
+| **The last hypervisor opens** | **1,805** | **1,697** | **1,651** | | **1,490** | 81% |
 
 Half the hosts were read after 16 s, 90% after 28, and the last, the `ovn` agent, after 74. That phase probably grew because OVN's one thread now serves the copy, neutron and the agent at once, while the dump is loaded.
 Half were open to customers 1,138 s after the repair, and 90% with the last, after 1,459. No phase spent 1% of the cores waiting for the disk.

@@ -373,6 +373,7 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [link-down-rewires-its-card](link-down-rewires-its-card.md)
 - [link-to-a-file-server](link-to-a-file-server.md)
 - [metadata-address-reads-live](metadata-address-reads-live.md)
+- [held-then-dark-gets-no-warrant](held-then-dark-gets-no-warrant.md)
 - [missing-disk-with-no-trace](missing-disk-with-no-trace.md)
 - [misspelt-doubt-is-dropped](misspelt-doubt-is-dropped.md)
 - [misspelt-unfiltered-is-dropped](misspelt-unfiltered-is-dropped.md)

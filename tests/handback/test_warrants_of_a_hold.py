@@ -9,6 +9,7 @@ from rollcall.model.errors import Refused
 from rollcall.model.signed import Warrant, contents, sign
 from tests.handback.incident import DAEMON, Incident
 from tests.ledger.desk import KEY
+from tests.open_bugs import bug
 
 
 @pytest.fixture
@@ -129,3 +130,14 @@ def test_a_plan_that_has_lost_its_warrants_is_not_approved(desk):
     (file := to_hold(desk)).check_approved()
     with pytest.raises(Refused, match="changed after"):
         replace(file, warrants=msgspec.UNSET).check_approved()
+
+
+@pytest.mark.parametrize("was_held", [False, bug(True, "held-then-dark-gets-no-warrant", Refused)])
+def test_a_host_that_went_dark_gets_a_warrant_whether_or_not_it_was_held(was_held):
+    desk = Incident(2)
+    if not was_held:
+        desk.held.remove("hv01")
+        desk.tell("hv01")
+    desk.cut("hv01")
+    desk.carry_out("hold")
+    assert list(desk.state.handback.warrants) == ["hv01"]
