@@ -997,4 +997,5 @@ its account. The [known issues](../../docs/known-issues.md) and the [README](../
 - [two-stories-for-the-operator](two-stories-for-the-operator.md)
 - [volume-of-a-gone-vm-is-not-named](volume-of-a-gone-vm-is-not-named.md)
 - [volume-of-another-project](volume-of-another-project.md)
+- [interrupt-is-dropped-in-a-finalizer](interrupt-is-dropped-in-a-finalizer.md)
 - [status-hides-renewal-in-a-release](status-hides-renewal-in-a-release.md)

@@ -154,6 +154,7 @@ def main(arguments: list[str] | None = None) -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # numpy would start a thread for each core, and we use none.
     if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:  # Arrow's own allocator reserves 1 GiB.
         os.environ.setdefault("ARROW_DEFAULT_MEMORY_POOL", "system")
+    unwind.repeat_dropped_signals()
     if arguments and arguments[0] in _WITH_SCRATCH_FILES:
         unwind.on_termination()
     try:
