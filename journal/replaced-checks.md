@@ -145,3 +145,8 @@ An independent reader (a model) read two changed checks, and found both as stric
 | --- | --- |
 | The comparison with a release's fields maps the renamed ones to their new names | No test pinned every encoded name, so two `name=` could be removed unnoticed. formats/test_encoded_names now does |
 | formats/test_killed awaits no migration of 0.7.0's files | The exemption went by `__version__`, so a new format under the same version would have kept it. It now goes by the entries' format |
+
+## The labs' dark hosts
+
+test_dark_host and test_dark_restart show that the repair alone protects a returning host whose daemons run free. Once a hold's plan had warrants, both timed out: Rollcall had frozen the neutron agent whose log they await.
+Beside a silent host, the labs' operator now names the hosts to hold, which signs no warrant. So those daemons run free as they did before, and no assertion or wait has changed.

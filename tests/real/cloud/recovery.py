@@ -98,16 +98,17 @@ class Operator:
         except TimeoutError as error:
             raise TimeoutError(f"{error}. The queue has {self.ask('queue')}") from error
 
-    def request_hold(self):
+    def request_hold(self, hosts=()):
         plan = self.folder / "hold.json"
         plan.unlink(missing_ok=True)
-        self.run("plan", "hold", "--out", plan)
+        self.run("plan", "hold", *(f"--host={host}" for host in hosts), "--out", plan)
         self.run("approve", plan, "--yes")
         self.run("apply", plan, "--why", "the database is being repaired")
 
     def hold(self, silent=()):
-        self.request_hold()
+        """Signs no warrant for a silent host, so its daemons run free when it returns, as if they beat its agent."""
         reachable = {node.name for node in self.machines if node not in silent}
+        self.request_hold(sorted(reachable) if silent else ())
         wait_for(
             "the hosts to be fenced",
             lambda: {name for name, host in self.hosts().items() if host["fenced"]} == reachable,
